@@ -78,6 +78,22 @@ async def test_an_older_origin_is_recognised_before_any_agent_renews(origin, mon
     assert await may_read(origin.url, token)
 
 
+async def test_the_notice_of_an_older_origin_ends_with_its_upgrade(origin, monkeypatch):
+    monkeypatch.setattr("weightline.controller.origin_tokens.COMPARE_EVERY_S", 0.05)
+    tokens = OriginTokens(origin.access, origin.writer().bucket)
+    with monkeypatch.context() as older:
+        older.setattr("weightline.origin.server.credential_in", lambda *_: None)
+        await tokens.token_for("c1")
+    assert tokens.notices()
+    running = asyncio.create_task(tokens.run())
+    try:
+        async with asyncio.timeout(10):
+            while tokens.notices():
+                await asyncio.sleep(0.01)
+    finally:
+        running.cancel()
+
+
 async def test_a_standing_token_that_no_older_origin_took_is_never_handed_out(origin, monkeypatch):
     tokens = OriginTokens(origin.access, origin.writer().bucket)
     with monkeypatch.context() as older:

@@ -68,7 +68,7 @@ class OriginTokens:
 
     async def run(self) -> None:
         while self._access and self._access.token_file:
-            if self._origin_is_old is None:
+            if self._origin_is_old is not False:
                 # Ahead of need, since the origin may be away when an agent renews its token.
                 with suppress(WeightlineError):
                     await self._shared_look(_standing_token(self._access.token_file))

@@ -169,8 +169,10 @@ async def _check_same_cluster(api: Api, backup: Path, info: BackupInfo) -> tuple
                 saved |= {each.version: each for each, _ in await api.core.origin.claims_beyond((), purged)}
             knows_all = True
     names = await asyncio.to_thread(_names_unless_conflicting, backup, saved)
-    facts = await api.core.recovery.known_facts(info.cluster)
     own = api.core.recovery.cluster
+    # Only the origin can say whether this cluster may take over from another.
+    may_take_over = bool(info.cluster) and own not in ("", info.cluster) and not api.state.versions
+    facts = await api.core.recovery.known_facts(info.cluster, need_origin=may_take_over)
     if not info.cluster:
         foreign = knows_all and bool(names) and names.isdisjoint(saved)
     else:

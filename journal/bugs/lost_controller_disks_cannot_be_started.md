@@ -1,0 +1,15 @@
+# The manual's recovery from lost disks did not fit its own layout
+
+**Found by** a model that followed the manual as the units' user.
+
+**How it showed.** With every controller's folder gone, no controller could start, so `restore` could not be run, although `setup/` had been kept.
+
+**Cause.** The manual put keys and data on one disk, said to keep no copy of the folder, and then assumed that only the data was lost.
+
+**Fix.** The manual says to copy each folder once it has voted, and gives the steps for a new cluster with the own origin. No command makes the folders again while the catalog is down, so the script, which keeps no copy, still exits 1. Two leads beside it were mended: a new cluster whose origin is away now says so, and no longer calls the backup another cluster's; and the notice of an old origin ends within a minute of its upgrade.
+
+**Test.** For the leads, `tests/api/test_taking_over.py` and `test_the_notice_of_an_older_origin_ends_with_its_upgrade` in `tests/origin/test_machine_tokens.py`.
+
+**Cost.** None.
+
+**Scripts.** `lost_controller_disks_cannot_be_started`
