@@ -11,6 +11,7 @@ could not write to was also frozen as it was at the launch. In any other folder 
 
 **Second fix.** `hiding.forestall` leaves no gap in any folder that has a hidden file, or a link to one. A root agent keeps the folder shared, and has each opening of a file there wait for the keeper's
 answer (`vetting.py`, with fanotify). Without root the folder is frozen even if it is writable or large. One that cannot be frozen fails the start, and the message names the file.
+A hidden file that is a mount would show its old content once its cover had gone, so that mount is vetted too, or in `/dev/shm` taken away.
 Neither way rests on an event from the file system, so both should hold on NFS, which this machine's kernel lacks.
 
 **What lost.** Freezing under root too would break every server that writes beside its runtimes file. Landlock can only allow, so later files in every ancestor, such as a new `/etc/resolv.conf`, would be unreadable.

@@ -10,4 +10,4 @@
 
 **Test.** The last two tests of `tests/agent/test_disk_corners.py`, `test_a_file_of_others_counts_once_however_many_names_it_has` in `tests/agent/test_background_reads.py`, and `test_the_cap_follows_a_smaller_disk_that_is_mounted_later` in `tests/agent/test_changing_machines.py`.
 
-**Cost.** A listing every 10 s. A disk whose freeing slows down only after the head start can still pass the cap for that while.
+**Cost.** A listing every 10 s. A disk whose freeing slows down only after the head start can still pass the cap for that while. `tests/agent/test_reclaiming.py` has an expected failure for it.

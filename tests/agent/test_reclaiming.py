@@ -1,6 +1,10 @@
 """Deleted files are freed bit by bit, and never under someone who can still see them."""
 
 import os
+import threading
+import time
+
+import pytest
 
 from tests.support.clusters import eventually
 from weightline.agent.store.reclaiming import Reclaimer
@@ -39,3 +43,23 @@ def test_a_file_that_is_open_or_linked_elsewhere_keeps_its_bytes(tmp_path):
             reclaimer.unlink(f"{tmp_path}/{name}")
         reclaimer.get_ahead()
         assert len(reader.read()) == (tmp_path / "backup").stat().st_size == 2 * MIB
+
+
+@pytest.mark.xfail(reason="slow_freeing_passes_the_cap: nothing holds the fetch back once it has begun")
+def test_the_blocks_stay_ahead_of_the_link_on_a_disk_that_slows_down_later(tmp_path, monkeypatch):
+    (tmp_path / "blob").write_bytes(bytes(8 * MIB))
+    truncate, ended = os.ftruncate, threading.Event()
+    reclaimer = Reclaimer(MIB)
+    reclaimer.unlink(f"{tmp_path}/blob")
+
+    def slow_on_its_thread(*where: int) -> None:
+        if threading.current_thread() is not threading.main_thread():
+            ended.wait()
+        truncate(*where)
+
+    monkeypatch.setattr(os, "ftruncate", slow_on_its_thread)
+    reclaimer.get_ahead()
+    time.sleep(1.5)
+    held = held_bytes(tmp_path)
+    ended.set()
+    assert held + 1.5 * MIB <= 8 * MIB

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -54,6 +55,52 @@ async def test_a_root_server_gets_no_secret_that_comes_while_its_keeper_is_slow(
         await until(lambda: "more" in (home / "etc/public").read_text())
         await until(lambda: "ready" in "".join(log.read_text() for log in agent.root.glob("logs/*.log")))
         assert await agent.output(start) == "open\nready\n"
+
+
+@pytest.mark.parametrize("place", ["a mount", "shared memory"])
+def test_the_old_secret_stays_out_of_reach_when_its_cover_goes(home, place):
+    """A mount of a replaced file goes on showing it. The keeper only vets here, and covers nothing again."""
+    program = """
+import _thread, os, sys
+from weightline.agent.launcher import confinement, vetting
+store, key = sys.argv[1:]
+confinement.begin_pid_namespace()
+if child := os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+confinement.begin_mounts()
+begun = vetting.Vetting()
+if not (server := os.fork()):
+    confinement.confine(store, [key], [], 10**6, begun)
+    os.execv("/bin/sh", ["sh", "-c", f"echo begun; read _; cat {key}"])
+_thread.start_new_thread(confinement.vet, (begun, store, [key]))
+os.waitpid(server, 0)
+os._exit(0)
+"""
+    key, source = home / "etc/key", home / "source"
+    if place == "shared memory":
+        key = source = Path("/dev/shm", home.name)
+    source.write_text("old secret\n")
+    set_up = f'mount --bind {source} {key}; exec "$@"' if place == "a mount" else 'exec "$@"'
+    command = [
+        "unshare",
+        "--mount",
+        "sh",
+        "-ec",
+        set_up,
+        "sh",
+        sys.executable,
+        "-c",
+        program,
+        home / "disk",
+        key,
+    ]
+    try:
+        server = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        assert server.stdout.readline() == "begun\n"
+        rotate(source)
+        assert server.communicate("\n")[0] == ""
+    finally:
+        source.unlink()
 
 
 def thread_state(pid: int, thread: int) -> str:

@@ -105,6 +105,7 @@ def confine(
     hiding.hide(hiding.disk_devices(), SERVER_HOME)
     hiding.forestall(hidden, SERVER_HOME, vetting, scratch_bytes)
     covers = hiding.hide(hidden, SERVER_HOME, points=tuple(target for _, target, _ in binds))
+    _unbind_shared_secrets(hidden)
     for source, (paths, target, writable) in zip(sources, binds, strict=True):
         os.makedirs(target, exist_ok=True)
         # The files of a staged copy are mounts themselves.
@@ -173,6 +174,16 @@ def _layer_shared_memory() -> None:
     _mount_memory(SHARED_MEMORY, usage.f_blocks * usage.f_frsize)
     mounting.bind_entries(below, SHARED_MEMORY, {SERVER_HOME})
     os.close(below)
+
+
+def _unbind_shared_secrets(hidden: list[str]) -> None:
+    """Leaves an empty file for each. Its mount would show the old secret if a new one took the cover away."""
+    for path in map(os.path.realpath, hidden):
+        while os.path.dirname(path) == SHARED_MEMORY and not os.path.isdir(path):
+            try:
+                mounting.detach(path)
+            except OSError:
+                break
 
 
 def _drop_deleted_shared_memory() -> None:

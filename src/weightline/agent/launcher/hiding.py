@@ -63,7 +63,7 @@ def forestall(paths: list[str], spared: str, vetting: Vetting | None, private_by
         entries = len(os.listdir(folder)) if can_list else _MOST_FROZEN_ENTRIES + 1
         if entries > _FEW_ENTRIES or os.access(folder, os.W_OK):
             # Freezing it may cost the server something, so that takes a file which it could read just now.
-            if (vetting and (secrets or can_list) and vetting.extend_to(folder)) or not secrets:
+            if (vetting and (secrets or can_list) and vetting.extend_to(folder, secrets)) or not secrets:
                 continue
             if entries > _MOST_FROZEN_ENTRIES:
                 raise Unhideable(

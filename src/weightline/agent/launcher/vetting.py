@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from collections.abc import Container
 
 _CLOEXEC, _CLASS_CONTENT = 1, 4
-_MARK_ADD, _MARK_MOUNT = 1, 0x10
+_MARK_ADD, _MARK_DONT_FOLLOW, _MARK_MOUNT = 1, 4, 0x10
 _OPEN_PERM = 0x10000
 _ALLOW, _DENY = 1, 2
 _AT_FDCWD = -100
@@ -34,15 +34,22 @@ class Vetting:
     def is_possible(self) -> bool:
         return bool(self._events >= 0)
 
-    def extend_to(self, folder: str) -> bool:
-        """Says whether the kernel agreed. Raises OSError."""
+    def extend_to(self, folder: str, hidden: list[str]) -> bool:
+        """Says whether the kernel agreed. Raises OSError.
+
+        Any of the `hidden` files may be a mount of its own, which goes on showing a replaced file.
+        """
         if not self.is_possible:
             return False
         # A mark is for a whole mount. One on the folder itself would hold up the machine's processes too.
         if folder != "/":
             mounting.mount(folder, folder, None, mounting.BIND | mounting.REC)
-        wanted = _MARK_ADD | _MARK_MOUNT, ctypes.c_uint64(_OPEN_PERM), _AT_FDCWD, os.fsencode(folder)
-        return bool(libc.fanotify_mark(self._events, *wanted) == 0)
+        return all(map(self._mark, (folder, *hidden)))
+
+    def _mark(self, path: str) -> bool:
+        flags = _MARK_ADD | _MARK_DONT_FOLLOW | _MARK_MOUNT
+        wanted = flags, ctypes.c_uint64(_OPEN_PERM), _AT_FDCWD, os.fsencode(path)
+        return libc.fanotify_mark(self._events, *wanted) == 0 or ctypes.get_errno() == errno.ENOENT
 
     def answer(self, hidden: "Container[str]") -> None:
         """It ends only by raising OSError. A look into `hidden` must open no file in those folders."""
