@@ -179,7 +179,7 @@ class Holdings:
             reasons = (by_id.get(name), *map(by_version.get, hold.pin.versions))
             if (hold.phase is Phase.WAITING or hold.due) and (reason := next(filter(None, reasons), None)):
                 if hold.phase in ALIVE:
-                    self.pods.end(hold, reason)
+                    self.pods.turn_down(hold, reason)
                 else:
                     self._end(hold, Phase.REJECTED, reason)
 

@@ -56,6 +56,7 @@ class Pod:
     asking: set[str] = field(default_factory=set)
     """The targets that wait for a grant."""
     granted: Hold | None = None
+    has_mount: bool = False
     setback: Reason | None = None
     """Why its last claim or start failed."""
     claimed_at: float = -inf
@@ -105,7 +106,7 @@ class Pods:
             case events.VolumeMounted():
                 for pod in self._with_target(event.target):
                     if pod.granted:
-                        pod.granted.phase = Phase.READY
+                        pod.granted.phase, pod.has_mount = Phase.READY, True
             case events.ContainerStarting():
                 hold = next((pod.granted for pod in self._with_target(event.target)), None)
                 if hold:
@@ -200,10 +201,20 @@ class Pods:
             # For good, since a copy that is fetched to a new disk is not the one that it has mounted.
             known, hold.damage = hold.damage, _DAMAGE
             if hold.due:
-                # As after a reboot. The pin would stand in the way of the repair that the Pod needs.
-                self.end(hold, _DAMAGE)
+                self.turn_down(hold, _DAMAGE)
             elif not known and (pod := self._holder(hold)):
                 self._save(pod)
+
+    def turn_down(self, hold: Hold, reason: Reason) -> None:
+        """A granted hold cannot give the further mounts that the kubelet waits for.
+
+        With no mount, as after a reboot, the pin would only stand in the way of a repair that the Pod needs.
+        """
+        if (pod := self._holder(hold)) and pod.has_mount:
+            hold.due = False
+            self._refuse(pod, reason)
+        else:
+            self.end(hold, reason)
 
     def end(self, hold: Hold, reason: Reason | None) -> None:
         """Gives up a granted pin. Whatever is still mounted stays all the same."""
@@ -284,8 +295,9 @@ class Pods:
         hold = self._holds[pin.start.name] = Hold(pin.start, phase, launched=True)
         hold.damage = _DAMAGE if pin.start.reason and pin.start.reason.cause == COPY_DAMAGED else None
         if pin.targets and (owner := pin.start.owner):
-            self._pods[owner.uid] = Pod(owner, pin.start.spec, targets=set(pin.targets), granted=hold)
-            self._save(self._pods[owner.uid])
+            pod = self._pods[owner.uid] = Pod(owner, pin.start.spec, targets=set(pin.targets), granted=hold)
+            pod.has_mount = not self.mounted.keys().isdisjoint(pod.spec.versions)
+            self._save(pod)
 
     def _save(self, pod: Pod) -> None:
         if pod.granted:
