@@ -124,7 +124,8 @@ class KubernetesView(View):
     `groups` has the digest of each group of Pods. `unregistered` lists the nodes that have a key but no
     machine. After a restore `confirmed` is false, and nothing is allowed until the allowances are set again.
     `unsound` has, by the UID of each damaged Pod, those of its versions of which its node has no sound copy.
-    `roomless` has the machine of each Pod, by its UID, that is waiting there for disk room.
+    `damaged_on` has the machine that reports each of them, and `roomless` that of each Pod that waits for
+    disk room, both by UID.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -137,3 +138,4 @@ class KubernetesView(View):
     confirmed: bool = True
     unsound: dict[str, tuple[str, ...]] = {}
     roomless: dict[str, str] = {}
+    damaged_on: dict[str, str | None] = {}

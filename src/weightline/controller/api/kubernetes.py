@@ -60,6 +60,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         confirmed=confirmed,
         unsound={owner.uid: versions for owner, versions in damaged.items()},
         roomless={uid: report.machine for report in reports for uid in report.roomless},
+        damaged_on={owner.uid: starts[owner.uid].machine for owner in damaged},
     )
 
 

@@ -13,6 +13,7 @@ from httpx2 import HTTPError
 from lightkube import ApiError, AsyncClient
 from lightkube.models.meta_v1 import DeleteOptions, ObjectMeta, Preconditions
 from lightkube.resources import core_v1
+from msgspec.structs import replace
 
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.events import Notice, write_event
@@ -68,7 +69,9 @@ class Evictions:
 
     async def evict(self, view: KubernetesView) -> None:
         notices, held = {}, set()
-        for owner in (each for each in view.damaged if each.uid in self._pods):
+        own = (each for each in view.damaged if self._is_on(each.uid, view.damaged_on.get(each.uid)))
+        view = replace(view, damaged=tuple(own))
+        for owner in view.damaged:
             try:
                 await self._ask_to_evict(owner)
                 self.remove_pod(owner.uid)
@@ -84,15 +87,15 @@ class Evictions:
         await self._evict_the_roomless(view)
         await self._break_circles(view, held)
 
+    def _is_on(self, uid: str, machine: str | None) -> bool:
+        """A machine speaks only for its own Pods. A controller of 0.5.0 does not name it."""
+        pod = self._pods.get(uid)
+        return pod is not None and machine in (None, machine_name(pod.spec.nodeName or ""))
+
     async def _evict_the_roomless(self, view: KubernetesView) -> None:
         now, before = time.monotonic(), self._roomless_since
-        stuck = {
-            uid: pod
-            for uid, machine in view.roomless.items()
-            if (pod := self._pods.get(uid))
-            and machine_name(pod.spec.nodeName or "") == machine
-            and gpus_of(pod)
-        }
+        here = (uid for uid, machine in view.roomless.items() if self._is_on(uid, machine))
+        stuck = {uid: self._pods[uid] for uid in here if gpus_of(self._pods[uid])}
         self._roomless_since = {uid: before.get(uid, now) for uid in stuck}
         overdue = [uid for uid in stuck if now - self._roomless_since[uid] >= ROOM_WAIT_S][:MAX_PODS_A_CALL]
         starts = (await asyncio.to_thread(self._calls.progress, uids=overdue)).starts if overdue else {}

@@ -1,4 +1,4 @@
-"""A Pod whose node has no disk room gives up its GPUs in the end. The test plays the API server."""
+"""Evictions of Pods that have no disk room, or whose node reports damage. The test plays the API server."""
 
 from unittest.mock import AsyncMock, Mock
 
@@ -12,7 +12,7 @@ from weightline.kubernetes.gate import evictions
 from weightline.kubernetes.objects import Pod
 from weightline.policy.agent import events
 from weightline.records.pods import KubernetesView, PodStarts
-from weightline.records.starts import State
+from weightline.records.starts import Owner, State
 
 
 def test_the_agent_reports_a_pod_for_as_long_as_it_waits_for_room() -> None:
@@ -45,3 +45,14 @@ async def test_only_a_pod_that_has_held_gpus_in_vain_for_too_long_is_evicted(
     assert await evicted_at(0, *uids) == await evicted_at(299, *uids[:-1]) == []
     assert await evicted_at(300, *uids) == ["stuck"]
     assert "no_disk_space" in connection.client.patch.call_args.args[2]["message"]
+
+
+async def test_a_machine_cannot_have_a_pod_on_another_node_evicted() -> None:
+    connection = AsyncMock()
+    evicting = evictions.Evictions(connection, Mock(), lambda _: None)
+    for node in ("m0", "m1"):
+        about = {"name": node, "uid": node}
+        evicting.set_pod(msgspec.convert({"metadata": about, "spec": pod_spec("m:1", nodeName=node)}, Pod))
+    damaged = Owner("", "m0", "m0"), Owner("", "m1", "m1")
+    await evicting.evict(KubernetesView({}, {}, (), (), damaged, {}, damaged_on={"m0": "m0", "m1": "m0"}))
+    assert [call.kwargs["name"] for call in connection.client.create.call_args_list] == ["m0"]
