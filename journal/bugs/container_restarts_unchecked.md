@@ -18,6 +18,9 @@ on a damaged copy that has a container waiting to start is deleted after 5 s, wh
 A Pod that the driver of 0.5.0 had mounted had no note, so it would have had no guard, and no adoption after the loss of its pin file.
 The driver now makes such notes from the agent's list.
 
+A tester then found that a Pod which was being held during a rollback to 0.5.0 stayed barred for good. A driver that stops now puts the file back, unless it knows
+that the copy is damaged (`test_a_driver_that_stops_leaves_only_a_damaged_copy_barred`).
+
 **Still open.** While the driver is dead, or frozen for 45 s, a container starts unchecked, and is only evicted afterwards. Closing the
 barrier whenever the driver stops would cover an orderly stop, but after an uninstall or a downgrade no container could ever restart.
 A container with its own `/etc/hosts` is not held.
@@ -33,4 +36,4 @@ A FUSE mount beneath the copy could hold the runtime, at the price of a file sys
 **Cost.** Each container's start, a sidecar's too, waits for the agent and a check, which is a full read of a copy that is not resident. The fix rests on
 how the kubelet writes a file, which Kubernetes does not promise. After an upgrade each running Pod's copies are read once.
 
-**Scripts.** `pod_from_before_the_upgrade_is_never_adopted`.
+**Scripts.** `pod_from_before_the_upgrade_is_never_adopted`, `rollback_leaves_a_pod_barred_for_good`.

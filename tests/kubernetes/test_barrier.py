@@ -6,6 +6,11 @@ from pathlib import Path
 import pytest
 
 from weightline.kubernetes.csi.barrier import Barrier
+from weightline.kubernetes.csi.guards import Guards
+from weightline.kubernetes.csi.notes import Notes
+from weightline.records.pods import COPY_DAMAGED
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import Owner
 
 
 def create_container(pod: Path) -> None:
@@ -48,3 +53,23 @@ async def test_a_closed_barrier_outlasts_its_lease_and_its_driver(barrier: Barri
     successor.release()
     create_container(tmp_path)
     assert (tmp_path / "etc-hosts").stat().st_ino == mounted
+
+
+@pytest.mark.parametrize("cause", ["no answer", "no pin", COPY_DAMAGED])
+async def test_a_driver_that_stops_leaves_only_a_damaged_copy_barred(tmp_path: Path, cause: str) -> None:
+    """The next driver may be one of 0.5.0, or none."""
+    pod, notes, folder = Owner("n", "p", "u"), Notes(tmp_path), tmp_path / "pods/u"
+    notes.folder_of(pod).mkdir(parents=True)
+
+    async def check(_: Owner) -> Reason:
+        return await asyncio.Future() if cause == "no answer" else Reason(Code.DISK_ERROR, "no", cause)
+
+    async with asyncio.timeout(20), asyncio.TaskGroup() as tasks:
+        guards = Guards(notes, check, tasks)
+        guards.add(pod, just_verified=True)
+        creating = asyncio.gather(asyncio.to_thread(create_container, folder), return_exceptions=True)
+        while not (folder / "etc-hosts").is_symlink():
+            await asyncio.sleep(0.01)
+        guards.keep_only(set())
+    await creating
+    assert (folder / "etc-hosts").is_symlink() == (cause == COPY_DAMAGED)

@@ -69,7 +69,7 @@ class Barrier:
 
     async def open(self) -> None:
         """Lets the container that waits go on, and gets ready for the next."""
-        self._put_back()
+        self.put_back()
         self.release()
         for _ in range(WRITE_LOOKS):
             if self._take_lease():
@@ -79,7 +79,7 @@ class Barrier:
 
     def reset(self) -> None:
         """Counts every start so far as checked."""
-        self._put_back()
+        self.put_back()
         self._take_lease()
         with self._complaining("note the check"):
             self._passed.touch()
@@ -90,7 +90,8 @@ class Barrier:
             os.close(self._leased)
             self._leased = None
 
-    def _put_back(self) -> None:
+    def put_back(self) -> None:
+        """Undoes `close`, and counts nothing as checked."""
         with self._complaining("let the containers start"):
             if self._hosts.is_symlink() and self._aside.exists():
                 self._aside.replace(self._hosts)

@@ -130,7 +130,7 @@ class Driver:
         noted = (call for call in self._notes.mounted.values() if call.owner == owner)
         return [call for call in noted if binding.is_bound(Path(call.target))]
 
-    async def _check(self, owner: Owner) -> bool:
+    async def _check(self, owner: Owner) -> Reason | None:
         """Has the agent verify what the Pod has mounted. It waits for an agent that is away."""
         self._progress.asked(owner)
         while calls := self._mounts_of(owner):
@@ -145,8 +145,8 @@ class Driver:
                 self._progress.waiting(owner, volumes.Waiting(reason=held))
             else:
                 self._progress.pinned(owner, calls[0].spec.versions)
-            return refusal is None
-        return False
+            return refusal
+        return Reason(Code.CONFLICT, "the Pod has no volume mounted")
 
     async def _ask_for_check(self, calls: list[volumes.Acquire]) -> Reason | None:
         call = calls[0]

@@ -5,6 +5,8 @@ from collections.abc import Awaitable, Callable
 
 from weightline.kubernetes.csi.barrier import Barrier
 from weightline.kubernetes.csi.notes import Notes
+from weightline.records.pods import COPY_DAMAGED
+from weightline.records.reasons import Reason
 from weightline.records.starts import Owner
 
 CLOSE_AFTER_S = 1.0
@@ -13,10 +15,10 @@ CHECK_AGAIN_S = 1.0
 
 
 class Guards:
-    """`check` returns whether a Pod's copies have just been verified, and tells the Pod why if not."""
+    """`check` returns None if a Pod's copies have just been verified, and otherwise tells the Pod why not."""
 
     def __init__(
-        self, notes: Notes, check: Callable[[Owner], Awaitable[bool]], tasks: asyncio.TaskGroup
+        self, notes: Notes, check: Callable[[Owner], Awaitable[Reason | None]], tasks: asyncio.TaskGroup
     ) -> None:
         self._notes = notes
         self._check = check
@@ -42,16 +44,22 @@ class Guards:
             barrier.wake()
 
     async def _guard(self, pod: Owner, barrier: Barrier) -> None:
-        while True:
-            await barrier.next_start()
-            while not await self._hold_and_check(pod, barrier):
-                if barrier.close():
-                    # The kubelet could not even end the Pod while it is held.
-                    barrier.release()
-                await asyncio.sleep(CHECK_AGAIN_S)
-            await barrier.open()
+        refusal = None
+        try:
+            while True:
+                await barrier.next_start()
+                while refusal := await self._hold_and_check(pod, barrier):
+                    if barrier.close():
+                        # The kubelet could not even end the Pod while it is held.
+                        barrier.release()
+                    await asyncio.sleep(CHECK_AGAIN_S)
+                await barrier.open()
+        finally:
+            # After a rollback or an uninstall nobody else would.
+            if not (refusal and refusal.cause == COPY_DAMAGED):
+                barrier.put_back()
 
-    async def _hold_and_check(self, pod: Owner, barrier: Barrier) -> bool:
+    async def _hold_and_check(self, pod: Owner, barrier: Barrier) -> Reason | None:
         checking = asyncio.ensure_future(self._check(pod))
         try:
             while (await asyncio.wait([checking], timeout=CLOSE_AFTER_S))[1]:
@@ -59,5 +67,4 @@ class Guards:
                     barrier.close()
             return checking.result()
         finally:
-            if checking.cancel() and barrier.is_awaited:
-                barrier.close()
+            checking.cancel()
