@@ -11,10 +11,11 @@ neighbour's budget still kept the copy from being repaired. And servers that cra
 a repair or are unready on a damaged copy. A copy's Pods are deleted only if all of them have stuck budgets, and the unready ones go first.
 A Pod with a container that waits to start is deleted by itself, since the driver would never let it.
 
-**Tried and dropped.** Nothing else was tried.
+**Tried and dropped.** At first the Pods that could become healthy were worked out from the budget's `expectedPods`. A tester found that this counts ended Pods too,
+so one Failed Pod hid a circle for good. They are now the healthy ones, and the live ones that neither wait for a repair nor fit nowhere.
 
 **Test.** `tests/kubernetes/test_circles.py`, and `test_a_budget_does_not_wait_for_pods_that_cannot_start_again` on a real kubelet.
 
 **Cost.** While a budget holds a damaged Pod, its namespace's budgets are listed once a second. A neighbour's budget that never allows a disruption keeps every Pod on that copy.
 
-**Scripts.** `budget_broken_while_a_successor_loads_elsewhere`, `budget_broken_though_the_repair_cannot_follow`, `crashing_pods_and_their_budget_block_the_repair`.
+**Scripts.** `budget_broken_while_a_successor_loads_elsewhere`, `budget_broken_though_the_repair_cannot_follow`, `crashing_pods_and_their_budget_block_the_repair`, `failed_pod_hides_a_budgets_circle`.

@@ -2,7 +2,7 @@
 
 **Found by.** A model that read the gate controller's code.
 
-**How it showed.** With a budget whose status had a time in the year 0, the gate controller crashed when it came to evict a Pod of that namespace
+**How it showed.** With a budget whose condition had a time in the year 0, the gate controller crashed when it came to evict a Pod of that namespace
 from a damaged copy. A Pod with U+0085 in any text ended the watch each time that it changed.
 
 **Cause.** Budgets were decoded into the client library's strict models. And the HTTP library splits lines wherever Python does, which includes U+0085.

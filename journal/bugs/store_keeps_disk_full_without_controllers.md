@@ -11,7 +11,7 @@ within its cap by that list, and spares every recorded pin. With no list it stil
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/agent/test_alone.py`. On 0.5.0 it fails for want of the saved list, so the script is the better evidence.
+**Test.** `tests/agent/test_alone.py`. It fails if the step that gives way without orders is taken out.
 
 **Cost.** One small synced write when the list changes. A `warm --keep` that the agent never heard of does not protect its copy.
 

@@ -1,5 +1,7 @@
 """Which Pods on a damaged copy go although their budgets refuse."""
 
+from collections import Counter
+
 import msgspec
 
 from weightline.kubernetes.gate.circles import to_delete
@@ -11,8 +13,8 @@ HERE, THERE = {("gpu-1", "m:1")}, {("gpu-2", "m:1")}
 def deleted(budgets: dict[str, tuple[int, int]], **states: str) -> set[str]:
     """A Pod's first letter is its budget's name, which has so many Pods and wants so many healthy.
 
-    Its state is `serving`, `unready` or `crashed` on the damaged copy, `waiting` for the repair, or `loading`
-    on a sound one. One that ends in 2 is on a second node with a damaged copy.
+    Its state is `serving`, `unready` or `crashed` on the damaged copy, `waiting` for the repair, `loading` on
+    a sound one, or `unschedulable`. One that ends in 2 is on a second node with a damaged copy.
     """
     pods, damaged, successors = {}, {}, {}
     for uid, text in states.items():
@@ -21,14 +23,17 @@ def deleted(budgets: dict[str, tuple[int, int]], **states: str) -> set[str]:
             "conditions": [{"type": "Ready", "status": str(state == "serving")}],
             "containerStatuses": [{"state": {"waiting": {}} if state in ("crashed", "waiting") else {}}],
         }
+        if state == "unschedulable":
+            status["conditions"] = [{"type": "PodScheduled", "status": "False", "reason": "Unschedulable"}]
         about = {"uid": uid, "namespace": "ns", "labels": {"app": uid[0]}}
         pods[uid] = msgspec.convert({"metadata": about, "spec": {"containers": []}, "status": status}, Pod)
-        if state != "loading":
+        if state not in ("loading", "unschedulable"):
             (successors if state == "waiting" else damaged)[uid] = repairs
+    healthy = Counter(uid[0] for uid, state in states.items() if state.startswith("serving"))
     listed = [
         {
             "spec": {"selector": {"matchLabels": {"app": app}}},
-            "status": {"expectedPods": n, "desiredHealthy": m},
+            "status": {"expectedPods": n, "desiredHealthy": m, "currentHealthy": healthy[app]},
         }
         for app, (n, m) in budgets.items()
     ]
@@ -41,6 +46,13 @@ def test_a_budget_gives_way_only_if_the_pods_that_can_start_would_not_satisfy_it
     assert deleted({"a": (3, 1)}, a1="serving", a2="loading", a3="waiting") == set()
     assert deleted({"a": (3, 1)}, a1="serving", a2="loading", a3="waiting", a4="waiting") == set()
     assert deleted({"a": (2, 2)}, a1="serving", a2="serving", a3="waiting") == set()
+
+
+def test_pods_that_have_ended_or_fit_nowhere_do_not_count() -> None:
+    """With a number as `minAvailable`, Kubernetes expects every Pod that it still lists."""
+    assert deleted({"a": (4, 2)}, a1="serving", a2="serving", a3="waiting") == {"a1", "a2"}
+    assert deleted({"a": (3, 1)}, a1="serving", a2="unschedulable", a3="waiting") == {"a1"}
+    assert deleted({"a": (3, 2)}, a1="serving", a2="unready") == set()
 
 
 def test_no_budget_gives_way_unless_the_repair_can_follow() -> None:

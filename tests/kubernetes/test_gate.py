@@ -378,7 +378,8 @@ async def test_a_budget_that_the_clients_models_cannot_hold_stops_no_gate(scene:
     scene.kube.create(pod("successor", "budgeted:1", gpus=1, gated=False, nodeName="m0"))
     scene.plane.kubectl("label", "pod", "held", "app=held")
     scene.plane.kubectl("create", "pdb", "odd", "--selector=app=held", "--min-available=1")
-    status = {"observedGeneration": 1, "desiredHealthy": 1, "disruptedPods": {"p": "0000-01-01T00:00:00Z"}}
+    odd = {"type": "Odd", "status": "True", "reason": "Odd", "lastTransitionTime": "0000-01-01T00:00:00Z"}
+    status = {"observedGeneration": 1, "desiredHealthy": 1, "conditions": [odd | {"message": "odd"}]}
     scene.plane.kubectl(
         "patch", "pdb", "odd", "--subresource=status", "--type=merge", "-p", json.dumps({"status": status})
     )

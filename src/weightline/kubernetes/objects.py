@@ -108,6 +108,7 @@ class BudgetSpec(Struct):
 class BudgetStatus(Struct):
     expectedPods: int = 0
     desiredHealthy: int = 0
+    currentHealthy: int = 0
 
 
 class Budget(NamespacedResourceG, Struct):

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 
 from weightline.kubernetes.gate.constraints import selects
-from weightline.kubernetes.objects import Budget, Pod, PodStatus
+from weightline.kubernetes.objects import Budget, Condition, Pod, PodStatus
 from weightline.kubernetes.pods import owner_of
 
 Repair = tuple[str, str]
@@ -26,7 +26,9 @@ def to_delete(
     `damaged` has the repairs that each Pod is in the way of, and `successors` those that each Pod waits for
     before its mount. These and `pods` are by UID, and `budgets` are by namespace.
     """
-    unready = {uid: repairs for uid, repairs in damaged.items() if _is_unready(pods[uid])}
+    unready = {
+        uid: repairs for uid, repairs in damaged.items() if _condition(pods[uid], "Ready").status == "False"
+    }
     waiting = {**successors, **unready}
     stuck: set[str] = set()
     needed: set[Repair] = set()
@@ -36,7 +38,7 @@ def to_delete(
         for budget in its_budgets:
             covered = _covered(budget, neighbours)
             counts.update(covered)
-            if _is_stuck(budget, len(covered), len(covered & waiting.keys())):
+            if _is_stuck(budget, {uid: pods[uid] for uid in covered}, waiting):
                 stuck |= covered
                 needed.update(repair for uid in covered & waiting.keys() for repair in waiting[uid])
         # Kubernetes evicts no Pod that has two budgets.
@@ -59,16 +61,26 @@ def _covered(budget: Budget, pods: Mapping[str, Pod]) -> set[str]:
     return {uid for uid, labels in labelled if selector is not None and selects(selector, labels)}
 
 
-def _is_stuck(budget: Budget, covered: int, waiting: int) -> bool:
-    """Whether it would allow an eviction if all its Pods were healthy, but not without those that wait."""
-    if (status := budget.status) is None or status.expectedPods <= status.desiredHealthy:
+def _is_stuck(budget: Budget, covered: Mapping[str, Pod], waiting: Collection[str]) -> bool:
+    """Whether it would allow an eviction if all its Pods were healthy, but not without those that cannot be.
+
+    `expectedPods` may include Pods that have ended, so it is only a ceiling.
+    """
+    if (status := budget.status) is None:
         return False
-    return max(status.expectedPods, covered) - waiting <= status.desiredHealthy
+    unhealthy = [uid for uid, pod in covered.items() if _condition(pod, "Ready").status != "True"]
+    if min(status.expectedPods, status.currentHealthy + len(unhealthy)) <= status.desiredHealthy:
+        return False
+    coming = sum(
+        uid not in waiting and _condition(covered[uid], "PodScheduled").reason != "Unschedulable"
+        for uid in unhealthy
+    )
+    return status.currentHealthy + coming <= status.desiredHealthy
 
 
-def _is_unready(pod: Pod) -> bool:
+def _condition(pod: Pod, kind: str) -> Condition:
     conditions = (pod.status or PodStatus()).conditions or ()
-    return any((each.type, each.status) == ("Ready", "False") for each in conditions)
+    return next((each for each in conditions if each.type == kind), Condition())
 
 
 def _has_container_to_start(pod: Pod) -> bool:
