@@ -6,10 +6,10 @@
 
 **Cause.** Such a backup names no cluster, so the lost cluster's list at the origin was used only for versions that the backup lacked.
 
-**Fix.** A cluster that has taken over from a lost one repeats the retirements and purges of every list at the origin.
+**Fix.** A new cluster that restores such a backup takes the retirements and purges of every list at the origin. A first fix did so for any backup, which was [a bug](restore_retires_what_another_cluster_retired.md).
 
 **Test.** `test_a_backup_that_names_no_cluster_brings_no_retired_version_back_in_a_new_one` in `tests/catalog/test_restoring.py`.
 
-**Cost.** None.
+**Cost.** That restore needs the origin, and also retires what any other cluster on it has retired.
 
 **Scripts.** `new_cluster_from_an_old_backup_forgets_retirements`

@@ -206,3 +206,22 @@ def test_a_backup_that_names_no_cluster_brings_no_retired_version_back_in_a_new_
         real.run("catalog", "restore", path, "--discard", generation)
         with real.client() as client:
             eventually(lambda: client.get_version("m:1").retired, 20)
+
+
+def test_a_new_cluster_does_not_retire_what_an_earlier_one_on_that_origin_retired() -> None:
+    with real_cluster(controllers=1) as real:
+        source, lists = write_model(real.root / "source", {"a.bin": 1000}, "m"), real.root / "origin/data"
+        real.run("publish", "m:1", source, "--warm", 0)
+        real.run("retire", "m:1")
+        eventually(lambda: subprocess.run(["grep", "-rqs", r'"retired":\["m:1"', lists]).returncode == 0)
+        set_up_afresh(real)
+        real.run("publish", "m:1", source, "--warm", 0)
+        real.run("catalog", "backup", path := real.root / "backup")
+        cluster = backups.check_backup(path).cluster
+        eventually(lambda: subprocess.run(["grep", "-rqs", f'"cluster":"{cluster}"', lists]).returncode == 0)
+        set_up_afresh(real)
+        generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
+        real.run("catalog", "restore", path, "--discard", generation)
+        real.run("catalog", "recover-versions")
+        with real.client() as client:
+            assert not client.get_version("m:1").retired

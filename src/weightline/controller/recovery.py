@@ -99,11 +99,15 @@ class Recovery:
                     known = (known or Lasting()).merged(await self._download(*listed))
         return known
 
-    async def take_over(self, facts: Lasting, generation: int) -> Lasting:
+    async def take_over(self, facts: Lasting, generation: int, is_named: bool) -> Lasting:
         """Notes that this cluster goes on from a lost one's backup of that generation. Returns all facts.
 
         The note goes to the origin first, so that it also holds if an old backup is restored again later.
         """
+        if not is_named:
+            # The backup is from before the lost cluster had an id, so any list may be that cluster's.
+            anywhere = await self._facts_of_every_cluster()
+            facts = facts.merged(Lasting(retired=anywhere.retired, purged=anywhere.purged))
         since = max(self._catalog.generation, generation + 1)
         facts = facts.merged(
             Lasting(revoked=self._lasting.revoked, keys_since=since, enrolled=self._lasting.enrolled)
@@ -138,9 +142,6 @@ class Recovery:
             facts = await self.known_facts(catalog.cluster, need_origin=True) or Lasting()
             anywhere = await self._facts_of_every_cluster()
             retired, were_purged = facts.retired | anywhere.retired, facts.purged | anywhere.purged
-            if facts.keys_since:
-                # The lost cluster's backup may be from before that had an id.
-                facts = facts.merged(Lasting(retired=retired, purged=were_purged))
             for purged in (False, True):
                 for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
                     name = manifest.version
@@ -286,4 +287,4 @@ def _commands_to_keep(facts: Lasting, state: CatalogState) -> Iterator[commands.
         if version and not version.retired and version.keep < kept.copies:
             known = Kept.of(version)
             if known is None or known < kept:
-                yield commands.WarmVersion(name, kept.copies, keep=True)
+                yield commands.WarmVersion(name, kept.copies, keep=True, was_accepted=True)

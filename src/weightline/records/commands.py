@@ -38,6 +38,8 @@ class WarmVersion(Data, tag=True):
     version: str
     copies: int
     keep: bool
+    was_accepted: bool = False
+    """A restore has lost it, and perhaps the machines that it fits too."""
 
 
 class RetireVersion(Data, tag=True):

@@ -183,7 +183,7 @@ async def _check_same_cluster(api: Api, backup: Path, info: BackupInfo) -> tuple
         raise WeightlineError(Code.CONFLICT, message, "other_cluster")
     facts = facts or Lasting(info.cluster)
     if _is_new_cluster(api, info):
-        facts = await api.core.recovery.take_over(facts, info.generation)
+        facts = await api.core.recovery.take_over(facts, info.generation, bool(info.cluster))
     return names, facts
 
 

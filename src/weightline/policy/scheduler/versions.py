@@ -63,7 +63,7 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
     version = cache.version(command.version)
     if version.retired:
         raise WeightlineError(Code.VERSION_RETIRED, f"version {version.name} is retired")
-    if command.copies and (reason := planner.too_large(version.name)):
+    if command.copies and not command.was_accepted and (reason := planner.too_large(version.name)):
         raise WeightlineError.of(reason)
     keep = command.copies if command.keep or command.copies == 0 else version.keep
     cache.write(replace(version, warm=command.copies, warm_requested_at=cache.now, keep=keep))
