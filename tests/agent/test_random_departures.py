@@ -39,6 +39,7 @@ class Fleet(World):
         holders = Holders(catalog, SimpleNamespace(reports=self.reports, presence=self.presence), self.vouch)
         audit = SimpleNamespace(look_into=AsyncMock())
         self.departures = Departures(catalog, holders, audit, self, self.reports, self.loop.time)
+        self.cache.listen(Machine, lambda old, new: self.departures.catalog_changed([(old, new)]))
         self.forgetting: asyncio.Task[None] | None = None
 
     def presence(self, name: str) -> Presence:

@@ -38,6 +38,7 @@ class Fleet(Controllers):
         self.departures = Departures(
             self.catalog, self.holders, self.leader, self.examiner, self.reports, time.monotonic
         )
+        self.cache.listen(Machine, lambda old, new: self.departures.catalog_changed([(old, new)]))
 
     def add(self, name: str, *held: str, condition: str = "sound", remains: tuple[str, ...] = ()) -> None:
         duty = Duty.DRAINING if condition == "draining" else Duty.ACTIVE
@@ -216,3 +217,22 @@ async def test_an_evicting_machine_hears_how_far_the_holders_have_read(fleet, mo
         fleet.reports["m1"] = replace(fleet.reports["m1"], work=(work,))
         assert await asyncio.wait_for(sent.get(), 30) == HoldersReading(1, done)
     answering.cancel()
+
+
+@pytest.mark.parametrize("when", ["between two checks", "during one"])
+async def test_a_holder_is_asked_again_if_the_machine_has_been_back_at_work(origin, fleet, when):
+    fleet.add("m0", "m:1", condition="draining")
+    fleet.add("m1", "m:1")
+    rot(origin.holding(WEIGHTS))
+
+    def uncordon_and_drain() -> None:
+        for duty in (Duty.ACTIVE, Duty.DRAINING):
+            machines.set_duty(fleet.cache, SetDuty(("m0",), duty))
+        fleet.conditions["m1"] = "hung"
+
+    if when == "during one":
+        fleet.catalog.barrier.side_effect = uncordon_and_drain
+    else:
+        assert await fleet.departures.confirm(["m0"]) == ("m1",)
+        uncordon_and_drain()
+    assert (await fleet.refusal("m0")).cause == "last_copy"

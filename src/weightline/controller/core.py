@@ -263,6 +263,7 @@ class Core:
         others = [pair for pair in transitions if type(pair[0] or pair[1]) is not Start]
         self.recovery.catalog_changed(others)
         self.audit.catalog_changed(others)
+        self.departures.catalog_changed(others)
         self.origin_tokens.catalog_changed(transitions)
         ended = self._ended.copy()
         self._ended.clear()

@@ -12,6 +12,8 @@ from weightline.origin.examiner import Examiner
 from weightline.origin.proof import Prover
 from weightline.origin.tasks import in_parallel
 from weightline.policy.scheduler.machines import check_idle, last_copy_refusal, stays
+from weightline.policy.state import Transition
+from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Report
 from weightline.records.versions import Version
@@ -23,8 +25,8 @@ VERSIONS_AT_ONCE = 16
 
 _Verdict = str | WeightlineError | None
 """The holder that has vouched for a version, or why it is at risk. None if the origin has it."""
-_Round = tuple[dict[str, _Verdict], bool]
-"""By version, and whether the machines were draining before anything was looked at."""
+_Round = tuple[dict[str, _Verdict], int | None]
+"""By version, and `returns` as it was before anything was looked at, if the machines were draining then."""
 Drain = Callable[[tuple[str, ...]], Awaitable[object]]
 
 
@@ -40,6 +42,8 @@ class _Departure:
     """The versions that are being checked, each with a machine that has it."""
     vouched: dict[str, str] = field(default_factory=dict)
     """By version: the holder that has read its copy since the machines began to drain."""
+    returns: int = 0
+    """How often one of the machines has gone back to work, where others may have come to rely on it."""
 
 
 class Departures:
@@ -61,6 +65,13 @@ class Departures:
         self._reports = reports
         self._monotonic = monotonic
         self._departures: dict[frozenset[str], _Departure] = {}
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        for old, new in transitions:
+            if isinstance(new, Machine) and _is_at_work(new) and not _is_at_work(old):
+                for leaving, departure in self._departures.items():
+                    if new.name in leaving:
+                        departure.returns, departure.vouched = departure.returns + 1, {}
 
     async def confirm(self, machines: Collection[str], drain: Drain | None = None) -> tuple[str, ...]:
         """Returns the holders that it relies on. It raises, with the cause `last_copy`, until all is safe.
@@ -89,7 +100,7 @@ class Departures:
     def _staying(self, machines: Collection[str]) -> tuple[str, ...]:
         return tuple(sorted(name for name in machines if stays(self._catalog.state, name)))
 
-    async def _await_round(self, leaving: frozenset[str], until: float) -> _Round:
+    async def _await_round(self, leaving: frozenset[str], until: float) -> tuple[dict[str, _Verdict], bool]:
         stale = self._monotonic() - COUNTS_FOR_S
         self._departures = {key: each for key, each in self._departures.items() if each.idle_since > stale}
         # What has been read counts for as long as somebody keeps asking.
@@ -111,12 +122,12 @@ class Departures:
             raise WeightlineError(Code.CONFLICT, message, "last_copy_unchecked")
         if departure.round is running:
             departure.round = None
-        verdicts, were_draining = running.result()
+        verdicts, returns = running.result()
         risks = [verdict for verdict in verdicts.values() if isinstance(verdict, WeightlineError)]
         if risks:
             worst = min(risks, key=lambda risk: risk.reason.code is not Code.CONFLICT)
             raise WeightlineError(Code.CONFLICT, str(worst), "last_copy")
-        return verdicts, were_draining
+        return verdicts, returns == departure.returns
 
     async def _check(self, leaving: frozenset[str], departure: _Departure) -> _Round:
         async def check(name: str) -> _Verdict:
@@ -131,16 +142,15 @@ class Departures:
             # After long reads the origin's first answers are old. Getting them again is quick.
             for _ in range(2):
                 began_at, held = self._monotonic(), self._held_on(leaving)
-                departure.unsettled, were_draining = dict(held), not self._staying(leaving)
-                if not were_draining:
-                    departure.vouched = {}
+                departure.unsettled = dict(held)
+                returns = None if self._staying(leaving) else departure.returns
                 verdicts = dict(zip(held, await in_parallel(check, held, VERSIONS_AT_ONCE), strict=True))
                 holders = {name: holder for name, holder in verdicts.items() if isinstance(holder, str)}
-                if were_draining:
+                if were_draining := returns == departure.returns:
                     departure.vouched = holders
                 if (holders and not were_draining) or self._monotonic() < began_at + COUNTS_FOR_S:
                     break
-            return verdicts, were_draining
+            return verdicts, returns
         finally:
             departure.idle_since = self._monotonic()
 
@@ -187,3 +197,7 @@ class Departures:
                 held |= dict.fromkeys((*inventory.versions, *inventory.remains) if inventory else (), name)
                 held |= dict.fromkeys((report and report.remains) or (), name)
         return held
+
+
+def _is_at_work(record: object) -> bool:
+    return isinstance(record, Machine) and not record.dead and record.duty is not Duty.DRAINING
