@@ -11,6 +11,7 @@ from tests.agent.test_hiding import NOBODY, confined, home, needs_root
 from tests.agent.test_launcher import shell
 from tests.support.launcher import launcher, until
 from weightline.agent.launcher import hiding
+from weightline.policy.agent.events import ServerReady
 
 __all__ = ["home"]
 pytestmark = needs_root
@@ -21,28 +22,24 @@ def rotate(key):
     key.with_suffix(".new").replace(key)
 
 
-@pytest.mark.parametrize("change", ["replaced", "made later", "link turned", "folder replaced"])
+@pytest.mark.parametrize("change", ["replaced", "made later", "folder replaced"])
 async def test_a_root_server_gets_no_secret_that_comes_while_its_keeper_is_slow(home, change):
     key = home / "etc/key"
     if change != "replaced":
         key.rename(home / "etc/first")
-    if change == "link turned":
-        key.symlink_to("first")
     if change == "folder replaced":
         key.mkdir()
     wait = "until [ -e go ]; do sleep 0.01; done"
     reads = "cat key key/inner; cat public; echo more >> public"
     script = f"cd {home}/etc; touch begun; {wait}; mkdir trying; {reads}"
-    async with launcher(home, {"r": shell(f"exec 2>/dev/null; {script}")}, hide=[str(key)]) as agent:
+    (other := home / "etc/other").write_text("a secret file, for which the folder is vetted")
+    hide = [str(key), str(other)] if change != "replaced" else [str(key)]
+    async with launcher(home, {"r": shell(f"exec 2>/dev/null; {script}")}, hide=hide) as agent:
         start = agent.launch("r")
         await until((home / "etc/begun").exists)
         (keeper := (server := agent.server(start)).parent()).suspend()
         await until(lambda: all(thread_state(keeper.pid, each.id) == "T" for each in keeper.threads()))
-        if change == "link turned":
-            (home / "etc/second").write_text("new secret\n")
-            (home / "etc/link").symlink_to("second")
-            (home / "etc/link").replace(key)
-        elif change == "folder replaced":
+        if change == "folder replaced":
             key.rmdir()
             key.mkdir()
             (key / "inner").write_text("new secret\n")
@@ -101,6 +98,43 @@ os._exit(0)
         assert server.communicate("\n")[0] == ""
     finally:
         source.unlink()
+
+
+async def test_a_link_that_is_turned_leads_no_server_to_the_new_secret_which_is_then_covered(home):
+    for number in "12":
+        (home / "keys" / number).mkdir(parents=True)
+        (home / "keys" / number / "key").write_text("secret\n")
+    (key := home / "etc/link").symlink_to(home / "keys/1/key")
+    wait = "touch begun; until [ -e go ]; do sleep 0.01; done"
+    script = f"cd {home}; {wait}; readlink etc/link; while [ -s keys/2/key ]; do sleep 0.01; done"
+    async with launcher(home, {"r": shell(script)}, hide=[str(key)]) as agent:
+        start = agent.launch("r")
+        await until((home / "begun").exists)
+        (home / "etc/new").symlink_to("../keys/2/key")
+        (home / "etc/new").replace(key)
+        (home / "go").touch()
+        await agent.next(start, ServerReady)
+        assert await agent.output(start) == f"{home}/keys/1/key\nready\n"
+
+
+@pytest.mark.parametrize("is_there", [False, True])
+async def test_a_root_server_renames_into_the_parent_of_a_hidden_folder(home, is_there):
+    (home / "etc/cache").mkdir()
+    if is_there:
+        (home / "etc/.aws").mkdir()
+    script = shell(f"cd {home}; touch draft; ln draft etc/cache/file")
+    async with launcher(home, {"r": script}, hide=[f"{home}/etc/.aws"]) as agent:
+        await agent.run("r")
+    assert (home / "etc/cache/file").exists()
+
+
+def test_an_ordinary_users_server_renames_between_the_neighbours_of_a_hidden_folder(home):
+    (home / "etc/key").unlink()
+    for name in ("key", "drafts", "output"):
+        (home / "etc" / name).mkdir()
+        os.chown(home / "etc" / name, NOBODY, NOBODY)
+    confined(home, NOBODY, "touch etc/drafts/file; ln etc/drafts/file etc/output").communicate()
+    assert (home / "etc/output/file").exists()
 
 
 def thread_state(pid: int, thread: int) -> str:

@@ -127,14 +127,17 @@ def vet(vetting: Vetting, store: str, hidden: list[str]) -> None:
     vetting.answer(hiding.Names([store, *hidden], SERVER_HOME))
 
 
-def keep_hidden(store: str, hidden: list[str]) -> None:
-    """Covers what takes the place of anything that `confine` hid. It ends only by raising OSError."""
-    changes = hiding.Changes(paths := [store, *hidden])
+def keep_hidden(machine: int, store: str, hidden: list[str]) -> None:
+    """Covers what takes the place of anything that `confine` hid. It ends only by raising OSError.
+
+    `machine` is the root folder, opened before `begin_mounts`.
+    """
+    changes = hiding.Changes(paths := [store, *hidden], machine)
     give_up_at = None
     while True:
-        changes.watch()
+        targets = changes.watch()
         try:
-            hiding.hide(paths, SERVER_HOME)
+            hiding.hide(list({*paths, *targets}), SERVER_HOME)
             give_up_at = None
         except OSError:
             # Whoever is changing those files may not be done yet.

@@ -23,6 +23,7 @@ _MOST_FROZEN_ENTRIES = 1000
 _NEVER_FROZEN = {"/dev", "/dev/shm"}
 """Devices come and go, and each server has a /dev/shm of its own already."""
 _TRIES = 20
+_MOST_LINKS = 40
 _LOOK_EVERY_MS = 1000
 _IN_MOVED_TO, _IN_CREATE = 0x80, 0x100
 _DISK_DRIVERS = ("ng", "nvme", "sg")
@@ -56,16 +57,21 @@ def forestall(paths: list[str], spared: str, vetting: Vetting | None, private_by
     for folder in sorted({*map(os.path.dirname, names)} - _NEVER_FROZEN):
         if not os.path.isdir(folder) or _within(folder, "/proc"):
             continue
-        secrets = [
-            n for n in names if os.path.dirname(n) == folder and os.path.isfile(n) and os.access(n, os.R_OK)
-        ]
+        here = [name for name in names if os.path.dirname(name) == folder]
+        secrets = [name for name in here if os.path.isfile(name) and os.access(name, os.R_OK)]
         can_list = folder != "/" and os.access(folder, os.R_OK | os.X_OK)
-        entries = len(os.listdir(folder)) if can_list else _MOST_FROZEN_ENTRIES + 1
-        if entries > _FEW_ENTRIES or os.access(folder, os.W_OK):
-            # Freezing it may cost the server something, so that takes a file which it could read just now.
-            if (vetting and (secrets or can_list) and vetting.extend_to(folder, secrets)) or not secrets:
+        entries = list(os.scandir(folder)) if can_list else []
+        is_settled = can_list and len(entries) <= _FEW_ENTRIES and not os.access(folder, os.W_OK)
+        if not secrets:
+            # Either way ends renames into the folder's subfolders, so it takes a file that is at stake now.
+            subfolders = {entry.path for entry in entries if entry.is_dir(follow_symlinks=False)}
+            if not is_settled or subfolders - names:
                 continue
-            if entries > _MOST_FROZEN_ENTRIES:
+        elif not is_settled:
+            # A link may be turned to a place that is not vetted.
+            if vetting and links.isdisjoint(here) and vetting.extend_to(folder, secrets):
+                continue
+            if not can_list or len(entries) > _MOST_FROZEN_ENTRIES:
                 raise Unhideable(
                     f"cannot hide {min(secrets)} from the server; move it to a folder other than / "
                     f"that the agent's user can list, and that has at most {_MOST_FROZEN_ENTRIES} entries"
@@ -89,18 +95,19 @@ class Names:
     """Tells whether a real path is hidden, as fast as each opening of a file needs."""
 
     def __init__(self, paths: list[str], spared: str) -> None:
-        self._links = [path for path in paths if os.path.realpath(path) != os.path.normpath(path)]
         self._fixed = _every_path(paths, spared, mounting.mounts())
 
     def __contains__(self, path: object) -> bool:
-        return any(_within(str(path), name) for name in (*self._fixed, *map(os.path.realpath, self._links)))
+        return any(_within(str(path), name) for name in self._fixed)
 
 
 class Changes:
     """Waits until one of some paths may lead to a new file. What no event tells is found within a second."""
 
-    def __init__(self, paths: list[str]) -> None:
+    def __init__(self, paths: list[str], machine: int) -> None:
+        """`machine` is the root of the machine's own mounts, where no link is frozen."""
         self._paths = paths
+        self._machine = f"/proc/self/fd/{machine}"
         self._names: set[bytes] = set()
         self._events = libc.inotify_init1(os.O_CLOEXEC)
         self._table = os.open("/proc/self/mountinfo", os.O_RDONLY)
@@ -109,13 +116,28 @@ class Changes:
         if self._events >= 0:
             self._poll.register(self._events, select.POLLIN)
 
-    def watch(self) -> None:
-        """Call it before each look, since a folder on the way may be a new one."""
-        for path in {*self._paths, *map(os.path.realpath, self._paths)}:
-            while path != "/":
-                path, name = os.path.split(path)
-                self._names.add(os.fsencode(name) + b"\0")
-                libc.inotify_add_watch(self._events, os.fsencode(path), _IN_MOVED_TO | _IN_CREATE)
+    def watch(self) -> list[str]:
+        """Returns where the paths lead on the machine. Call it before each look, since that may be new."""
+        return list(map(self._follow, self._paths))
+
+    def _follow(self, path: str) -> str:
+        reached, ahead, links = "/", path.split("/")[::-1], 0
+        while ahead:
+            if (name := ahead.pop()) in ("", ".", ".."):
+                reached = os.path.normpath(os.path.join(reached, name))
+                continue
+            self._names.add(os.fsencode(name) + b"\0")
+            folder = os.fsencode(self._machine + reached)
+            libc.inotify_add_watch(self._events, folder, _IN_MOVED_TO | _IN_CREATE)
+            try:
+                target = os.readlink(self._machine + os.path.join(reached, name))
+            except OSError:
+                reached = os.path.join(reached, name)
+                continue
+            if (links := links + 1) > _MOST_LINKS:
+                return path
+            reached, ahead = "/" if target.startswith("/") else reached, ahead + target.split("/")[::-1]
+        return reached
 
     def wait(self) -> None:
         give_up_at = os.times().elapsed + _LOOK_EVERY_MS / 1000

@@ -143,6 +143,7 @@ class _Parent:
         if private:
             # Its thread must stay among the mounts that the server's are copied from.
             private.give_up_once_committed()
+        self._machine = os.open("/", os.O_PATH)
         begun = _begin_mounts() if self._launch_spec.confinement else None
         self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed, begun)
         if self._launch_spec.confinement and isinstance(begun, Vetting) and begun.is_possible:
@@ -218,7 +219,7 @@ class _Parent:
             has_begun = pipe == self._outcome and not data
             is_ready = has_begun and not self._launch_spec.ready_text
             if has_begun and self._launch_spec.confinement:
-                self._guard(confinement.keep_hidden, *self._launch_spec.confinement[:2])
+                self._guard(confinement.keep_hidden, self._machine, *self._launch_spec.confinement[:2])
         else:
             self._log.add(data)
             is_ready = pipe == self._stdout and self._completes_ready_text(data)
