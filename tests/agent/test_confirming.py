@@ -78,6 +78,15 @@ async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):
     assert event.read_bytes and not event.problem
 
 
+async def test_what_earlier_tries_have_read_is_no_part_of_the_progress(agent):
+    async def read_a_little(*_, **__):
+        agent.origin.proof_bytes += 5
+        await asyncio.Event().wait()
+
+    agent.origin.proof_bytes, agent.origin.lost_among = 1000, read_a_little
+    assert await agent.first(bool) == Confirming("m:1", 5)
+
+
 @pytest.mark.xfail(
     strict=True, reason="purged_copy_stays_without_a_controller: it may have another's last file"
 )

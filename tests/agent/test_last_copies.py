@@ -295,3 +295,21 @@ def test_a_leftover_waits_for_the_first_guidance_although_it_is_confirmed(protec
     scene.want(protect=("old:1",) * protected)
     scene.settle()
     assert (scene.phase(start), scene.report.remains) == (Phase.PINNED, ("old:1",) * protected)
+
+
+def test_a_try_that_repeats_a_failed_read_is_no_progress_until_it_gets_further(asked):
+    scene = Scene(500 * MB)
+    scene.cache(OLD)
+    scene.agent.look_elsewhere = asked.append
+    scene.queue(WANTED)
+
+    def shown_after(read: int) -> tuple[Code, int]:
+        scene.agent.tell(events.Confirming("old:1", read))
+        pass_time(scene, 2)
+        (work,) = scene.report.work
+        return work.reason.code, work.proof_bytes
+
+    assert shown_after(9) == (Code.STALLED, 9)
+    answer(scene, "old:1", problem="it answered 504")
+    pass_time(scene, 1)
+    assert [*map(shown_after, (5, 9, 10))] == [(Code.ORIGIN_UNAVAILABLE, 0)] * 2 + [(Code.STALLED, 10)]

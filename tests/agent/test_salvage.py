@@ -99,3 +99,18 @@ def test_the_catalog_is_told_of_what_remains(scene):
     scene.settle()
     *_, inventory = (message for message in sent if isinstance(message, Inventory))
     assert (inventory.versions, inventory.remains) == ((), ("rare:1",))
+
+
+def test_room_is_made_for_files_that_must_be_copied_to_be_moved(scene, monkeypatch):
+    scene.agent.fetch_error, scene.agent.disk_is_full, move = None, lambda: True, scene.agent.disk._move_files
+    scene.agent.cap_bytes = 2000 * MB
+    scene.agent.tell(events.CapChanged(2000 * MB))
+    scene.cache(manifest_of("other:1", other=700 * MB))
+
+    def full_beside_the_other(step: actions.MoveFiles) -> None:
+        if scene.agent.disk.find(layout.copy_path("other:1")):
+            raise OSError(errno.ENOSPC, "full")
+        move(step)
+
+    monkeypatch.setattr(scene.agent.disk, "_move_files", full_beside_the_other)
+    assert repair(scene) == ["other", "base"]

@@ -39,6 +39,8 @@ class _Asked:
     holder: asyncio.Future[str | None] = field(default_factory=asyncio.Future)
     read_bytes: int = 0
     read_at: float = -math.inf
+    proof_before: int = 0
+    """What had been read at the origin when the present try began."""
 
     def settle(self, holder: str | None) -> None:
         if not self.holder.done():
@@ -140,9 +142,10 @@ class Confirmations:
         patience_s = (HOLDER_S + sum(file.bytes for file in files) / HOLDER_BYTES_PER_S) * needed.holders**2
         await asyncio.wait([holder], timeout=HEAD_START_S)
         while True:
+            asked.proof_before = self._origin.proof_bytes
             try:
                 lost = await self._lost_among(version, files, asked, read=False)
-                self._emit(Confirming(version, asked.read_bytes))
+                self._report(version, asked)
                 await self._await_holders(version, asked, patience_s)
                 lost = lost or await self._lost_among(version, files, asked, read=True)
                 return LookedElsewhere(version, lost, saved=saved)
@@ -168,11 +171,10 @@ class Confirmations:
     ) -> tuple[str, ...]:
         looking = asyncio.create_task(self._origin.lost_among(files, read=read))
         try:
-            before = self._origin.proof_bytes
             while not (await asyncio.wait([looking], timeout=REPORT_EVERY_S))[0]:
                 # A look at thousands of files is progress too.
-                if read or self._origin.proof_bytes > before:
-                    self._emit(Confirming(version, asked.read_bytes + self._origin.proof_bytes))
+                if read or self._origin.proof_bytes > asked.proof_before:
+                    self._report(version, asked)
                 else:
                     self._report_holders(version, asked)
             return looking.result()
@@ -182,8 +184,11 @@ class Confirmations:
     def _report_holders(self, version: str, asked: _Asked) -> bool:
         """Says whether one is reading."""
         if is_reading := time.monotonic() < asked.read_at + READING_S:
-            self._emit(Confirming(version, asked.read_bytes))
+            self._report(version, asked)
         return is_reading
+
+    def _report(self, version: str, asked: _Asked) -> None:
+        self._emit(Confirming(version, asked.read_bytes + self._origin.proof_bytes - asked.proof_before))
 
 
 async def _first_of(*futures: asyncio.Future[Any], within_s: float | None = None) -> None:

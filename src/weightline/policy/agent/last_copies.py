@@ -32,6 +32,8 @@ class _Check:
     relied_on: bool = False
     """Another machine has been promised this copy since the question, so its promise would be circular."""
     called_off: bool = False
+    furthest: int = 0
+    """The most that any try has read."""
 
     @property
     def lost(self) -> bool:
@@ -71,10 +73,12 @@ class LastCopies:
 
     def hear(self, news: LookedElsewhere | Confirming, now: float) -> None:
         check = self._checks[news.version]
-        check.news = news
         if isinstance(news, Confirming):
+            # A try that only repeats what a failed one had read is no progress, and leaves the trouble shown.
+            if news.problem or news.read_bytes > check.furthest or not (check.news and check.news.problem):
+                check.news, check.furthest = news, max(check.furthest, news.read_bytes)
             return
-        check.answered_at = now
+        check.news, check.answered_at = news, now
         if news.called_off or (news.holder and check.relied_on):
             del self._checks[news.version]
         elif news.lost:
@@ -155,7 +159,8 @@ class LastCopies:
                 waiting.append(version)
                 self._awaited = True
                 if check is None or now >= check.answered_at + RETRY_S:
-                    self._checks[version] = _Check(now, check.news if check else None)
+                    again = _Check(now, check.news, furthest=check.furthest) if check else None
+                    self._checks[version] = again or _Check(now)
                     self._actions_due.add(ConfirmElsewhere(version, manifest))
         return waiting
 

@@ -203,6 +203,10 @@ class Store:
             self._stuck[name] = now + RETRY_REMOVAL_S
             for copy in self.usage.copies.values():
                 if copy.stage is Stage.RESERVED:
+                    if event.reason.code is Code.NO_DISK_SPACE and copy_folder(copy.version) == name:
+                        # An overlay has to copy the files that are moved aside for a repair.
+                        lack = copy.room.minus(event.available or Room())
+                        self._attempt(copy.manifest).lack = Room(max(1, lack.bytes))
                     self._count_disk_failure(copy.manifest, event.reason, now)
             self._cramped_until = now + RETRY_FETCH_S
             self.survey()
