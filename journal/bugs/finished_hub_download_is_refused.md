@@ -6,7 +6,7 @@
 
 **Cause.** Weights under a twentieth of the largest were taken for an accessory.
 
-**Fix.** They count if their folder, suffix and first word are the largest's.
+**Fix.** They count if their name differs from the largest's only from a word of size on, such as `base` or `large`.
 
 **Not changed.** The script's second case stops a download and repeats it without the interrupted file. That leaves the same traces as a download
 that failed, so it is still refused. The message now names the file, also in the cache, and says to exclude it. So the script still exits 1.

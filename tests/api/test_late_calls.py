@@ -2,17 +2,23 @@
 
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.api import Http
 from tests.support.clusters import publish
-from weightline.client import Code, WeightlineError
+from weightline.cli.machines import forget
+from weightline.client import Client, Code, WeightlineError
 from weightline.client.controllers import Controllers
+from weightline.controller.api import fleet
+from weightline.records.commands import SetDuty
 from weightline.records.deployments import Deployment, RollLimits
+from weightline.records.keys import refusal_for_time, timed
 from weightline.records.reasons import Reason
 from weightline.records.starts import StartSpec
+from weightline.records.views import MachinesBody
 
 
 @pytest.fixture(scope="module")
@@ -56,6 +62,34 @@ def test_a_client_with_a_wrong_clock_can_make_changes(cluster, monkeypatch, erro
     with cluster.client() as client:
         assert client.scale("skewed", "m:1", 0, drain_s=7).drain_s == 7
         assert client.delete_deployment("skewed") == []
+
+
+def test_the_forget_command_gives_its_key_a_time(monkeypatch):
+    def note(_, call, *__):
+        sent.append(call.headers["Idempotency-Key"])
+        raise WeightlineError(Code.NOT_FOUND, "noted")
+
+    sent = []
+    monkeypatch.setattr(Controllers, "ask", note)
+    monkeypatch.setattr(Client, "from_file", lambda *_, **__: Client("http://127.0.0.1:1", "token"))
+    with pytest.raises(WeightlineError):
+        forget("m0")
+    for key in (sent[-1], f"{sent[-1]}/100"):
+        assert refusal_for_time(key, time.time() + 3600)
+
+
+async def test_only_the_leaders_clock_judges_the_key_of_a_forget():
+    async def confirm(machines, drain_first):
+        await drain_first(machines)
+        return ()
+
+    api = AsyncMock(machine=Mock(), state=Mock(starts_on={}, enrolments={}))
+    api.core.departures.confirm, api.core.catalog.read.return_value, api.core.now = confirm, {}, lambda: 0.0
+    api.core.submit.side_effect = WeightlineError(Code.CATALOG_UNAVAILABLE, "noted")
+    with pytest.raises(WeightlineError):
+        await fleet.forget(api, MachinesBody(("m0",)), timed(100, 9, "key"))
+    command, key = api.core.submit.call_args.args
+    assert isinstance(command, SetDuty) and refusal_for_time(key, 200) and not refusal_for_time(key, 101)
 
 
 def test_a_keys_record_keeps_only_what_the_reply_shows():

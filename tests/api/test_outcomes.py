@@ -109,7 +109,6 @@ async def test_a_forget_that_the_check_of_copies_refuses_uses_up_its_key(is_late
         raise WeightlineError(Code.CONFLICT, "still being checked", "last_copy_unchecked")
 
     api = AsyncMock(machine=Mock(), state=Mock(starts_on={}, enrolments={}))
-    api.core.now = Mock()
     api.core.departures.confirm, api.core.catalog.read.return_value = confirm, {"key": "used"}
     with pytest.raises(WeightlineError):
         await forget(api, MachinesBody(("m0",)), "key")

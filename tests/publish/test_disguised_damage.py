@@ -35,7 +35,15 @@ async def test_cut_weights_are_refused_under_any_name(tmp_path, name, whole):
 
 
 @pytest.mark.parametrize(
-    "names", ["m.gguf.part1of2 m.gguf.part2of2", "m.gguf-split-a m.gguf-split-b", "xaa xab", "m.00 m.01"]
+    "names",
+    [
+        "m.gguf.part1of2 m.gguf.part2of2",
+        "m.gguf-split-a m.gguf-split-b",
+        "xaa xab",
+        "m.gguf.part_1_of_2 m.gguf.part_2_of_2",
+        "m.00.chunk m.01.chunk",
+        "m.00 m.01",
+    ],
 )
 async def test_a_file_that_was_split_into_pieces_is_not_cut_short(tmp_path, names):
     await check(tmp_path, dict(zip(names.split(), (gguf()[:-500], gguf()[-500:]), strict=True)))
@@ -79,6 +87,13 @@ async def test_a_part_of_one_split_model_does_not_complete_another(tmp_path, nam
 )
 async def test_whole_sets_of_parts_pass(tmp_path, names):
     await check(tmp_path, parts(names))
+
+
+async def test_a_gap_among_parts_in_several_folders_can_be_allowed(tmp_path):
+    files = {f"part{number + 1}/m.gguf": gguf(split_no=number, split_count=3) for number in range(2)}
+    await check(tmp_path, files, allow_incomplete=True)
+    with pytest.raises(WeightlineError, match="part 3 is missing"):
+        await check(tmp_path, files)
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from huggingface_hub._local_folder import write_download_metadata
 
-from tests.publish.test_folders import paths
+from tests.publish.test_folders import paths, safetensors
 from tests.publish.test_images import LAYER, images  # noqa: F401
 from tests.publish.test_registry import MANIFEST, published, tar
 from tests.support.origin import write_folder
@@ -74,7 +74,7 @@ async def test_patterns_do_not_silently_drop_a_link_that_may_be_a_folder(origin,
     assert await paths(origin, url, include=["*.bin"], exclude=["b"]) == ["a/w.bin"]
 
 
-@pytest.mark.parametrize(("small", "passes"), [("ggml-base.bin", True), ("mmproj.bin", False)])
+@pytest.mark.parametrize(("small", "passes"), [("ggml-base.bin", True), ("ggml-mmproj.bin", False)])
 async def test_a_small_model_may_be_chosen_from_a_series(origin, tmp_path, small, passes):
     tree = json.dumps({"files": {small: {"size": 1}, "ggml-large.bin": {"size": 100}}}).encode()
     source = write_folder(tmp_path / "m", {small: b"x", ".cache/huggingface/trees/a.json": tree})
@@ -135,3 +135,33 @@ async def test_ranks_of_adapters_and_folds_are_no_parts(origin, tmp_path, names)
 async def test_plain_ranks_of_processes_begin_at_zero_too(origin, tmp_path):
     with pytest.raises(WeightlineError, match=r"'rank0\.pt', which is missing"):
         await paths(origin, write_folder(tmp_path / "m", {f"rank{n}.pt": b"x" for n in (1, 2, 3)}))
+
+
+@pytest.mark.parametrize(
+    ("names", "options"),
+    [
+        ("sft-3epoch-1-of-2.bin", {}),
+        ("esmfold-00001-of-00002.bin", {}),
+        ("sft-epoch-00001-of-00002.bin", {}),
+        ("vae/model.safetensors unet/.tmpAb12Cd", {"include": ["*.safetensors"]}),
+    ],
+)
+async def test_no_exception_covers_missing_weights(origin, tmp_path, names, options):
+    source = write_folder(tmp_path / "m", dict.fromkeys(names.split(), safetensors("a")))
+    with pytest.raises(WeightlineError, match="--allow-incomplete"):
+        await paths(origin, source, **options)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "__0_0.distcp __1_0.distcp __1_1.distcp",
+        "pp_rank_00/t0.pt pp_rank_01/t0.pt pp_rank_01/t1.pt",
+        "m.bin .m.bin.sha256",
+        "m.bin optimizer.pt.tmp",
+    ],
+)
+async def test_what_only_looks_like_a_gap_passes(origin, tmp_path, names):
+    source = write_folder(tmp_path / "m", dict.fromkeys(names.split(), b"x"))
+    os.utime(f"{source}/{names.split()[-1]}", (0, time.time() + 60))
+    assert await paths(origin, source, exclude=["*.tmp"])

@@ -20,6 +20,7 @@ STATUS_TIMEOUT_S = 4.0
 DRAIN_POLL_S = 0.25
 DRAIN_REMINDER_S = 10.0
 CONFIRM_S = 6.0
+"""A check of last copies stays with one controller this long, since each other would read the origin too."""
 CONFIRM_POLL_S = 1.0
 
 
@@ -106,7 +107,7 @@ def forget(*machines: str, cluster: ClusterOption = None, json: JsonOption = Fal
     """Remove machines that have no live starts, and revoke their credentials."""
     _require_names("forget", machines)
     client = Client.from_file(cluster)
-    _until_confirmed(lambda: _post(client, "forget", machines), ("last_copy_unchecked",))
+    _until_confirmed(lambda: client.manage("forget", machines, hedge_s=CONFIRM_S), ("last_copy_unchecked",))
     if json:
         print_json({"forgotten": machines})
     else:
@@ -162,7 +163,9 @@ def _await_last_copies(client: Client, names: tuple[str, ...]) -> None:
         for name in names:
             _require_draining(client.get_machine(name))
         try:
-            _post(client, "confirm-copies", names)
+            client.call(
+                "POST", "/v1/fleet/confirm-copies", Page[MachineView], MachinesBody(names), hedge_s=CONFIRM_S
+            )
         except WeightlineError as error:
             if error.reason.code is not Code.NOT_FOUND:
                 raise
@@ -172,16 +175,12 @@ def _await_last_copies(client: Client, names: tuple[str, ...]) -> None:
     _until_confirmed(confirm, ("last_copy", "last_copy_unchecked"))
 
 
-def _post(client: Client, action: str, names: tuple[str, ...]) -> None:
-    """It stays with one controller, since each other one would read the origin too."""
-    client.call("POST", f"/v1/fleet/{action}", Page[MachineView], MachinesBody(names), hedge_s=CONFIRM_S)
-
-
-def _until_confirmed(call: Callable[[], None], passing_causes: tuple[str, ...]) -> None:
+def _until_confirmed(call: Callable[[], object], passing_causes: tuple[str, ...]) -> None:
     remind_at = 0.0
     while True:
         try:
-            return call()
+            call()
+            return
         except WeightlineError as error:
             if error.reason.cause not in passing_causes:
                 raise

@@ -339,10 +339,14 @@ class Client:
     def get_machine(self, name: str) -> views.MachineView:
         return self.call("GET", f"/v1/machines/{_segment(name)}", views.MachineView)
 
-    def manage(self, action: MachineAction, machines: str | Iterable[str]) -> list[views.MachineView]:
+    def manage(
+        self, action: MachineAction, machines: str | Iterable[str], *, hedge_s: float = HEDGE_S
+    ) -> list[views.MachineView]:
         """Returns those of the machines that still exist afterwards."""
         body = views.MachinesBody((machines,) if isinstance(machines, str) else tuple(machines))
-        return self._change("POST", f"/v1/fleet/{action}", Page[views.MachineView], body).items
+        return self._change(
+            "POST", f"/v1/fleet/{action}", Page[views.MachineView], body, hedge_s=hedge_s
+        ).items
 
     def join_token(self, valid_s: float = DAY_S) -> JoinToken:
         """Makes a token with which any number of machines can enrol for that long."""
@@ -390,13 +394,19 @@ class Client:
             raise WeightlineError(Code.BAD_CONFIG, message) from None
 
     def _change(
-        self, method: str, path: str, reply: type[Reply], body: object = None, if_match: str | None = None
+        self,
+        method: str,
+        path: str,
+        reply: type[Reply],
+        body: object = None,
+        if_match: str | None = None,
+        hedge_s: float = HEDGE_S,
     ) -> Reply:
         """A call that could undo a later one, or be undone by an earlier one."""
         self._given_up.settle()
         return self._given_up.make(
             lambda key, limit_s: self.call(
-                method, path, reply, body, timeout_s=limit_s, if_match=if_match, key=key
+                method, path, reply, body, timeout_s=limit_s, hedge_s=hedge_s, if_match=if_match, key=key
             ),
             self._timeout_s,
         )

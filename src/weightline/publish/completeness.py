@@ -11,17 +11,17 @@ from weightline.records.names import shown
 
 _OF_TOTAL = re.compile(r"(.*\D|)(\d+)([-_. ]?of[-_. ]?)(\d+)(\D.*|)", re.IGNORECASE)
 """As in model-00001-of-00003.safetensors, variables.data-00000-of-00002 and model.gguf.part1of3."""
-_NO_PARTS = re.compile(r"(fold|epoch|step)[-_. ]?$", re.IGNORECASE)
-"""Each of these is a whole model."""
+_NO_PARTS = re.compile(r"(?<![a-z\d])(fold|epoch|step)[-_. ]?\d+[-_. ]?of[-_. ]?[1-9]", re.IGNORECASE)
+"""Each of these is a whole model. Shards have a padded total."""
 _HASH = re.compile(r"[a-z\d]{32,}", re.IGNORECASE)
 """Compile caches name files by such hashes, which can hold something like 3of63 by chance."""
 _NUMBER = re.compile(
     r"(?:consolidated|rank|shard|part|split|chunk)[-_.]?(\d+)|\.(\d{3})$|__(\d+)_\d+\.distcp$", re.IGNORECASE
 )
 """As in consolidated.01.pth, mp_rank_01_model_states.pt, model.gguf.002 and __1_0.distcp."""
-_RANKS = ("consolidated.", "mp_rank_", "pp_rank_", "model-rank-", "__")
+_RANKS = ("mp_rank_", "pp_rank_", "model-rank-", "__")
 """What stands before a number that counts processes, from 0."""
-_FIRST_PIECE = re.compile(r"(.*?)([01aA])(of\d+|)")
+_FIRST_PIECE = re.compile(r"[01](?!\d)|[aA]$")
 """As in model.gguf.part1of3, model.gguf.001 and model.gguf-split-a, whose pieces `cat` joins."""
 _DOCUMENTS = (".md", ".txt", ".pdf", ".png", ".jpg", ".jpeg", ".svg")
 _UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".part", ".partial", ".tmp")
@@ -71,9 +71,9 @@ class Completeness:
         """A file that seems broken may be the first of several pieces, of which only it has a header."""
         for path, content in contents.items():
             if content.doubt:
-                found = _FIRST_PIECE.fullmatch(path)
-                second = found and found[1] + chr(ord(found[2]) + 1) + found[3]
-                if second not in self._sizes or second in contents:
+                counters = _FIRST_PIECE.finditer(path, path.rfind("/") + 1)
+                seconds = (path[: at.start()] + chr(ord(at[0]) + 1) + path[at.end() :] for at in counters)
+                if not any(second in self._sizes and second not in contents for second in seconds):
                     yield path, content.doubt
 
     def of_names(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
@@ -96,29 +96,41 @@ class Completeness:
                     numbered[path[:start], path[end:]][int(path[start:end])] = path
         for (before, after, total), parts in totalled.items():
             first = 0 if 0 in parts else 1
-            is_series = max(parts) <= total and not _NO_PARTS.search(before)
+            is_series = max(parts) <= total and not _NO_PARTS.search(posixpath.basename(parts[max(parts)]))
             if is_series and (missing := _first_missing(parts, first)) < first + total:
                 yield from self._gap(before, after, parts, missing)
+        yield from self._of_numbered(numbered)
+
+    def _of_numbered(self, numbered: Mapping[tuple[str, str], dict[int, str]]) -> Iterator[tuple[str, str]]:
+        """The series are given by what stands before and after the number."""
+        numbers_after: defaultdict[str, set[int]] = defaultdict(set)
+        for (before, _), parts in numbered.items():
+            numbers_after[before].update(parts)
         for (before, after), parts in numbered.items():
-            are_ranks = before.endswith(_RANKS)
-            may_be_ranks = before.lower().rstrip("-_.").endswith("rank")
-            if may_be_ranks and not are_ranks and all(number.bit_count() == 1 for number in parts):
-                continue  # Adapters are named rank2 and rank4.
-            first = 0 if 0 in parts or are_ranks or may_be_ranks else 1
             # Numbers that lie far apart are no series.
-            is_series = are_ranks or (len(parts) > 1 and 2 * len(parts) >= max(parts))
-            if is_series and (missing := _first_missing(parts, first)) < max(parts):
+            is_series = len(parts) > 1 and 2 * len(parts) >= max(parts)
+            present, first = set(parts), 0 if 0 in parts else 1
+            if before.endswith("consolidated."):
+                is_series, first = True, 0
+            elif before.endswith(_RANKS):
+                # Ranks may have different files, but each has some.
+                present = present | (numbers_after[before] & {0}) if is_series else numbers_after[before]
+                is_series, first = True, 0
+            elif before.lower().rstrip("-_.").endswith("rank"):
+                # Adapters are named rank2 and rank4.
+                is_series, first = is_series and any(number.bit_count() != 1 for number in parts), 0
+            if is_series and (missing := _first_missing(present, first)) < max(parts):
                 yield from self._gap(before, after, parts, missing)
 
     def of_downloads(
-        self, weights: tuple[str, ...], wants: Callable[[str], bool]
+        self, weights: tuple[str, ...], awaits: Callable[[str, str], bool]
     ) -> Iterator[tuple[str, str]]:
         for path in sorted({*self._sizes, *self._left_out}):
             stem, suffix = posixpath.splitext(_RANDOM_SUFFIX.sub(".partial", path))
             # aria2 gives the file its name and its full size at once, and keeps its progress beside it.
             taken = path in self._sizes or (suffix == ".aria2" and stem in self._sizes)
             is_part = suffix in _UNFINISHED and (whole := stem.rstrip("_")).lower().endswith(weights)
-            if is_part and (taken or (whole not in self._sizes and wants(whole))):
+            if is_part and (taken or (whole not in self._sizes and awaits(path, whole))):
                 yield path, "shows that a download is unfinished"
 
     def _gap(self, before: str, after: str, parts: dict[int, str], number: int) -> Iterator[tuple[str, str]]:
@@ -154,7 +166,7 @@ def _sets_of_parts(numbers: Mapping[str, int], total: int) -> Iterator[list[str]
         for (before, _, first), members in series.items():
             places[len(re.findall(r"\d+", before)), first].update(members)
         if any(members.issuperset(paths) for members in places.values()):
-            yield max((members for members in series.values() if members[0] in paths), key=len)
+            yield max((members for members in series.values() if not set(members).isdisjoint(paths)), key=len)
         else:
             yield paths
 

@@ -54,9 +54,9 @@ async def inspect(
     files: Sequence[SourceFile],
     left_out: Collection[str],
     allow_incomplete: bool = False,
-    wants: Callable[[str], bool] = lambda _: False,
+    awaits: Callable[[str, str], bool] = lambda *_: False,
 ) -> None:
-    """`wants` says whether the patterns would take a file that is not there yet."""
+    """`awaits` is given a download's part and its final name, and says whether the patterns ask for it."""
     gaps = await source.unfinished(files)
     if not allow_incomplete:
         _refuse(gaps)
@@ -75,9 +75,9 @@ async def inspect(
         if _INDEX.search(file.path) and file.bytes <= MAX_HEADER_BYTES:
             (text,) = await source.read_whole([file])
             gaps += completeness.of_index(file.path, _shards_in(file.path, bytes(text), contents))
-    gaps += completeness.of_downloads(WEIGHTS, wants)
-    gaps += completeness.of_names(WEIGHTS)
-    gaps += completeness.of_headers(contents)
+    gaps += completeness.of_downloads(WEIGHTS, awaits)
+    in_headers = list(completeness.of_headers(contents))
+    gaps += [*completeness.of_names(WEIGHTS), *in_headers]
     gaps += completeness.of_doubts(contents)
     if not allow_incomplete:
         _refuse(gaps)

@@ -72,7 +72,11 @@ async def upload(
             # A saved version is not inspected again: whatever it holds, it must stay possible to repair it.
             visible = {file.path for file in listed if not selection.hidden_at(file.path)}
             await inspect(
-                opened, files, visible - {file.path for file in files}, allow_incomplete, selection.wants
+                opened,
+                files,
+                visible - {file.path for file in files},
+                allow_incomplete,
+                lambda part, whole: selection.wants(whole) and not selection.excludes(part),
             )
         if in_place:
             # Fails early on a source that has no links.

@@ -12,8 +12,8 @@ OUT_OF_TIME = "out_of_time"
 AHEAD_S = 1.0
 """How far a caller's clock may be ahead of the leader's before it has to correct for that."""
 
-_TIMED = re.compile(r"valid:(\d{1,15})-(\d{1,15}):[^/]*")
-"""The later slices of a large call add `/NUMBER`, and go on after its time."""
+_TIMED = re.compile(r"valid:(\d{1,15})-(\d{1,15}):.*")
+"""It also fits the keys of a call's steps, which begin with the call's."""
 _TOLD = re.compile(r"the cluster's time is (\d+\.\d+)")
 
 

@@ -200,3 +200,33 @@ def test_a_deployment_that_waits_for_other_machines_makes_no_roll_close_one(fail
     for _ in range(40):
         fleet.run(1)
         assert not chat(fleet).room_due
+
+
+@pytest.mark.parametrize("at_fault", ["gpu", "release"])
+@pytest.mark.parametrize(("replicas", "machines"), [(1, 1), (4, 3)])
+def test_the_replica_of_a_trial_is_not_relied_on(replicas, machines, at_fault):
+    fleet = deployed(1 if replicas == 1 else 2, replicas, gpus=2, max_surge=1)
+    if machines == 3:
+        fleet.join("m2")
+    old = {start.name for start in fleet.running()}
+    fleet.breaks = lambda start: (
+        start.name not in old
+        and fleet.age_s(start) > 1
+        and (at_fault == "gpu" or start.spec.version == "a:2")
+    )
+    change(fleet, version="a:2")
+    while not (chat(fleet).halted or fleet.elapsed_s > 60):
+        assert old <= {start.name for start in fleet.running()}
+        fleet.run(0.25)
+    assert chat(fleet).halted == (at_fault == "release")
+
+
+@pytest.mark.parametrize("surge", [0, 1])
+def test_a_roll_that_may_dip_keeps_the_rest_spread(surge):
+    fleet = deployed(2, 4, gpus=8, max_surge=surge, max_unavailable=2)
+    fleet.loads = lambda start: fleet.age_s(start) < 10
+    change(fleet, version="a:2")
+    for _ in range(300):
+        fleet.run(0.25)
+        assert len({start.machine for start in fleet.running()}) == 2
+    assert len(fleet.running("a:2")) == 4

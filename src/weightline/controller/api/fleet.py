@@ -11,6 +11,7 @@ from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.refusals import final_under, refuse_if_used
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
+from weightline.origin.layout import new_id
 from weightline.policy.scheduler.machines import check_idle
 from weightline.records import views
 from weightline.records.commands import DeclareDead, ForgetMachines, SetDuty
@@ -85,7 +86,7 @@ async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineV
         # With an unknown machine among them, nothing may change.
         for name in {*body.machines} - api.state.enrolments.keys():
             api.machine(name)
-        await api.core.submit(SetDuty(names, Duty.DRAINING))
+        await api.core.submit(SetDuty(names, Duty.DRAINING), key and f"{key}/{new_id()}")
 
     relying_on: tuple[str, ...] = ()
     async with final_under(api, key):

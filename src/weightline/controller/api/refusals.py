@@ -6,7 +6,6 @@ from contextlib import asynccontextmanager
 from weightline.controller.api.context import Api
 from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.records.commands import StopStarts
-from weightline.records.keys import refusal_for_time
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Request
 
@@ -26,8 +25,6 @@ async def use_up(api: Api, key: str) -> bool:
 
 async def refuse_if_used(api: Api, key: str | None) -> None:
     """For a step that a call takes before its command, and that a late copy of it must not take."""
-    if key is not None and refusal_for_time(key, api.core.now()):
-        await use_up(api, key)
     if key is not None and await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key]):
         raise WeightlineError(Code.KEY_CONFLICT, "this key was already used; choose a new key")
 

@@ -23,7 +23,9 @@ from weightline.records.reasons import Code, WeightlineError
 
 _BOOKKEEPING = ("/.git", "/.cache/huggingface")
 """Never part of a model. A clone's .git holds every weight again, and may hold a token."""
-_HIDDEN_PART = re.compile(r"\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.[A-Za-z\d]{6}")
+_HIDDEN_PART = re.compile(
+    r"\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.(?!sha\d{3}|md5sum|blake3|backup)[A-Za-z\d]{6}"
+)
 """How AzCopy and rsync call a file until it is whole."""
 _NAMELESS_PART = re.compile(r"\.tmp[A-Za-z\d]{6}")
 """How the safetensors library does."""
@@ -86,8 +88,11 @@ class Folder(Source):
             if found := _HIDDEN_PART.fullmatch(name):
                 wholes[file.path] = posixpath.join(folder, found[1] or found[2])
             elif _NAMELESS_PART.fullmatch(name) and any(
-                posixpath.dirname(other.path) == folder and self._selection.wants(other.path)
-                for other in self._listed
+                posixpath.dirname(path) == folder and self._selection.wants(path)
+                for path in (
+                    posixpath.join(folder, "model.safetensors"),
+                    *(other.path for other in self._listed),
+                )
             ):
                 yield file.path, "shows that a save is unfinished; if it is left over, delete or exclude it"
         written_ns = {file.path: file.touched for file in self._listed}

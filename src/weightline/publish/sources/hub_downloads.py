@@ -22,6 +22,7 @@ _IF_UNWANTED = " (exclude it if it is not wanted)"
 _MISSING = "is missing, since its download from the hub has not finished" + _IF_UNWANTED
 _NOT_DOWNLOADED = "is in the hub's repository, but no weights of its kind were downloaded" + _IF_UNWANTED
 _TRAINERS_STATE = re.compile(r"(^|/)(training_args|optimizer|scheduler|scaler|rng_state)[^/]*$")
+_SIZE = re.compile(r"\b(tiny|base|small|medium|large)\b.*")
 _LEAST_SHARE = 1 / 20
 """Of the largest weights. The smallest quantisation is more, and a pooling layer is less."""
 
@@ -157,7 +158,7 @@ def _without_weights(
 def _series(path: str) -> tuple[str, str, str]:
     """What the sizes of one model have in common, such as ggml-base.bin and ggml-large.bin."""
     folder, name = posixpath.split(path)
-    return folder, name.partition("-")[0], posixpath.splitext(name)[1]
+    return folder, _SIZE.sub("", name), posixpath.splitext(name)[1]
 
 
 def _is_weights(path: str) -> bool:

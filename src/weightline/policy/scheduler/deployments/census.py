@@ -118,7 +118,9 @@ class Census:
 
     @property
     def serving_old(self) -> list[Start]:
-        return [start for start in self.old if self.condition(start) <= Condition.SERVING]
+        """Not the replica of a trial, which runs where servers may not last, and must not be stopped."""
+        tried = self._deployment.trial and self._deployment.trial.replica
+        return [s for s in self.old if self.condition(s) <= Condition.SERVING and s.name != tried]
 
     @property
     def staying_old(self) -> list[Start]:

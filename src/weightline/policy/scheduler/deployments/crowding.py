@@ -8,7 +8,7 @@ from weightline.records.starts import Start
 
 
 def crowding(
-    candidates: Sequence[Start], others: Sequence[Start], count: int, machines: Mapping[str, Machine]
+    candidates: Sequence[Start], serving: Sequence[Start], count: int, machines: Mapping[str, Machine]
 ) -> list[Start]:
     """The first candidates whose machine, and then those whose rack, has over half of `count` replicas."""
 
@@ -16,7 +16,7 @@ def crowding(
         machine = machines.get(start.machine or "")
         return f"machine {start.machine}", f"rack {machine.spec.rack if machine else ''}"
 
-    held = Counter(place for start in (*candidates, *others) for place in places(start))
+    held = Counter(place for start in serving for place in places(start))
     chosen: dict[str, Start] = {}
     for level in range(2):
         for start in candidates:

@@ -134,7 +134,7 @@ class Rollout:
         """Stops the old replicas without which the count is met, and those that will never be of use."""
         census, deployment = self._census, self._deployment
         spare = census.available - deployment.replicas
-        for start in self._serving_old_by_spread()[:spare] if spare > 0 else ():
+        for start in self._serving_old_by_spread(deployment.replicas)[:spare] if spare > 0 else ():
             self._stop(start, census.old)
         short = deployment.replicas - census.available + sum(map(census.is_evicted, census.serving_old))
         replaced = census.proven >= deployment.replicas
@@ -154,21 +154,24 @@ class Rollout:
             if not census.is_wanted(start) or not (deployment.replicas or census.is_spared(start)):
                 self._stop(start, census.absent)
 
-    def _serving_old_by_spread(self) -> list[Start]:
-        """Those that crowd a machine or rack come first, unless the target needs several on one to go."""
-        census, slots = self._census, self._context.planner.slots
+    def _serving_old_by_spread(self, staying: int) -> list[Start]:
+        """The old replicas in the order in which to stop them until `staying` replicas serve."""
         order = [start for group in self._serving_old_by_machine() for start in group]
+        first = (*filter(self._census.is_evicted, order), *self._crowding(order, staying))
+        return list({start.name: start for start in (*first, *order)}.values())
+
+    def _crowding(self, candidates: list[Start], staying: int) -> list[Start]:
+        """Those that crowd a machine or rack. None if the target needs several on one machine to go."""
+        census, slots = self._census, self._context.planner.slots
         if self._missing > 0 and any(
             not slots(self.target, machine, group[:1]) and slots(self.target, machine, group)
-            for machine, group in by_machine(order).items()
+            for machine, group in by_machine(census.serving_old).items()
         ):
-            return order
+            return []
         new = [start for start in census.current if census.condition(start) is Condition.PROVEN]
-        staying = [start for start in order if not census.is_evicted(start)]
-        first = crowding(staying, new, self._deployment.replicas, self._cache.state.machines)
-        return list(
-            {start.name: start for start in (*filter(census.is_evicted, order), *first, *order)}.values()
-        )
+        serving = [start for start in (*new, *census.serving_old) if not census.is_evicted(start)]
+        candidates = [start for start in candidates if not census.is_evicted(start)]
+        return crowding(candidates, serving, staying, self._cache.state.machines)
 
     def _serving_old_by_machine(self) -> list[list[Start]]:
         """The old replicas in the order in which to stop them.
@@ -315,10 +318,26 @@ class Rollout:
         if any(start.state is State.QUEUED and start not in census.old for start in starting):
             self._start_target()
         if budget > 0:
-            budget = self._clear(self._serving_old_by_machine(), budget)
+            budget = self._clear_serving(budget)
         if refusal is None and budget > 0 and not self._is_under_way() and census.serving_old:
             # Only `max_surge` is in the way, so stopping any replica lets a new one start elsewhere.
-            self._stop(self._serving_old_by_machine()[0][0], census.old)
+            self._stop(self._serving_old_by_spread(census.available - 1)[0], census.old)
+
+    def _clear_serving(self, budget: int) -> int:
+        """Begins with those that crowd a machine or rack, and waits for them to get the new version."""
+        census, slots = self._census, self._context.planner.slots
+        useful = [
+            start
+            for group in self._serving_old_by_machine()
+            if slots(self.target, group[0].machine or "", group[:1])
+            for start in group
+        ]
+        staying = census.available - min(budget, self._missing)
+        drains = any(map(census.is_evicted, census.serving_old))
+        first = [] if drains else self._crowding(useful, staying)[:budget]
+        budget = self._clear(([start] for start in first), budget)
+        cold = sum(not self._is_warm(start) for start in first)
+        return cold + self._clear(self._serving_old_by_machine(), budget - cold)
 
     def _clear(self, groups: Iterable[list[Start]], budget: int) -> int:
         """Stops old replicas, one machine's after another's. Returns what is left of the budget."""
