@@ -54,13 +54,16 @@ async def test_a_root_server_gets_no_secret_that_comes_while_its_keeper_is_slow(
         assert await agent.output(start) == "open\nready\n"
 
 
-@pytest.mark.parametrize("place", ["a mount", "shared memory"])
+@pytest.mark.parametrize("place", ["a mount", "a mount that is being taken away", "shared memory"])
 def test_the_old_secret_stays_out_of_reach_when_its_cover_goes(home, place):
-    """A mount of a replaced file goes on showing it. The keeper only vets here, and covers nothing again."""
+    """A mount of a replaced file goes on showing it. The keeper covers it late, or not at all."""
     program = """
 import _thread, os, sys
-from weightline.agent.launcher import confinement, vetting
-store, key = sys.argv[1:]
+from weightline.agent.launcher import confinement, hiding, vetting
+store, key, place = sys.argv[1:]
+if "taken away" in place:
+    path_of = vetting._path_of
+    vetting._path_of = lambda file: hiding.hide([key], "/nowhere") or path_of(file)
 confinement.begin_pid_namespace()
 if child := os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
@@ -77,7 +80,7 @@ os._exit(0)
     if place == "shared memory":
         key = source = Path("/dev/shm", home.name)
     source.write_text("old secret\n")
-    set_up = f'mount --bind {source} {key}; exec "$@"' if place == "a mount" else 'exec "$@"'
+    set_up = f'mount --bind {source} {key}; exec "$@"' if "mount" in place else 'exec "$@"'
     command = [
         "unshare",
         "--mount",
@@ -92,7 +95,7 @@ os._exit(0)
         key,
     ]
     try:
-        server = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        server = subprocess.Popen([*command, place], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         assert server.stdout.readline() == "begun\n"
         rotate(source)
         assert server.communicate("\n")[0] == ""
@@ -135,6 +138,19 @@ def test_an_ordinary_users_server_renames_between_the_neighbours_of_a_hidden_fol
         os.chown(home / "etc" / name, NOBODY, NOBODY)
     confined(home, NOBODY, "touch etc/drafts/file; ln etc/drafts/file etc/output").communicate()
     assert (home / "etc/output/file").exists()
+
+
+async def test_a_server_lets_go_of_a_large_file_that_is_deleted_in_a_frozen_folder(home):
+    (link := home / "etc/link").symlink_to("key")
+    (home / "etc/download").write_bytes(bytes(2_000_000))
+    script = f"cd {home}; touch begun; while [ -s etc/download ]; do sleep 0.01; done; cat etc/public"
+    async with launcher(home, {"r": shell(script)}, hide=[str(link)]) as agent:
+        start = agent.launch("r")
+        await until((home / "begun").exists)
+        for name in ("public", "download"):
+            (home / "etc" / name).unlink()
+        await agent.next(start, ServerReady)
+        assert await agent.output(start) == "open\nready\n"
 
 
 def thread_state(pid: int, thread: int) -> str:

@@ -146,6 +146,7 @@ def keep_hidden(machine: int, store: str, hidden: list[str]) -> None:
             time.sleep(_RETRY_S)
             continue
         _drop_deleted_shared_memory()
+        hiding.drop_deleted(machine)
         changes.wait()
 
 

@@ -22,6 +22,7 @@ _MOST_FROZEN_ENTRIES = 1000
 """Each takes a mount."""
 _NEVER_FROZEN = {"/dev", "/dev/shm"}
 """Devices come and go, and each server has a /dev/shm of its own already."""
+_SMALL_BYTES = 1 << 20
 _TRIES = 20
 _MOST_LINKS = 40
 _LOOK_EVERY_MS = 1000
@@ -77,6 +78,24 @@ def forestall(paths: list[str], spared: str, vetting: Vetting | None, private_by
                     f"that the agent's user can list, and that has at most {_MOST_FROZEN_ENTRIES} entries"
                 )
         _freeze(folder, files, private_bytes)
+
+
+def drop_deleted(machine: int) -> None:
+    """A frozen folder's mounts would keep the blocks of deleted files for as long as the server runs.
+
+    Small files stay, since whoever deleted one, such as /etc/hosts, may be about to write it again.
+    """
+    table = mounting.mounts()
+    frozen = {mount.id for mount in table if mount.source == _FROZEN}
+    for mount in table:
+        if mount.parent in frozen and mount.root.endswith("//deleted"):
+            try:
+                is_gone = not os.path.lexists(f"/proc/self/fd/{machine}{mount.point}")
+                if is_gone and os.stat(mount.point).st_size >= _SMALL_BYTES:
+                    mounting.detach(mount.point)
+                    os.unlink(mount.point)  # In a read-only folder, an entry that cannot be opened stays.
+            except OSError:
+                continue
 
 
 def disk_devices() -> list[str]:

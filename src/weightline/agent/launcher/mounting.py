@@ -52,7 +52,7 @@ def bind_entries(below: int, folder: str, left_out: "set[str]") -> None:
             if entry.is_symlink():
                 os.symlink(os.readlink(entry.name, dir_fd=below), path)
                 continue
-            (os.mkdir if entry.is_dir() else os.mknod)(path)
+            (os.mkdir if entry.is_dir() else os.mknod)(path, 0o700 * entry.is_dir())
             mount(f"/proc/self/fd/{below}/{entry.name}", path, None, BIND | REC)
         except (FileNotFoundError, PermissionError):
             continue  # Its owner has just deleted it, or the server could not have used it either.

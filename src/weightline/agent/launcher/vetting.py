@@ -60,7 +60,9 @@ class Vetting:
                 if error.errno in (errno.EBADF, errno.EINVAL):
                     raise
                 continue  # The kernel could not open the file for this process, and has refused the server.
-            verdict = _DENY if _path_of(file := event[_FILE_WORD]) in hidden else _ALLOW
+            # A file is at "/" only if it was a mount of its own, and has just been taken away as hidden.
+            path = _path_of(file := event[_FILE_WORD])
+            verdict = _DENY if path == "/" or path in hidden else _ALLOW
             # Neither result matters: the opener may have been killed, and a close reports others' errors.
             libc.write(self._events, (ctypes.c_int32 * 2)(file, verdict), 8)
             libc.close(file)
