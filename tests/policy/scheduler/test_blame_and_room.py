@@ -230,3 +230,26 @@ def test_a_roll_that_may_dip_keeps_the_rest_spread(surge):
         fleet.run(0.25)
         assert len({start.machine for start in fleet.running()}) == 2
     assert len(fleet.running("a:2")) == 4
+
+
+def test_a_long_trial_does_not_hold_up_a_higher_count():
+    fleet = deployed(1, 1, gpus=8)
+    change(fleet, version="a:2")
+    fleet.breaks = lambda start: start.spec.version == "a:2" and fleet.age_s(start) > 70
+    fleet.run(230)
+    assert chat(fleet).trial
+    change(fleet, replicas=6)
+    fleet.run(5)
+    assert len(fleet.running()) == 6
+
+
+@pytest.mark.xfail(
+    strict=True, reason="two_machines_kill_ready_servers: no trial is held, as it would prolong an outage"
+)
+def test_two_machines_that_kill_ready_servers_roll_no_release_back():
+    fleet = deployed(2, 2, gpus=2)
+    change(fleet, version="a:2")
+    fleet.run(30)
+    fleet.breaks = lambda start: start.state is State.RUNNING and fleet.age_s(start) > 5
+    fleet.run(60)
+    assert not chat(fleet).halted

@@ -22,8 +22,6 @@ STEADY_AFTER_S = 600.0
 ROUNDS_TO_SAY_SO = 4
 MACHINES_REMEMBERED = 32
 TRIAL_MARGIN_S = 3.0
-LONGEST_SHARED_TRIAL_S = 60.0
-"""Nothing else is started during a trial, so only a deployment of one replica can afford a longer one."""
 
 _SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 _MACHINE_FAULTS = (Code.MACHINE_RESTARTED, Code.MACHINE_SILENT, Code.MACHINE_DEAD)
@@ -216,7 +214,7 @@ class Failures:
             if start.running_at is None
             else min(1.5 * ran_s + TRIAL_MARGIN_S, STEADY_AFTER_S - TRIAL_MARGIN_S)
         )
-        affordable = lasts_s <= LONGEST_SHARED_TRIAL_S or deployment.replicas == 1
+        affordable = trial.can_afford(deployment, lasts_s)
         if start.machine and (not lasts_s or (len(deployment.failed_on) == 1 and affordable)):
             return replace(deployment, trial=deployment.trial or Trial(start.machine, lasts_s=lasts_s))
         return trial.rolled_back(deployment)

@@ -14,6 +14,13 @@ from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, State
 
+LONGEST_SHARED_TRIAL_S = 60.0
+"""Nothing else is started during a trial, so only a deployment of one replica can afford a longer one."""
+
+
+def can_afford(deployment: Deployment, lasts_s: float) -> bool:
+    return lasts_s <= LONGEST_SHARED_TRIAL_S or deployment.replicas == 1
+
 
 def afresh(deployment: Deployment) -> Deployment:
     return replace(deployment, failures=0, crashes=0, rounds=0, failed_on={}, trial=None)
@@ -45,6 +52,8 @@ def conduct(
     on_duty = machine.duty is Duty.ACTIVE and not (machine.dead or machine.set_aside_until)
     if not on_duty or context.liveness.is_silent(machine.name):
         return _acquitted(deployment)
+    if not can_afford(deployment, trial.lasts_s):
+        return rolled_back(deployment)
     replicas = state.starts_of_deployment[deployment.name]
     if tried := replicas.get(trial.replica or ""):
         if tried.machine != machine.name:

@@ -1,0 +1,15 @@
+# A long trial held up a higher count
+
+**Found by** a model that tested the fix of `three_broken_machines_roll_back.md`, which caused it.
+
+**How it showed.** A lone replica's trial was to last 108 s. The count was raised to 6, and nothing was started until it ended.
+
+**Cause.** Only a deployment of one replica may have a trial of over a minute, but that was checked only when it began.
+
+**Fix.** It is checked at each pass. A trial that can no longer be afforded ends in a rollback, like one that could not be held.
+
+**Test.** `test_a_long_trial_does_not_hold_up_a_higher_count` in `tests/policy/scheduler/test_blame_and_room.py`.
+
+**Cost.** The machine may have been at fault. A shorter trial still holds a higher count up, for at most a minute and a load.
+
+**Scripts.** `long_trial_holds_up_a_higher_count`.
