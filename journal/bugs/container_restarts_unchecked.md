@@ -21,9 +21,13 @@ The driver now makes such notes from the agent's list.
 A tester then found that a Pod which was being held during a rollback to 0.5.0 stayed barred for good. A driver that stops now puts the file back, unless it knows
 that the copy is damaged (`test_a_driver_that_stops_leaves_only_a_damaged_copy_barred`).
 
+Two more finds followed. A held Pod outlived its deletion by up to 45 s, so the driver now lets go once the Pod is deleted (`test_a_pod_whose_container_is_held_can_be_deleted`).
+And an agent could not restart while the API server was away, which now held containers too, so it uses its saved rack (`test_a_node_that_has_a_rack_starts_without_the_api_server`).
+
 **Still open.** While the driver is dead, or frozen for 45 s, a container starts unchecked, and is only evicted afterwards. Closing the
 barrier whenever the driver stops would cover an orderly stop, but after an uninstall or a downgrade no container could ever restart.
-A container with its own `/etc/hosts` is not held.
+A container with its own `/etc/hosts` is not held, and nor is any while another keeps that file open for writing (`open_hosts_file_ends_the_hold`).
+Giving the path a new file would mend the second, but could copy it halfway through the kubelet's own write, and was not tried.
 
 **Rejected on paper.** With `requiresRepublish` the kubelet calls again, but as far as we know it does not wait for the answer before a
 restart. fanotify's permission events need the host's `CAP_SYS_ADMIN`, so the confined kubelet could not test them, and they too end with their
@@ -36,4 +40,4 @@ A FUSE mount beneath the copy could hold the runtime, at the price of a file sys
 **Cost.** Each container's start, a sidecar's too, waits for the agent and a check, which is a full read of a copy that is not resident. The fix rests on
 how the kubelet writes a file, which Kubernetes does not promise. After an upgrade each running Pod's copies are read once.
 
-**Scripts.** `pod_from_before_the_upgrade_is_never_adopted`, `rollback_leaves_a_pod_barred_for_good`.
+**Scripts.** `pod_from_before_the_upgrade_is_never_adopted`, `rollback_leaves_a_pod_barred_for_good`, `held_pod_cannot_be_deleted_for_45_s`, `restarts_wait_for_the_api_server`.

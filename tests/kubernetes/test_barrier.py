@@ -36,6 +36,21 @@ async def test_each_start_is_held_until_the_barrier_opens(barrier: Barrier, tmp_
     barrier.release()
 
 
+@pytest.mark.xfail(strict=True, reason="open_hosts_file_ends_the_hold: no lease can be taken on it")
+async def test_a_start_is_held_while_a_container_keeps_the_file_open(
+    barrier: Barrier, tmp_path: Path
+) -> None:
+    barrier.release()
+    with (tmp_path / "etc-hosts").open("a"):
+        await barrier.open()
+        creating = asyncio.create_task(asyncio.to_thread(create_container, tmp_path))
+        await barrier.next_start()
+        was_held = barrier.is_awaited
+        barrier.release()
+        await creating
+    assert was_held
+
+
 async def test_a_closed_barrier_outlasts_its_lease_and_its_driver(barrier: Barrier, tmp_path: Path) -> None:
     mounted = (tmp_path / "etc-hosts").stat().st_ino
     creating = asyncio.create_task(asyncio.to_thread(create_container, tmp_path))

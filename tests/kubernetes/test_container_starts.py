@@ -92,6 +92,23 @@ def test_a_restart_waits_for_the_agent_and_says_so_but_needs_no_controller(site:
         site.cluster.await_ready(NODE)
 
 
+def test_a_pod_whose_container_is_held_can_be_deleted(site: Installation) -> None:
+    containers = [
+        container_pod(name, "ok/held:1")["containers"][0] | {"name": name} for name in ("held", "aid")
+    ]
+    run_pod(site, "held", containers=containers)
+    eventually(lambda: site.node.processes("aid"))
+    (agent,) = site.node.processes("node-agent")
+    agent.suspend()
+    try:
+        crash(site, "held")
+        await_shown(site, "held", "agent of this node is away")
+        site.plane.kubectl("delete", "pod", "held", "--wait=false")
+        eventually(lambda: not site.node.processes("aid"), 25)
+    finally:
+        agent.resume()
+
+
 @contextmanager
 def without_driver(site: Installation) -> Iterator[None]:
     def select(labels: dict[str, str] | None) -> None:

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -21,6 +22,7 @@ from weightline.kubernetes import node
 from weightline.policy.agent.events import PodPin
 from weightline.policy.agent.layout import POD_PINS
 from weightline.records.names import check_name
+from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Owner, Start, StartSpec, State
 
 
@@ -72,6 +74,13 @@ def test_the_store_can_be_surveyed_while_pin_files_come_and_go(tmp_path: Path) -
 def test_a_disk_that_the_kubelet_also_uses_is_filled_less(tmp_path: Path) -> None:
     assert node.disk_fill(tmp_path, (Path("/proc"), tmp_path.parent)) == node.SHARED_DISK_FILL < 0.85
     assert node.disk_fill(tmp_path, (Path("/proc"),)) == node.OWN_DISK_FILL
+
+
+def test_a_node_that_has_a_rack_starts_without_the_api_server(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("lightkube.Client", Mock(side_effect=OSError("away")))
+    assert node.rack_of("n", "zone", saved="r1") == "r1"
+    with pytest.raises(WeightlineError, match="cannot read Node n: away"):
+        node.rack_of("n", "zone", saved=None)
 
 
 def test_long_node_names_stay_distinct_and_fit_a_label() -> None:

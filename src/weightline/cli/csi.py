@@ -82,6 +82,8 @@ def node_agent(
     logs.configure(name)
     store.mkdir(mode=0o700, parents=True, exist_ok=True)
     whole_disk = shutil.disk_usage(store).total
+    path = home / config.CONFIG_NAME
+    saved_rack = config.load(path, config.AgentConfig).rack if path.exists() else None
     given = {
         "name": name,
         "gpus": 0,
@@ -91,13 +93,13 @@ def node_agent(
         "disk_fill": disk_fill(store, (Path("/"), socket.parent)),
         "memory_bytes": memory,
         "link_bytes_per_s": parse_quantity("--link", "bytes_per_s", link, real=True) if link else None,
-        "rack": rack_of(node, rack_label) if rack_label else "default",
+        "rack": rack_of(node, rack_label, saved_rack) if rack_label else "default",
     }
     drop_useless(Credentials(home / "credentials"), ca_file, name)
     settings = machine.prepare(home, given, host, port, join, enrol=partial(enrol, ca_file))
     keep_renewing(lambda: machine.renew(home), REFUSED)
     try:
-        run(settings, home / config.CONFIG_NAME)
+        run(settings, path)
     except WeightlineError as error:
         if error.reason.code is Code.UNAUTHORIZED:
             # Its machine was forgotten, as when its Node is deleted and made again. The next start enrols.

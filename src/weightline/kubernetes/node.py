@@ -21,7 +21,8 @@ def machine_name(node: str) -> str:
     return f"{node[: MAX_LABEL_LENGTH - 9]}-{sha256(node.encode()).hexdigest()[:8]}"
 
 
-def rack_of(node: str, label: str) -> str:
+def rack_of(node: str, label: str, saved: str | None) -> str:
+    """The saved rack serves while the API server is away, since containers' restarts wait for the agent."""
     from lightkube import Client
 
     from weightline.kubernetes.objects import Node
@@ -29,6 +30,8 @@ def rack_of(node: str, label: str) -> str:
     try:
         metadata = Client().get(Node, node).metadata
     except Exception as error:  # The client's errors share no base class.
+        if saved:
+            return saved
         raise WeightlineError(Code.BAD_CONFIG, f"cannot read Node {node}: {error}") from None
     return (metadata.labels or {}).get(label) or "default"
 

@@ -131,6 +131,14 @@ class Driver:
         return [call for call in noted if binding.is_bound(Path(call.target))]
 
     async def _check(self, owner: Owner) -> Reason | None:
+        """It gives up for a deleted Pod, which the kubelet cannot end while it is held."""
+        try:
+            await _first_of(self._await_check(owner), self._fail_once_deleted(owner))
+        except WeightlineError as error:
+            return error.reason
+        return None
+
+    async def _await_check(self, owner: Owner) -> None:
         """Has the agent verify what the Pod has mounted. It waits for an agent that is away."""
         self._progress.asked(owner)
         while calls := self._mounts_of(owner):
@@ -143,10 +151,9 @@ class Driver:
             if refusal:
                 held = replace(refusal, message=f"no container of this Pod may start: {refusal.message}")
                 self._progress.waiting(owner, volumes.Waiting(reason=held))
-            else:
-                self._progress.pinned(owner, calls[0].spec.versions)
-            return refusal
-        return Reason(Code.CONFLICT, "the Pod has no volume mounted")
+                raise WeightlineError.of(refusal)
+            return self._progress.pinned(owner, calls[0].spec.versions)
+        raise WeightlineError(Code.CONFLICT, "the Pod has no volume mounted")
 
     async def _ask_for_check(self, calls: list[volumes.Acquire]) -> Reason | None:
         call = calls[0]
