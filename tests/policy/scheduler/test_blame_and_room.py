@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.policy.scheduler.test_small_deployments import change, chat, crash, deployed, rival
 from tests.simulation.contests import simulate_contest
+from tests.simulation.rollouts import simulate_rollouts
 from tests.support.scheduling import Fleet, manifest
 from weightline.policy.planner import PlannerSettings
 from weightline.records import commands
@@ -253,3 +254,7 @@ def test_two_machines_that_kill_ready_servers_roll_no_release_back():
     fleet.breaks = lambda start: start.state is State.RUNNING and fleet.age_s(start) > 5
     fleet.run(60)
     assert not chat(fleet).halted
+
+
+def test_a_drain_is_timed_from_its_own_commit_and_not_the_one_before():
+    assert simulate_rollouts(1970)

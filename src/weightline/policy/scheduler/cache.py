@@ -37,9 +37,15 @@ class SchedulerCache:
         self._committed_at: float | None = None
         self._batch: dict[tuple[type, str], Change] = {}
 
+    @property
+    def working_now_s(self) -> float:
+        """What `working_s`, which stands at the last commit, would be if another came now."""
+        if self._committed_at is None:
+            return self.working_s
+        return self.working_s + min(max(self.now - self._committed_at, 0.0), MAX_TICK_S)
+
     def committed(self, generation: int, revision: int) -> None:
-        if self._committed_at is not None:
-            self.working_s += min(max(self.now - self._committed_at, 0.0), MAX_TICK_S)
+        self.working_s = self.working_now_s
         self._committed_at = self.now
         self.generation, self.revision = generation, revision
 

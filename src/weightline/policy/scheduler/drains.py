@@ -40,7 +40,8 @@ class Drains:
     def _changed(self, old: Start | None, new: Start | None) -> None:
         if new and new.stop_at is not None:
             if new.name not in self._spans:
-                self._spans[new.name] = self._cache.working_s, self._cache.working_s + self._length_s(new)
+                began_s = self._cache.working_now_s
+                self._spans[new.name] = began_s, began_s + self._length_s(new)
         elif old:
             self._spans.pop(old.name, None)
 
