@@ -35,6 +35,8 @@ class Kept(Data, order=True):
     @classmethod
     def of(cls, version: Version) -> "Kept | None":
         """None if it is as it was saved, which a restore may have done anew."""
+        if version.keep_set_at is not None:
+            return cls(version.keep_set_at, version.keep)
         if version.warm != version.keep:
             # The time is that of a plain `warm`, which says nothing of keeping.
             return cls(0.0, version.keep) if version.keep else None

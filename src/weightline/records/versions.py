@@ -60,6 +60,8 @@ class Version(Data, tag="version"):
     """When `warm` was last set; the request is met once and then lapses."""
     keep: int = 0
     """Copies to keep on disk even while idle."""
+    keep_set_at: float | None = None
+    """0 if that is not known. Release 0.5.0 drops it."""
     retired: bool = False
     purged: bool = False
     origin_broken: bool = False

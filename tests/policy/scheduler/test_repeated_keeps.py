@@ -14,11 +14,19 @@ from weightline.records.commands import RegisterAgent, WarmVersion
     [
         (0, WarmVersion("a:1", 2, keep=False), 3),
         (1, WarmVersion("a:1", 2, keep=False), 3),
+        (1, WarmVersion("a:1", 1, keep=False), 3),
         (0, RegisterAgent, 3),
         (0, WarmVersion("a:1", 2, keep=True), 2),
         (1, WarmVersion("a:1", 0, keep=False), 0),
     ],
-    ids=["a plain warm", "a plain warm of kept copies", "no disk is large enough", "a new keep", "a release"],
+    ids=[
+        "a plain warm",
+        "a plain warm of kept copies",
+        "of as many",
+        "no disk is large enough",
+        "a new keep",
+        "a release",
+    ],
 )
 def test_only_a_later_word_on_keeping_stands_in_the_way(in_backup, since, keep):
     fleet = Fleet(1)

@@ -114,20 +114,19 @@ def _if_match(request: web.Request) -> tuple[str, ...] | None:
 def _refuse_if_unknowable(api: Api, name: str) -> None:
     """A machine of a lost cluster says nothing until it has enrolled again, although its servers run on.
 
-    While that hides most of a deployment, a router is better off with the list that it has.
+    While that hides most of a deployment, or may hide all, a router is better off with its old list.
     """
     state = api.state
 
     def is_keyless(machine: str) -> bool:
-        enrolment = state.enrolments.get(machine)
-        return enrolment is not None and enrolment.credential is None and not state.machines[machine].dead
+        enrolment, record = state.enrolments.get(machine), state.machines.get(machine)
+        return bool(enrolment and record and enrolment.credential is None and not record.dead)
 
-    if name in state.deployments:
-        starts = state.starts_of_deployment.get(name, {}).values()
-        hosts = [start.machine for start in starts if start.machine and start.state is State.RUNNING]
-    else:
-        hosts = [machine.name for machine in state.machines.values() if not machine.dead]
-    keyless = [machine for machine in hosts if machine in state.machines and is_keyless(machine)]
+    starts = state.starts_of_deployment.get(name, {}).values()
+    hosts = [start.machine for start in starts if start.machine and start.state is State.RUNNING]
+    # Replicas that were started since the backup may be on any machine.
+    may_be_anywhere = not hosts and (name not in state.deployments or state.deployments[name].restored)
+    keyless = [each for each in (state.machines if may_be_anywhere else hosts) if is_keyless(each)]
     if 2 * len(keyless) > len(hosts):
         message = (
             "the catalog was restored into a new cluster, and does not know the replicas of machines that "

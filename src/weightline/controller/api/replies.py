@@ -2,17 +2,20 @@
 
 import asyncio
 import time
+from collections.abc import Hashable
 from dataclasses import dataclass
 
 from aiohttp import web
 
 PIECE_BYTES = 256 << 10
-UNREAD_BYTES = 128 << 20
+UNREAD_BYTES = 256 << 20
+"""No source may hold more of it than is left, so one alone gets half."""
 STALLED_S = 2.0
 
 
 @dataclass(eq=False, slots=True)
 class _Reply:
+    source: Hashable
     transport: asyncio.Transport
     size: int
     moved_at: float
@@ -24,26 +27,29 @@ class UnreadReplies:
     def __init__(self) -> None:
         self._open: set[_Reply] = set()
 
-    def make_room(self, size: int) -> bool:
-        """Whether a reply of that size fits now. A small one always does, and so does the only one."""
+    def make_room(self, source: Hashable, size: int) -> bool:
+        """Whether a reply of that size fits now. A small one always does."""
         if size <= PIECE_BYTES:
             return True
-        excess = size + sum(reply.size for reply in self._open) - UNREAD_BYTES
+        total = sum(reply.size for reply in self._open)
+        own = sum(reply.size for reply in self._open if reply.source == source)
         for reply in sorted(self._open, key=lambda reply: reply.moved_at):
-            if excess > 0 and time.monotonic() - reply.moved_at > STALLED_S:
-                excess -= reply.size
+            if own >= UNREAD_BYTES - total and time.monotonic() - reply.moved_at > STALLED_S:
+                total, own = total - reply.size, own - reply.size * (reply.source == source)
                 self._open.remove(reply)
                 reply.transport.abort()
-        return excess <= 0 or not self._open
+        return own < UNREAD_BYTES - total
 
-    async def send(self, request: web.Request, whole: web.StreamResponse) -> web.StreamResponse:
+    async def send(
+        self, source: Hashable, request: web.Request, whole: web.StreamResponse
+    ) -> web.StreamResponse:
         """Sends a large reply piece by piece, and leaves any other to the server."""
         body = whole.body if isinstance(whole, web.Response) and request.method != "HEAD" else None
         if not isinstance(body, bytes) or len(body) <= PIECE_BYTES or request.transport is None:
             return whole
         response = web.StreamResponse(status=whole.status, headers=whole.headers)
         response.content_length = len(body)
-        self._open.add(reply := _Reply(request.transport, len(body), time.monotonic()))
+        self._open.add(reply := _Reply(source, request.transport, len(body), time.monotonic()))
         try:
             await response.prepare(request)
             for first in range(0, len(body), PIECE_BYTES):

@@ -186,7 +186,7 @@ class _Front:
             response = await (
                 self._answer(request, caller, waited_s) if route else _in_time(handler, request)
             )
-            self._make_room(request, response)
+            self._make_room(caller, request, response)
         except WeightlineError as error:
             if error.reason.code is Code.OVERLOADED:
                 await self._rejections.pass_through()
@@ -209,12 +209,12 @@ class _Front:
         metrics.REQUESTS.labels(call, response.status).inc()
         if route and route.lane is not Lane.STREAM:
             metrics.SECONDS.labels(call).observe(time.monotonic() - began)
-        return await self._unread.send(request, response)
+        return await self._unread.send(caller.source, request, response)
 
-    def _make_room(self, request: web.Request, response: web.StreamResponse) -> None:
+    def _make_room(self, caller: Caller, request: web.Request, response: web.StreamResponse) -> None:
         """A write has been done by now, so it gets its answer in any case."""
         size = response.content_length if isinstance(response, web.Response) else 0
-        if not self._unread.make_room(size or 0) and request.method == "GET":
+        if not self._unread.make_room(caller.source, size or 0) and request.method == "GET":
             raise WeightlineError.of(self._overloaded)
 
     def _recognise(self, request: web.Request) -> None:

@@ -65,8 +65,11 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
         raise WeightlineError(Code.VERSION_RETIRED, f"version {version.name} is retired")
     if command.copies and not command.was_accepted and (reason := planner.too_large(version.name)):
         raise WeightlineError.of(reason)
-    keep = command.copies if command.keep or command.copies == 0 else version.keep
-    cache.write(replace(version, warm=command.copies, warm_requested_at=cache.now, keep=keep))
+    version = replace(version, warm=command.copies, warm_requested_at=cache.now)
+    if command.keep or command.copies == 0:
+        cache.write(replace(version, keep=command.copies, keep_set_at=cache.now))
+    else:
+        cache.write(replace(version, keep_set_at=version.keep_set_at or 0.0))
 
 
 def retire(cache: SchedulerCache, command: RetireVersion) -> None:

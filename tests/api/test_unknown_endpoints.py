@@ -1,0 +1,25 @@
+"""The endpoints of a restored deployment whose replicas may have moved since the backup."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.scheduling import Fleet
+from weightline.controller.api.deployments import _refuse_if_unknowable
+from weightline.records.reasons import WeightlineError
+
+
+def test_no_empty_list_is_given_while_any_machine_has_yet_to_enrol():
+    fleet = Fleet(3)
+    fleet.publish("a:1")
+    fleet.scale("a:1", 0)
+    state, api = fleet.catalog, SimpleNamespace(state=fleet.catalog)
+    state.apply(replace(state.deployments["chat"], restored=True))
+    _refuse_if_unknowable(api, "chat")
+    state.apply(replace(state.enrolments["m1"], credential=None))
+    for name in ("chat", "made since the backup"):
+        with pytest.raises(WeightlineError, match="such as m1"):
+            _refuse_if_unknowable(api, name)
+    state.apply(replace(state.deployments["chat"], restored=False))
+    _refuse_if_unknowable(api, "chat")
