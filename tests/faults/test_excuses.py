@@ -17,6 +17,7 @@ from tests.faults.test_checks import (
     event,
     fault,
     launch,
+    loss,
     server,
     sound,
     start,
@@ -79,3 +80,21 @@ def test_only_a_fitting_fault_is_an_excuse(
         return {violation.check for violation in judge(record).violations}
 
     assert check in reported(no_cause) and check not in reported(cause)
+
+
+@pytest.mark.parametrize(
+    ("cause", "excused"),
+    [
+        ([fault(194, 195.5, "declare-dead")], True),
+        ([fault(180, 194, "cut")], True),
+        ([], False),
+        ([fault(134, 135, "declare-dead")], False),
+        ([fault(194, 195.5, "declare-dead", "m1")], False),
+        ([fault(218, 219, "declare-dead")], False),
+    ],
+)
+def test_a_loss_that_a_restore_undid_is_judged_by_its_own_time(cause: list[Entry], excused: bool) -> None:
+    restored = [loss(192, 215), call(220, LIVE, start("running"))]
+    record = sorted([*ASKED, *LATE_LOSS, *restored, *cause, END], key=lambda entry: entry["at"])
+    reported = {violation.check for violation in judge(record).violations}
+    assert ("ended_without_cause" not in reported) == excused

@@ -61,7 +61,12 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
 def _was_lost_in_time(history: History, end: Sighting) -> bool:
     """A silence or an operator's word explains no loss that comes well after it."""
     name, machine = end.start["id"], end.start["machine"]
-    live = [one.sent for one in history.sightings[name] if one.stage != ENDED]
+    # A catalog that has lost the end shows the start as live again, which says nothing of when it ended.
+    live = [
+        one.sent
+        for one in history.sightings[name]
+        if one.stage != ENDED and not (end.at < one.at and history.may_be_undone(end.at, one.at))
+    ]
     since = max([history.known_from(name), *live]) - SETTLING_S
     declared = history.suffered(machine, since, end.at, {"declare-dead"})
     return declared or history.may_be_long_silent(machine, since, end.at)
