@@ -1,15 +1,28 @@
 # What the fixes after 0.5.0 cost
 
-Each entry in [bugs/](bugs) has its own cost. This one has measurements of all of them together.
+Each entry in [bugs/](bugs) has its own cost. [The manual](../docs/performance.md#what-the-checks-of-060-cost) has the latest measurement of all of them together.
+These are the earlier ones. Each ran on an idle host with 32 cores, in turn with 0c1bacd, three times each.
 
-`python -m bench.agent_costs --starts 100 --idle 5` ran on an idle host with 32 cores, on 0c1bacd and on 5e4a101 in turn, three times each.
+| Commit | Figure | 0.5.0 | With the fixes |
+|---|---|---|---|
+| 5e4a101 | A small warm start, median (`python -m bench.agent_costs --starts 100 --idle 5`) | 80, 81, 88 ms | 90, 104, 107 ms |
+| | The same, 99th percentile | 129, 100, 109 ms | 109, 124, 130 ms |
+| | A restart with 50 copies, nine in all | 0.54 to 0.72 s | 0.59 to 0.90 s |
+| | An idle agent | 0.16, 0.22, 0.19% of a core | 0.24, 0.24, 0.26% of a core |
+| 34c519c | Standard burst, seed 5101, p99 over the floor | 1.123, 1.104, 1.094 | 1.175, 1.521, 1.503 |
+| | Origin copies | 1.00 each | 2.01, 2.03, 2.07 |
+| 65cf365 | The same p99, with every holder asked to vouch | 1.168, 1.129, 1.095 | 1.585, 1.159, 1.177 |
+| | Origin copies | 1.00 each | 2.08, 2.01, 2.01 |
+| 2d650d6 | `mixed-lab --seed 2 --days 1.4`, mean wait | 0.40, 0.44, 0.38 s | 0.44, 0.48, 0.42 s |
 
-| Figure | 0.5.0 | With the fixes |
-|---|---|---|
-| A small warm start, median | 80, 81, 88 ms | 90, 104, 107 ms |
-| The same, 99th percentile | 129, 100, 109 ms | 109, 124, 130 ms |
-| A restart with 50 copies, nine in all | 0.54 to 0.72 s | 0.59 to 0.90 s |
-| An idle agent | 0.16, 0.22, 0.19% of a core | 0.24, 0.24, 0.26% of a core |
+The runs of 5e4a101 went on to `mixed-lab`, which gave no figure. Five passed the limit of four minutes that had been set,
+and the sixth showed [library_half_loaded](bugs/library_half_loaded.md). In the first burst beside 65cf365 the host took 8% of the processors' time,
+and 0.5.0 reported 21 servers as failed by the signal that stopped them. No other run had a violation.
 
-Each run went on to `python bench/play.py mixed-lab --seed 2`, which gave no figure. Five runs passed the limit of four minutes that had been set,
-and the sixth showed [library_half_loaded](bugs/library_half_loaded.md). Bursts, mixed traffic and warm starts of large copies have not been measured again.
+## The burst's second copy
+
+The origin's extra traffic is the size of two of the versions that fill the disks. The first guess was that only eight holders are asked to vouch,
+and that all eight were evicting too while thirty others kept their copies. Commit 65cf365 asked every holder, and changed nothing, so it was undone.
+In fact all 330 machines fetch the model, since spare ones are warmed. So the fleet's last copy of each evicted version goes, and the rule rightly has the origin read first.
+
+These bursts ran while a holder's read still counted for six hours. The manual's figures are with a fresh read for each eviction.
