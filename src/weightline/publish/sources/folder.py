@@ -29,7 +29,8 @@ _HIDDEN_PART = re.compile(
 """How AzCopy and rsync call a file until it is whole."""
 _NAMELESS_PART = re.compile(r"\.tmp[A-Za-z\d]{6}")
 """How the safetensors library does."""
-_MODELSCOPE_PARTS = "._____temp"
+_FOLDER_OF_PARTS = re.compile(r"(.*/|)(\._____temp|\.rsync-partial|\.~tmp~)/")
+"""Where ModelScope keeps parts, and rsync with the usual `--partial-dir` or with `--delay-updates`."""
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 _STAMP_STEP_S = 2.0
 """A write that follows another within this long may leave the time stamps as they are."""
@@ -78,9 +79,12 @@ class Folder(Source):
 
     def _hidden_parts(self) -> Iterator[tuple[str, str]]:
         """A tool that is killed leaves its part for good, so it counts only until its file is written."""
-        parts, wholes = Path(self._root, _MODELSCOPE_PARTS), {}
-        if not self._only and os.path.isdir(parts):
-            wholes = {str(p.relative_to(self._root)): str(p.relative_to(parts)) for p in parts.rglob("*")}
+        wholes = {}
+        matches = filter(None, (_FOLDER_OF_PARTS.match(file.path) for file in self._listed))
+        for parts, above in {match[0]: match[1] for match in matches}.items():
+            for path in Path(self._root, parts).rglob("*"):
+                inner = path.relative_to(Path(self._root, parts))
+                wholes[f"{parts}{inner}"] = f"{above}{inner}"
         for file in self._listed:
             folder, name = posixpath.split(file.path)
             if not name.startswith(".") or self._selection.excludes(file.path):

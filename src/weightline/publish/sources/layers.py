@@ -10,6 +10,7 @@ import shutil
 import tarfile
 import zlib
 from collections.abc import Iterator
+from contextlib import contextmanager
 from gzip import BadGzipFile
 from lzma import LZMAError
 from tempfile import TemporaryFile
@@ -75,12 +76,15 @@ class Layers:
             raise bad_file(name, "is compressed with zstd; push the layer with gzip, or uncompressed")
         archive.seek(0)
         added: list[tuple[str, _Entry | _HardLink]] = []
+        through_links: list[str] = []
         try:
             with tarfile.open(fileobj=archive, tarinfo=_Member) as members:
                 for member in members:
                     path = _normal(member.name)
                     if path.rpartition("/")[2].startswith(_WHITEOUT):
                         self._white_out(path)
+                        if any(isinstance(self._find(above), str) for above in way_to(path)):
+                            through_links.append(path)
                     elif member.isfile() and not path.startswith(inside):
                         added.append((path, _Passed(self._added, member.offset)))
                     elif path:
@@ -91,12 +95,21 @@ class Layers:
         self._added += 1
         # Only now, since a whiteout hides what the lower layers have, wherever it stands in its own.
         for path, entry in added:
-            try:
+            with self._doubting(path, inside):
                 self._put(path, self._at(entry.target) if isinstance(entry, _HardLink) else entry)
-            except WeightlineError:
-                if path.startswith(inside) or inside.startswith(f"{path}/"):
-                    raise
-                self._is_outside_clear = False
+        for path in through_links:
+            with self._doubting(path, inside):
+                self._folder_of(path)
+
+    @contextmanager
+    def _doubting(self, path: str, inside: str) -> Iterator[None]:
+        """What is unclear outside the model's folder matters only if a link leads there."""
+        try:
+            yield
+        except WeightlineError:
+            if path.startswith(inside) or inside.startswith(f"{path}/"):
+                raise
+            self._is_outside_clear = False
 
     def linked_layers(self, inside: str) -> list[int]:
         """The numbers of the layers to give to `add_linked`, since links lead to files that were passed."""
@@ -150,16 +163,20 @@ class Layers:
 
     def _put(self, path: str, entry: _Entry) -> None:
         """A folder is merged with a folder. Anything else replaces all that had its name."""
-        *way, base = path.split("/")
+        folder, base = self._folder_of(path), posixpath.basename(path)
+        if not (isinstance(entry, dict) and isinstance(folder.get(base), dict)):
+            folder[base] = entry
+
+    def _folder_of(self, path: str) -> dict[str, _Entry]:
+        """Makes the folders on the way."""
         folder = self._root
-        for name in way:
+        for name in path.split("/")[:-1]:
             if not isinstance(inner := folder.setdefault(name, {}), dict):
                 raise bad_file(
                     f"/{path}", f"lies under {name!r}, which is no folder; runtimes differ on that"
                 )
             folder = inner
-        if not (isinstance(entry, dict) and isinstance(folder.get(base), dict)):
-            folder[base] = entry
+        return folder
 
     def _find(self, path: str) -> _Entry:
         """Follows no links."""
