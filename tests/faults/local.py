@@ -4,13 +4,15 @@ It mounts, so it must run in a private mount namespace.
 """
 
 import asyncio
+import errno
 import hashlib
 import json
 import mmap
 import os
 import re
 import shutil
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import psutil
@@ -178,14 +180,31 @@ def flip_byte(path: Path, offset: int, quietly: bool) -> str:
         return hashlib.sha256(file.read()).hexdigest()
 
 
+@contextmanager
+def unless_moved() -> Iterator[None]:
+    """While a copy is committed, its path in `staging` is for an instant a link that leads to itself."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ELOOP):
+            raise
+
+
+def files_under(top: Path) -> list[tuple[Path, os.stat_result]]:
+    found = []
+    for path in (Path(parent, name) for parent, _, names in os.walk(top) for name in names):
+        with unless_moved():
+            found.append((path, path.stat()))
+    return found
+
+
 def copies_with(disk: Path, inode: int) -> list[str]:
     """The versions that have this file. Staging comes first, since a folder may move on meanwhile."""
     found = set()
     for top in (disk / "staging", disk / "copies"):
-        for path in (Path(parent, name) for parent, _, names in os.walk(top) for name in names):
-            with suppress(FileNotFoundError):
-                if path.stat().st_ino == inode:
-                    found.add(path.relative_to(top).parts[0].replace("@", ":"))
+        for path, status in files_under(top):
+            if status.st_ino == inode:
+                found.add(path.relative_to(top).parts[0].replace("@", ":"))
     return sorted(found)
 
 

@@ -18,7 +18,7 @@ from tests.faults import clones, floods, origin_damage, procedures, stubborn
 from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
-from tests.faults.local import ROOMY, SLOW_KINDS, Local, copies_with, flip_byte
+from tests.faults.local import ROOMY, SLOW_KINDS, Local, copies_with, files_under, flip_byte, unless_moved
 from tests.faults.record import Entry
 from tests.faults.scenario import all_controllers_vote
 from tests.faults.slowness import Slowness
@@ -307,12 +307,7 @@ class Lane:
 
         def staged() -> set[Path]:
             """Without the files that a fetch has not begun yet, which are empty."""
-            found = set()
-            for path in (Path(parent, name) for parent, _, names in os.walk(staging) for name in names):
-                with contextlib.suppress(FileNotFoundError):
-                    if path.stat().st_size:
-                        found.add(path)
-            return found
+            return {path for path, status in files_under(staging) if status.st_size}
 
         with self._noted("flip", node):
             known = staged()
@@ -373,7 +368,7 @@ class Lane:
                 await self._plant(kind, node, path, choices.random())
 
     async def _plant(self, how: str, node: str, path: Path, share: float) -> None:
-        with contextlib.suppress(FileNotFoundError, ValueError, IndexError):  # It is evicted, or still empty.
+        with unless_moved(), contextlib.suppress(ValueError, IndexError):  # It is evicted, or still empty.
             status = path.stat()
             digest = await asyncio.to_thread(flip_byte, path, int(status.st_size * share), how == "lie")
             copies = copies_with(self.local.disks[node], status.st_ino)

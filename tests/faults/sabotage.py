@@ -38,6 +38,16 @@ SAFEGUARDS = {
         },
         ["crash", "cut"],
         {"pinned_copy_changed", "wrong_bytes"},
+        # Or else the agent would exit whenever one step both launches a server and evicts its copy.
+        elsewhere={
+            "agent/process.py": {
+                "usage.copies[start.spec.version]": "usage.copies.get(start.spec.version)",
+                "copy.manifest, copy.staged)": (
+                    "copy.manifest if copy else self._state._manifests[start.spec.version][0], "
+                    "bool(copy and copy.staged))"
+                ),
+            }
+        },
     ),
     "epoch-guard": Sabotage(
         "etcd/staging.py",
@@ -98,7 +108,7 @@ SAFEGUARDS = {
     ),
     "lasting-facts": Sabotage(
         "etcd/lasting.py",
-        {"Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged), ": "Lasting(cluster, "},
+        {f"frozenset({facts})": "frozenset()" for facts in ("retired", "revoked", "purged")},
         ["restore"],
         {"retirement_ignored", "revocation_undone"},
         ("--hosts", "--disasters"),
@@ -141,6 +151,8 @@ SAFEGUARDS = {
         {"mount_not_allowed"},
         seconds=30,
         suite="tests.faults.pods",
+        # The orders say again, for each mount, whether it is allowed.
+        elsewhere={"policy/orders.py": {"starts, unmountable)": "starts)"}},
     ),
     "pod-events": Sabotage(
         "kubernetes/csi/progress.py",
@@ -175,24 +187,26 @@ def spoiled(source: Path, sabotage: Sabotage) -> dict[Path, str]:
 
 def is_caught(name: str) -> bool:
     sabotage = SAFEGUARDS[name]
-    with tempfile.TemporaryDirectory(prefix="weightline-sabotage-") as scratch:
-        source = shutil.copytree(ROOT / "src", Path(scratch, "src"))
-        for path, text in spoiled(source, sabotage).items():
-            path.write_text(text)
-        options = [f"--seconds={sabotage.seconds}", "--machines=4", f"--dir={scratch}/run", *sabotage.options]
-        options += [f"--only={fault}" for fault in sabotage.faults]
-        result = subprocess.run(
-            [sys.executable, "-m", sabotage.suite, "run", *options],
-            cwd=ROOT,
-            env=os.environ | {"PYTHONPATH": str(source)},
-            capture_output=True,
-            text=True,
-        )
+    scratch = tempfile.mkdtemp(prefix="weightline-sabotage-")
+    source = shutil.copytree(ROOT / "src", Path(scratch, "src"))
+    for path, text in spoiled(source, sabotage).items():
+        path.write_text(text)
+    options = [f"--seconds={sabotage.seconds}", "--machines=4", f"--dir={scratch}/run", *sabotage.options]
+    options += [f"--only={fault}" for fault in sabotage.faults]
+    result = subprocess.run(
+        [sys.executable, "-m", sabotage.suite, "run", *options],
+        cwd=ROOT,
+        env=os.environ | {"PYTHONPATH": str(source)},
+        capture_output=True,
+        text=True,
+    )
     found = dict(re.findall(r"^VIOLATION (\w+) \((\d+)\)", result.stdout, re.MULTILINE))
     caught = bool(sabotage.reported_as & found.keys())
     print(f"{name}: {'caught' if caught else 'MISSED'} {found}", flush=True)
-    if not caught:
-        print(result.stdout, result.stderr)
+    if caught:
+        shutil.rmtree(scratch)
+    else:
+        print(result.stdout, result.stderr, f"The record and the nodes' logs are kept in {scratch}/run.")
     return caught
 
 
