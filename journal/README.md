@@ -342,6 +342,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rotten_key_names_another_record](bugs/rotten_key_names_another_record.md) | A damaged key became that of another record |
 | [rotten_revision_keeps_catalog_closed](bugs/rotten_revision_keeps_catalog_closed.md) | A damaged revision number kept the catalog closed |
 | [runtimes_are_not_read_again](bugs/runtimes_are_not_read_again.md) | A failed read of the runtimes file was never repeated |
+| [sabotages_missed_and_staging_loop](bugs/sabotages_missed_and_staging_loop.md) | Three sabotages were missed, and a fault run crashed on a link in `staging` |
 | [safetensors_save_in_progress_is_saved](bugs/safetensors_save_in_progress_is_saved.md) | A checkpoint that was still being written was saved as a mix of two |
 | [save_ignores_unknown_fields](bugs/save_ignores_unknown_fields.md) | A mistyped field saved a version with the wrong GPU count |
 | [scale_wait_hangs_on_failing_servers](bugs/scale_wait_hangs_on_failing_servers.md) | `scale --wait` and `drain --wait` could wait for ever |
