@@ -1,9 +1,11 @@
 """Repeating late requests, and sharing calls."""
 
 import asyncio
+from contextlib import closing
 
 import pytest
 
+from tests.simulation.clockwork import FakeTimeLoop
 from weightline.origin.hedging import EXTRA_SHARE, FIRST_CREDIT_BYTES, LEAST_BYTES, Hedger
 from weightline.origin.tasks import SharedCalls
 
@@ -32,16 +34,21 @@ async def test_an_origin_that_is_slow_for_everybody_gets_few_repeats():
     assert hedger.usual_s > 0.04
 
 
-async def test_repeats_that_lose_stop_as_on_a_link_whose_queue_makes_answers_late():
+def test_repeats_that_lose_stop_as_on_a_link_whose_queue_makes_answers_late():
+    """On a fake clock, since a real pause of 0.1 s lets the answers come before their repeats are sent."""
     hedger = Hedger(0, 0.1, 0.1)
 
     async def ask():
         attempts = iter([0.2, 60, 60])
         await hedger.first(lambda: asyncio.sleep(next(attempts)), 2**20)
 
-    await asyncio.gather(*(ask() for _ in range(300)))
-    repeated_at_first = hedger.repeated_bytes
-    await asyncio.gather(*(ask() for _ in range(100)))
+    async def ask_many(count):
+        await asyncio.gather(*(ask() for _ in range(count)))
+
+    with closing(FakeTimeLoop()) as loop:
+        loop.run_until_complete(ask_many(300))
+        repeated_at_first = hedger.repeated_bytes
+        loop.run_until_complete(ask_many(100))
     assert 0 < repeated_at_first == hedger.repeated_bytes
 
 
