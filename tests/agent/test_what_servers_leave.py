@@ -127,7 +127,7 @@ async def test_the_trim_at_start_up_spares_an_adopted_servers_cache(home, monkey
         big = Path(agent.seen(await agent.run("r"), ServerLaunched)[0].cache_dir, "big")
     survivors = processes.survivors(agent.root)
     survivors.starts["s-stray"] = ""
-    monkeypatch.setattr(processes, "survivors", lambda _: survivors)
+    monkeypatch.setattr(processes, "survivors", lambda *_: survivors)
     monkeypatch.setattr(processes, "kill_strays", lambda *_: asyncio.sleep(0.5))
     async with launcher(home, runtimes, cache_bytes=1000) as agent:
         await until(lambda: len(agent.events) > 2)
@@ -200,7 +200,7 @@ async def test_the_reason_for_a_stop_outlasts_the_agent(home, ends_unseen):
 
 
 async def test_a_keepers_record_is_never_empty_between_its_pin_and_its_launch(home, monkeypatch):
-    keeper = keeper_handle.NewKeeper(home / "store")
+    keeper = keeper_handle.NewKeeper(home / "store", "")
     keeper.record(b"the pin")
     seen, dumps = [], keeper_handle.marshal.dumps
     monkeypatch.setattr(

@@ -15,6 +15,8 @@ from weightline.agent.launcher.vetting import Vetting
 
 _COVER = "weightline-hidden"
 """The source of each tmpfs that covers a folder."""
+_EARLIER_COVER = "hidden"
+"""The same, up to release 0.5.0."""
 _FROZEN = "weightline-frozen"
 _FEW_ENTRIES = 64
 """A larger folder, such as /etc, is one whose later entries servers may need."""
@@ -108,6 +110,18 @@ def disk_devices() -> list[str]:
                 [entry.path] if stat.S_ISBLK(mode) or (stat.S_ISCHR(mode) and _drives(entry.name)) else []
             )
     return found
+
+
+def place_of(path: str, process: int | str = "self") -> str | None:
+    """The file system and the folder in it that a real path means to a process, or None if it is covered.
+
+    No disk is asked, and it stays the same if the folder is deleted and made again. Raises OSError.
+    """
+    if not (mount := _mount_of(path, mounting.mounts(process))):
+        return path  # Under chroot, the mount that holds the root is not listed.
+    if mount.source in (_COVER, _EARLIER_COVER):
+        return None
+    return f"{mount.device} {_moved(path, mount.point, mount.root.removesuffix('//deleted'))}"
 
 
 class Names:

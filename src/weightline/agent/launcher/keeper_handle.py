@@ -14,7 +14,7 @@ from typing import Any
 
 from weightline.agent import kernel
 from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec, Notes, add_notes, read_record
-from weightline.agent.launcher.processes import RECORD_VARIABLE, session_of
+from weightline.agent.launcher.processes import OWNER_VARIABLE, RECORD_VARIABLE, session_of
 from weightline.common.light_python import light_python
 
 _KEEPER = light_python("weightline.agent.launcher.keeper", "blake3")
@@ -114,7 +114,8 @@ class Keeper:
 class NewKeeper(Keeper):
     """A keeper that this agent starts. It runs nothing until it is given a launch spec."""
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, owner: str) -> None:
+        marks = {DIR_VARIABLE: str(root), OWNER_VARIABLE: owner}
         ours: list[int] = []
         theirs: list[int] = []
         try:
@@ -134,7 +135,7 @@ class NewKeeper(Keeper):
                 stderr=subprocess.DEVNULL,
                 pass_fds=[record],
                 cwd="/",
-                env={DIR_VARIABLE: str(root), RECORD_VARIABLE: str(record), **_interpreter_needs()},
+                env={**marks, RECORD_VARIABLE: str(record), **_interpreter_needs()},
                 start_new_session=True,
             )
             super().__init__(self._child.pid, self._child.pid, record, wakeups)

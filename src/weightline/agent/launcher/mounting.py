@@ -24,8 +24,8 @@ class Mount:
         self.options = dict(_unescape(option).partition("=")[::2] for option in options.split(","))
 
 
-def mounts() -> list[Mount]:
-    with open("/proc/self/mountinfo", "rb") as file:
+def mounts(process: int | str = "self") -> list[Mount]:
+    with open(f"/proc/{process}/mountinfo", "rb") as file:
         return [Mount(line) for line in os.fsdecode(file.read()).split("\n")[:-1]]
 
 

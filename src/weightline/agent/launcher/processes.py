@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from weightline.agent.launcher.hiding import place_of
 from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec, read_record
 from weightline.agent.launcher.launch_records import DAEMON, announced
 from weightline.common.threads import in_thread
@@ -18,6 +19,8 @@ from weightline.records.reasons import Code, WeightlineError
 START_VARIABLE = "WEIGHTLINE_START_ID"
 RECORD_VARIABLE = "WEIGHTLINE_CHARTER_FD"
 """Tells a keeper the descriptor of its record."""
+OWNER_VARIABLE = "WEIGHTLINE_AGENT_HOME"
+"""The `owner_of` the agent that started a keeper. Keepers of release 0.5.0 lack it."""
 _DYING_S = 2.0
 """A keeper that is being killed loses its environment before its lock."""
 
@@ -31,10 +34,16 @@ class Survivors(NamedTuple):
     """Every start with a process that still has its environment, and its CUDA_VISIBLE_DEVICES."""
 
 
-def survivors(root: Path) -> Survivors:
+def owner_of(credentials: str) -> str:
+    """Tells an agent from every other on its kernel, clones included, whatever becomes of its store."""
+    return place_of(os.path.realpath(credentials)) or credentials
+
+
+def survivors(root: Path, owner: str | None = None) -> Survivors:
     found = Survivors({}, {})
     for pid in pids():
-        environment = _environment(pid, root)
+        if not (environment := _environment(pid, root)) or _is_neighbours(pid, root, owner):
+            continue
         if START_VARIABLE in environment:
             found.starts[environment[START_VARIABLE]] = environment.get("CUDA_VISIBLE_DEVICES", "")
         elif RECORD_VARIABLE in environment:
@@ -76,7 +85,9 @@ async def kill_strays(root: Path, start_id: str, session: int | None = None) -> 
         # The session finds workers that have overwritten their environment, as vLLM's do.
         if pid == session or (its_session := session_of(pid)) is None:
             return False
-        return its_session == session or _environment(pid, root).get(START_VARIABLE) == start_id
+        return its_session == session or (
+            _environment(pid, root).get(START_VARIABLE) == start_id and not _is_neighbours(pid, root, None)
+        )
 
     def kill() -> bool:
         strays = list(filter(is_stray, pids()))
@@ -108,11 +119,43 @@ def pids() -> Iterator[int]:
 
 def user_of(pid: int) -> int | None:
     """The user in whose name a process opens files and sockets."""
-    ids = _read_proc(pid, "status").partition(b"\nUid:")[2].split()
-    return int(ids[3]) if ids else None
+    ids = _status(pid, b"Uid")
+    return ids[3] if ids else None
 
 
-def _read_proc(pid: int, name: str) -> bytes:
+def _is_neighbours(pid: int, root: Path, owner: str | None) -> bool:
+    """Whether a process that names this store's path is another agent's, as one in a container may be.
+
+    Its keeper decides, or else its eldest ancestor with that name. What cannot be told is this agent's.
+    """
+    eldest = _eldest(pid, root)
+    # An ancestor that ends during a look cuts it short, so it takes two that agree.
+    while eldest != (again := _eldest(pid, root)):
+        eldest = again
+    try:
+        if place_of(str(root), eldest) in (None, place_of(str(root))):
+            return False
+    except OSError:
+        return False
+    # It may still be this agent's, if another disk has been mounted where only the agent sees it.
+    if its_owner := _environment(eldest, root).get(OWNER_VARIABLE):
+        return its_owner != owner
+    return len(_status(eldest, b"NSpid")) > len(_status("self", b"NSpid"))
+
+
+def _eldest(pid: int, root: Path) -> int:
+    eldest = pid
+    while pid := next(iter(_status(pid, b"PPid")), 0):
+        eldest = pid if _environment(pid, root) else eldest
+    return eldest
+
+
+def _status(pid: int | str, field: bytes) -> list[int]:
+    line = _read_proc(pid, "status").partition(b"\n%s:" % field)[2].partition(b"\n")[0]
+    return list(map(int, line.split()))
+
+
+def _read_proc(pid: int | str, name: str) -> bytes:
     try:
         with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
             return file.read()
@@ -127,7 +170,7 @@ def session_of(pid: int) -> int | None:
 
 
 def _environment(pid: int, root: Path) -> dict[str, str]:
-    """A process's environment, or nothing unless an agent on this directory started it."""
+    """A process's environment, or nothing unless an agent whose store has this path started it."""
     block = _read_proc(pid, "environ")
     if os.fsencode(f"\0{DIR_VARIABLE}={root}\0") not in b"\0" + block:
         return {}

@@ -78,7 +78,8 @@ class Servers:
         """The GPUs of every start that has a process."""
         self._pins_before: list[tuple[Start, Keeper]] = []
         self._found: list[tuple[Keeper, Launched]] = []
-        self._survivors = processes.survivors(root)
+        self._owner = processes.owner_of(config.credentials)
+        self._survivors = processes.survivors(root, self._owner)
         seen = set()
         for session, (pid, record_number) in self._survivors.keepers.items():
             with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
@@ -131,7 +132,7 @@ class Servers:
     def record_pin(self, start: Start) -> None:
         """Records a pin in the keeper's memory, which needs no sync and cannot reappear with an old disk."""
         with suppress(OSError):  # The start then fails if this agent dies before the launch.
-            keeper = self._spares[start.name] = self._take_spare(start.name) or NewKeeper(self._root)
+            keeper = self._spares[start.name] = self._take_spare(start.name) or self._new_keeper()
             keeper.record(json.encode(start))
 
     def prepare_launch(self, start: Start) -> None:
@@ -217,7 +218,10 @@ class Servers:
     def _prepare(self, start_id: str) -> None:
         del self._spares[start_id]
         with suppress(OSError):
-            self._spares[start_id] = NewKeeper(self._root)
+            self._spares[start_id] = self._new_keeper()
+
+    def _new_keeper(self) -> NewKeeper:
+        return NewKeeper(self._root, self._owner)
 
     def _take_spare(self, start_id: str) -> NewKeeper | None:
         match self._spares.pop(start_id, None):
@@ -281,7 +285,7 @@ class Servers:
                 self._copies_of(start), devices, prepared.listen, number, prepared.cache, *logs, staged
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
-            keeper = self._take_spare(start.name) or NewKeeper(self._root)
+            keeper = self._take_spare(start.name) or self._new_keeper()
             self._spares[start.name] = keeper
             self._void_earlier_pin(start.name)
             keeper.release(launch_spec)
