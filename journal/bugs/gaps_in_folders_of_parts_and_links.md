@@ -10,8 +10,7 @@ under a link is refused as unclear.
 
 **Fix.** Folders of parts are recognised at any depth, with rsync's two among them. A whiteout under a link follows the rule for files.
 
-**Still open.** The same leads named a `cat` piece that is cut short, and `.distcp` files with no `.metadata`. Each file is judged alone,
-so both pass. No fix was tried. They have an expected failure, `pieces_are_not_added_up`.
+**Fixed later.** The same leads named [cut pieces and missing metadata](pieces_are_not_added_up.md).
 
 **Tried and dropped.** Looking among the listed files, which do not include what a hidden folder holds.
 

@@ -152,7 +152,7 @@ NESTED = field(1, field(5, field(6, field(5, external(location="data/w")))))
         ({f"consolidated.0{n}.pth": b"x" for n in range(2)}, "consolidated.00.pth"),
         ({f"mp_rank_0{n}/model.pt": b"x" for n in range(3)}, "mp_rank_01/model.pt"),
         ({f"m.gguf.00{n}": b"x" for n in (1, 2, 3)}, "m.gguf.001"),
-        ({f"__{n}_0.distcp": b"x" for n in range(3)}, "__1_0.distcp"),
+        ({f"__{n}_0.distcp": b"x" for n in range(3)} | {".metadata": b"x"}, "__1_0.distcp"),
         ({f"{'ab'[n]}.gguf": gguf(split_no=n, split_count=2) for n in range(2)}, "b.gguf"),
         ({"onnx/m.onnx": onnx(field(5, external(location="./w"))), "onnx/w": b"x"}, "onnx/w"),
         ({"m.onnx": onnx(NESTED), "data/w": b"x"}, "data/w"),

@@ -155,7 +155,7 @@ async def test_no_exception_covers_missing_weights(origin, tmp_path, names, opti
 @pytest.mark.parametrize(
     "names",
     [
-        "__0_0.distcp __1_0.distcp __1_1.distcp",
+        ".metadata __0_0.distcp __1_0.distcp __1_1.distcp",
         "pp_rank_00/t0.pt pp_rank_01/t0.pt pp_rank_01/t1.pt",
         "m.bin .m.bin.sha256",
         "m.bin optimizer.pt.tmp",

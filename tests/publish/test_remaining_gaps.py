@@ -1,13 +1,20 @@
 """Incomplete models whose gap shows only in where their files lie, or in what several files add up to."""
 
-import pytest
+import subprocess
+from contextlib import nullcontext
+from pathlib import Path
+from string import ascii_lowercase
 
-from tests.publish.test_folders import paths
-from tests.publish.test_formats import check, gguf
+import pytest
+from huggingface_hub._local_folder import get_local_download_paths, write_download_metadata
+
+from tests.publish.test_folders import paths, safetensors
+from tests.publish.test_formats import check, gguf, legacy_torch, torch_zip
 from tests.publish.test_images import images  # noqa: F401
 from tests.publish.test_registry import published
 from tests.publish.test_unusual_input import tensors
 from tests.support.origin import write_folder
+from weightline.publish.pieces import series_from
 from weightline.records.reasons import WeightlineError
 
 
@@ -32,7 +39,6 @@ async def test_a_deletion_through_a_link_inside_the_model_is_refused(origin, ima
         await published(origin, images.of(lower, {"models/latest/.wh.a": b""}))
 
 
-@pytest.mark.xfail(strict=True, reason="pieces_are_not_added_up: each file is judged alone")
 @pytest.mark.parametrize(
     "files",
     [{"m.gguf.001": gguf()[:-500], "m.gguf.002": gguf()[-500:-100]}, {"__0_0.distcp": tensors()}],
@@ -41,3 +47,78 @@ async def test_a_deletion_through_a_link_inside_the_model_is_refused(origin, ima
 async def test_a_set_of_files_that_no_loader_could_use_is_refused(tmp_path, files):
     with pytest.raises(WeightlineError):
         await check(tmp_path, files)
+
+
+@pytest.mark.parametrize("whole", [gguf(), safetensors("a", "b"), torch_zip(), legacy_torch()], ids=len)
+@pytest.mark.parametrize("options", ["-n 3", "-n 30", "-n 12 -d", "-n 20 -x", "-n 12 --numeric-suffixes=1"])
+async def test_what_split_makes_passes_only_while_every_piece_is_whole(tmp_path, whole, options):
+    (tmp_path / "whole").write_bytes(whole)
+    (folder := tmp_path / "m").mkdir()
+    subprocess.run(["split", *options.split(), "../whole", "m.part-"], cwd=folder, check=True)
+    await check(folder, {})
+    for piece in sorted(folder.iterdir())[-2:]:
+        content = piece.read_bytes()
+        with pytest.raises(WeightlineError, match=r"with the pieces up to .* --allow-incomplete"):
+            await check(folder, {piece.name: content[:-1]})
+        await check(folder, {}, allow_incomplete=True)
+        piece.unlink()
+        with pytest.raises(WeightlineError, match="--allow-incomplete"):
+            await check(folder, {})
+        piece.write_bytes(content)
+
+
+async def test_a_piece_may_be_named_like_weights(tmp_path):
+    subprocess.run(["split", "-b", "500", "-", "m."], input=gguf(), cwd=tmp_path, check=True)
+    assert (tmp_path / "m.pt").exists()
+    await check(tmp_path, {})
+
+
+@pytest.mark.parametrize(
+    "counters",
+    [
+        [str(number) for number in range(1, 12)],
+        [*(f"{number:02}" for number in range(90)), "9000", "9001"],
+        [*(a + b for a in ascii_lowercase[:-1] for b in ascii_lowercase), "zaaa", "zaab"],
+    ],
+    ids=len,
+)
+def test_counters_may_grow_longer(counters):
+    names = [f"q4_0/m-1.{counter}" for counter in counters]
+    assert list(series_from(names[0], {*names, "q4_0/m-1.sha256", "q4_0/m-1.20260131"})) == [names]
+
+
+@pytest.mark.parametrize(
+    ("names", "lack"),
+    [
+        ("__0_0.distcp __1_0.distcp .metadata", None),
+        ("__0_0.distcp __1_0.distcp __0.metadata __1.metadata", None),
+        ("__0_0.distcp __1_0.distcp __0.metadata", "'__1_0.distcp' cannot be loaded without '.metadata'"),
+        ("a/__0_0.distcp a/.metadata b/__0_0.distcp", "without 'b/.metadata', which is missing"),
+    ],
+)
+async def test_each_part_of_a_distributed_checkpoint_needs_metadata(tmp_path, names, lack):
+    with pytest.raises(WeightlineError, match=lack) if lack else nullcontext():
+        await check(tmp_path, dict.fromkeys(names.split(), b"x"))
+    await check(tmp_path, {}, allow_incomplete=True)
+
+
+async def test_metadata_that_is_empty_or_left_out_does_not_count(origin, tmp_path):
+    source = write_folder(tmp_path / "m", {"__0_0.distcp": tensors(), ".metadata": b""})
+    with pytest.raises(WeightlineError, match=r"'\.metadata', which is empty"):
+        await paths(origin, source)
+    with pytest.raises(WeightlineError, match=r"'\.metadata', which the patterns leave out"):
+        await paths(origin, source, include=["*.distcp"])
+
+
+async def test_a_file_that_a_stopped_download_had_begun_must_be_excluded(origin, tmp_path):
+    """A later download without that file leaves no word of what it was asked for."""
+    source = Path(write_folder(tmp_path / "m", {"m.safetensors": safetensors("a")}))
+    notes = get_local_download_paths(source, "original/m.pth")
+    notes.lock_path.touch()
+    notes.incomplete_path("b" * 64).touch()
+    write_download_metadata(source, "m.safetensors", "a" * 40, "a" * 64)
+    with pytest.raises(
+        WeightlineError, match=r"m\.pth' is still being .* \(exclude it if it is not wanted\)"
+    ):
+        await paths(origin, str(source))
+    assert await paths(origin, str(source), exclude=["original/*"]) == ["m.safetensors"]

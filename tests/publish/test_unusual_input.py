@@ -56,7 +56,8 @@ SOUND = {
 
 @pytest.mark.parametrize("name", SOUND)
 async def test_a_file_passes_only_while_it_is_whole(origin, tmp_path, name):
-    assert await paths(origin, write_folder(tmp_path / "m", {name: SOUND[name]})) == [name]
+    files = {".metadata": b"x"} if name.endswith(".distcp") else {}
+    assert await paths(origin, write_folder(tmp_path / "m", files | {name: SOUND[name]})) == [*files, name]
     with pytest.raises(WeightlineError, match="cut short"):
         await paths(origin, write_folder(tmp_path / "m", {name: SOUND[name][:-100]}))
 

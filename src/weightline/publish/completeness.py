@@ -21,8 +21,6 @@ _NUMBER = re.compile(
 """As in consolidated.01.pth, mp_rank_01_model_states.pt, model.gguf.002 and __1_0.distcp."""
 _RANKS = ("mp_rank_", "pp_rank_", "model-rank-", "__")
 """What stands before a number that counts processes, from 0."""
-_FIRST_PIECE = re.compile(r"[01](?!\d)|[aA]$")
-"""As in model.gguf.part1of3, model.gguf.001 and model.gguf-split-a, whose pieces `cat` joins."""
 _DOCUMENTS = (".md", ".txt", ".pdf", ".png", ".jpg", ".jpeg", ".svg")
 _UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".part", ".partial", ".tmp")
 """What download tools add to the name of a file that they are still writing, or put beside it."""
@@ -67,14 +65,15 @@ class Completeness:
                     path = max(path for path in paths if numbers[path] == commonest)
                     yield path, f"is one of {total} parts, and part {missing + 1} is missing"
 
-    def of_doubts(self, contents: Mapping[str, Contents]) -> Iterator[tuple[str, str]]:
-        """A file that seems broken may be the first of several pieces, of which only it has a header."""
-        for path, content in contents.items():
-            if content.doubt:
-                counters = _FIRST_PIECE.finditer(path, path.rfind("/") + 1)
-                seconds = (path[: at.start()] + chr(ord(at[0]) + 1) + path[at.end() :] for at in counters)
-                if not any(second in self._sizes and second not in contents for second in seconds):
-                    yield path, content.doubt
+    def of_checkpoints(self) -> Iterator[tuple[str, str]]:
+        """PyTorch writes a distributed checkpoint's metadata last, and can load none of it without that."""
+        for path in sorted(self._sizes):
+            if path.endswith(".distcp") and path not in self._indexed:
+                names = [beside(path, name) for name in distributed.metadata_for(posixpath.basename(path))]
+                if not any(self._sizes.get(name) for name in names):
+                    name = next((n for n in names if n in self._sizes or n in self._left_out), names[0])
+                    lack = f"{shown(name)}, which is empty" if name in self._sizes else self._absent(name)
+                    yield path, f"cannot be loaded without {lack}"
 
     def of_names(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
         """Finds missing shards by the files' names.

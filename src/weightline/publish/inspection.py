@@ -24,12 +24,16 @@ from weightline.publish.formats import (
     read_contents,
 )
 from weightline.publish.formats.safetensors import MAX_HEADER_BYTES
+from weightline.publish.pieces import read_joined, series_from
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.names import shown
 
 _ARCHIVES = (".zip", ".mar", ".ptl", ".torchscript", ".pth.tar", ".pkl")
-_OTHER_SUFFIX = re.compile(r"\.(?!tar$)[a-z]+$")
-"""Such files are not looked into where each look costs a request. PyTorch's checkpoints are often .tar."""
+_OTHER_SUFFIX = re.compile(r"\.(?!tar$|[a-z]*aa$)[a-z]+$")
+"""Such files are not looked into where each look costs a request.
+
+PyTorch's checkpoints are often .tar, and `split` ends the first piece's name with aa.
+"""
 _INDEX = re.compile(r"\.index(\.\w+)?\.json$")
 """Diffusers puts a variant's name, such as fp16, before .json."""
 _BLOB = re.compile(r"(^|/)sha256[-:][0-9a-f]{64}$")
@@ -64,10 +68,11 @@ async def inspect(
     # The readers block while the source is read, which may need the loop's own threads.
     threads = ThreadPoolExecutor(_AT_ONCE)
     try:
-        found = await in_parallel(lambda file: _inspect_file(source, file, threads), suspects, _AT_ONCE)
+        found = await in_parallel(lambda file: _inspect_file(source, [file], threads), suspects, _AT_ONCE)
+        contents = {file.path: content for file, content in zip(suspects, found, strict=True) if content}
+        doubts = await _doubts(source, files, contents, threads)
     finally:
         threads.shutdown(wait=False)
-    contents = {file.path: content for file, content in zip(suspects, found, strict=True) if content}
     sizes = {file.path: file.bytes for file in files}
     _check_external_data(contents, sizes)
     completeness = Completeness(sizes, left_out)
@@ -77,8 +82,7 @@ async def inspect(
             gaps += completeness.of_index(file.path, _shards_in(file.path, bytes(text), contents))
     gaps += completeness.of_downloads(WEIGHTS, awaits)
     in_headers = list(completeness.of_headers(contents))
-    gaps += [*completeness.of_names(WEIGHTS), *in_headers]
-    gaps += completeness.of_doubts(contents)
+    gaps += [*completeness.of_names(WEIGHTS), *in_headers, *completeness.of_checkpoints(), *doubts]
     if not allow_incomplete:
         _refuse(gaps)
 
@@ -97,8 +101,30 @@ def _is_worth_a_request(file: SourceFile) -> bool:
     return _is_model_file(file.path) or not _OTHER_SUFFIX.search(file.path) or file.bytes in _POINTER_SIZES
 
 
-async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> Contents | None:
+async def _doubts(
+    source: Source, files: Sequence[SourceFile], contents: Mapping[str, Contents], threads: Executor
+) -> list[tuple[str, str]]:
+    """A file that seems broken may be the first of several pieces, which together must be whole."""
+    by_path = {file.path: file for file in files}
+    doubts = []
+    for file in files:
+        if file.path in contents and (doubt := contents[file.path].doubt):
+            for _, *rest in series_from(file.path, by_path):
+                if rest[0] in contents:
+                    continue  # It is another model.
+                joined = await _inspect_file(source, [file, *(by_path[path] for path in rest)], threads)
+                if joined and not joined.doubt:
+                    break
+                if joined:
+                    doubt = f"with the pieces up to {shown(rest[-1])} {joined.doubt}"
+            else:
+                doubts.append((file.path, doubt))
+    return doubts
+
+
+async def _inspect_file(source: Source, pieces: Sequence[SourceFile], threads: Executor) -> Contents | None:
     """None if neither its name nor its first bytes are those of a model's file."""
+    file = pieces[0]
     head = bytes(await source.read(file, 0, min(file.bytes, _HEAD_BYTES))) if file.bytes else b""
     if _POINTER.match(head):
         raise bad_file(file.path, "is a Git LFS pointer, not the file; run `git lfs pull`, or exclude it")
@@ -108,13 +134,13 @@ async def _inspect_file(source: Source, file: SourceFile, threads: Executor) -> 
     stopped: Future[Buffer] = Future()
 
     def fetch(start: int, end: int) -> Buffer:
-        reading = asyncio.run_coroutine_threadsafe(source.read(file, start, end), loop)
+        reading = asyncio.run_coroutine_threadsafe(read_joined(source, pieces, start, end), loop)
         stopped.add_done_callback(lambda _: reading.cancel())
         return reading.result()
 
     try:
         _check_beginning(file.path.lower(), head)
-        reader = Reader(file.bytes, head, fetch)
+        reader = Reader(sum(piece.bytes for piece in pieces), head, fetch)
         return await loop.run_in_executor(threads, read_contents, file.path, head, reader)
     except BrokenFile as error:
         if not (_is_model_file(file.path) or _BLOB.search(file.path)):

@@ -10,6 +10,12 @@ METADATA = re.compile(r"(^|/)(__\d+)?\.metadata$")
 BEGINNING = re.compile(rb"\x80[\x02-\x05].*torch\.distributed\.", re.DOTALL)
 
 
+def metadata_for(name: str) -> list[str]:
+    """The files beside this one that may describe it. Ranks that save on their own have one each."""
+    rank = re.match(r"__\d+", name)
+    return [".metadata", f"{rank[0]}.metadata"] if rank else [".metadata"]
+
+
 def read(file: Reader) -> Contents:
     needs: dict[str, int] = {}
 
