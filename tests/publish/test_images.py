@@ -116,6 +116,17 @@ async def test_a_layer_needs_no_end_marker(origin, images):
     assert await published(origin, images.url) == {"a": b"a", "b": b"b"}
 
 
+@pytest.mark.parametrize("pack", [bytes, gzip.compress])
+async def test_a_layers_last_file_needs_no_padding_but_all_its_bytes(origin, images, pack):
+    whole = tar({"models/a": "../b", "b": b"bb"}, "w")
+    images.image(images.blob(pack(whole[:1026])))
+    assert await published(origin, images.url) == {"a": b"bb"}
+    for cut in (whole[:1025], WHOLE[:1536]):
+        images.image(images.blob(pack(cut)))
+        with pytest.raises(WeightlineError, match="is not a whole tar archive"):
+            await published(origin, images.url)
+
+
 async def test_an_index_with_two_images_for_one_platform_is_refused(origin, images):
     platform = {"platform": {"os": "linux", "architecture": "amd64"}}
     entries = [images.image(images.blob(tar({"models/w": content}))) | platform for content in (b"1", b"2")]

@@ -58,6 +58,18 @@ class _Member(tarfile.TarInfo):
             raise
 
 
+def _members_of(archive: tarfile.TarFile) -> Iterator[tarfile.TarInfo]:
+    """As for container runtimes, the last file needs no padding. `umoci insert` writes none."""
+    end = None
+    try:
+        for member in archive:
+            end = member.offset_data + member.size
+            yield member
+    except tarfile.ReadError:
+        if end is None or not end <= archive.fileobj.seek(0, os.SEEK_END) < end + -end % tarfile.BLOCKSIZE:
+            raise
+
+
 class Layers:
     """An image's layers, unpacked into a temporary file."""
 
@@ -79,7 +91,7 @@ class Layers:
         through_links: list[str] = []
         try:
             with tarfile.open(fileobj=archive, tarinfo=_Member) as members:
-                for member in members:
+                for member in _members_of(members):
                     path = _normal(member.name)
                     if path.rpartition("/")[2].startswith(_WHITEOUT):
                         self._white_out(path)
@@ -120,7 +132,7 @@ class Layers:
     def add_linked(self, layer: int, archive: IO[bytes]) -> None:
         archive.seek(0)
         with tarfile.open(fileobj=archive, tarinfo=_Member) as members:
-            for member in members:
+            for member in _members_of(members):
                 if (passed := _Passed(layer, member.offset)) in self._linked:
                     self._linked[passed] = self._keep(members, member)
         self._bytes.flush()
