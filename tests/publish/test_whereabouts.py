@@ -7,6 +7,7 @@ from tests.support.fake_bucket import fake_bucket, refusal
 from tests.support.origin import noise, read_all, save, write_folder
 from weightline.common.config import OriginAccess
 from weightline.origin.store import Origin
+from weightline.publish.sources.bucket_requests import list_any_keys
 from weightline.publish.upload import upload
 
 __all__ = ["bucket"]
@@ -66,3 +67,18 @@ async def test_a_sources_variables_do_not_override_the_origins_options(bucket, m
         origins.fault = note
         await as_origin(origins).bucket.put("key", b"x")
     assert "authorization" in headers and "x-amz-security-token" not in headers
+
+
+@pytest.mark.parametrize("name", ["AWS_SKIP_SIGNATURE", "AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"])
+async def test_nor_do_they_in_requests_that_are_signed_apart(bucket, monkeypatch, name):
+    monkeypatch.setenv(name, bucket.endpoint if "URL" in name else "true")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "the-sources")
+    query = {}
+
+    async def note(request):
+        query.update(request.query)
+
+    async with fake_bucket() as origins:
+        origins.fault = note
+        await list_any_keys(OriginAccess(url="s3://b", options=origins.options), "m/")
+    assert query["X-Amz-Credential"].startswith("key/") and "X-Amz-Security-Token" not in query

@@ -30,6 +30,10 @@ class Provider:
     def __init__(self, scheme: str, options: Mapping[str, str]) -> None:
         self._prefix = _PREFIXES.get(scheme, "azure_")
         self._options = {key.lower(): value for key, value in options.items()}
+        given = {key.removeprefix(self._prefix) for key in self._options}
+        if not given.isdisjoint(_SECRETS) and "skip_signature" not in given:
+            # A variable that is meant for a public bucket must not turn these keys off.
+            self._options["skip_signature"] = "false"
 
     def setting(self, *names: str) -> str | None:
         keys = [prefix + name for name in names for prefix in ("", self._prefix)]
@@ -71,8 +75,6 @@ class Provider:
         """For obstore, which adds the variables. Those for another bucket must not outdo the options."""
         given = {key.removeprefix(self._prefix): value for key, value in self._options.items()}
         config: dict[str, Any] = dict(self._options)
-        if not given.keys().isdisjoint(_SECRETS) and "skip_signature" not in given:
-            config["skip_signature"] = False
         if self._prefix != "aws_":
             return {"config": config}
         endpoint = given.get("endpoint_url") or given.get("endpoint")

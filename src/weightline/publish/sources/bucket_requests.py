@@ -115,7 +115,8 @@ async def _signed_for_s3(method: _Method, target: str, access: OriginAccess, pro
     options["virtual_hosted_style_request"] = False
     if public := provider.flag("skip_signature"):
         options |= {"access_key_id": "unused", "secret_access_key": "unused"}
-    url = await sign_async(S3Store(f"{target}&x-id=", config=options), method, "", timedelta(hours=1))
+    store = S3Store(f"{target}&x-id=", **Provider("s3", options).arguments())
+    url = await sign_async(store, method, "", timedelta(hours=1))
     return url.partition("&X-Amz-")[0] if public else url
 
 
