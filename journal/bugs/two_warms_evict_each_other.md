@@ -10,6 +10,6 @@
 
 **Test.** `tests/planner/test_rival_requests.py`.
 
-**Cost.** An earlier request can stay short until a later one is met or lapses. Two rolls may still evict each other's copies.
+**Cost.** An earlier request can stay short until a later one is met or lapses.
 
 **Scripts.** `two_warms_evict_each_other`

@@ -34,3 +34,14 @@ def test_a_request_leaves_a_rolls_copy_alone_until_the_roll_is_over():
     assert settle(bench) == 0
     bench.planner.warm_on("release:1", [])
     assert settle(bench) == 1 and bench.held("m0") == ("a:1",)
+
+
+def test_two_rolls_leave_each_others_copies_alone():
+    bench = Bench(1, disk=15 * GB)
+    for version in ("a:2", "b:2"):
+        bench.publish(version)
+        bench.planner.warm_on(version, ["m0"])
+    assert settle(bench) == 1
+    (first,) = bench.held("m0")
+    bench.planner.warm_on(first, [])
+    assert settle(bench) == 1 and bench.held("m0") != (first,)

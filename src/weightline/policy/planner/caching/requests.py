@@ -102,7 +102,8 @@ class Requests:
             if fetch.purpose is Purpose.ROLL and not fetch.waiting and not machines & fetch.host.bit:
                 self._warmer.call_off(fetch, now)
         for index in islice(members(machines & self._warmer.lacking(version)), max(0, self._index.effort)):
-            self._warmer.fetch(version, 1 << index, Purpose.ROLL, now)
+            # Another roll would only fetch its copy again, in place of this one.
+            self._warmer.fetch(version, 1 << index, Purpose.ROLL, now, spared=self.asked_on)
         if not machines:
             del self.asked_on[version]
         return bool(without(machines, version.holders))
