@@ -20,6 +20,7 @@ from weightline.client.connections import Controller
 from weightline.client.forking import await_before_fork
 from weightline.net import lookup
 from weightline.net.pki.identity import KEY_EXCHANGE
+from weightline.records.keys import OUT_OF_TIME
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Failure
 
@@ -259,7 +260,8 @@ class _Race:
         if error.reason.code is Code.INTERNAL and self._hedge_s >= self._call.timeout_s:
             # The caller allows no second copy, and this one may have done part of its work.
             return True
-        return error.reason.code not in _PASSING + _LOCAL
+        # A key whose time is over fares no better at another controller.
+        return error.reason.code not in _PASSING + _LOCAL or error.reason.cause == OUT_OF_TIME
 
     def _won(self, winner: Attempt) -> None:
         winner.controller.note_answer(winner.delay_s)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
-from weightline.controller.api.refusals import final_under, refuse_if_used
+from weightline.controller.api.refusals import final_under, partly_done, refuse_if_used
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.origin.layout import new_id
@@ -177,8 +177,7 @@ async def _submit_in_slices(api: Api, command: SetDuty | DeclareDead, key: str |
         except WeightlineError as error:
             if not first:
                 raise
-            message = f"only the first {first} machines are known to be changed: {error}"
-            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+            raise partly_done(f"only the first {first} machines are known to be changed", error) from None
 
 
 def _key_of_slice(key: str | None, first: int) -> str | None:

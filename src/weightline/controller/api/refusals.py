@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager
 from weightline.controller.api.context import Api
 from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.records.commands import StopStarts
+from weightline.records.keys import OUT_OF_TIME
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Request
 
@@ -27,6 +28,12 @@ async def refuse_if_used(api: Api, key: str | None) -> None:
     """For a step that a call takes before its command, and that a late copy of it must not take."""
     if key is not None and await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key]):
         raise WeightlineError(Code.KEY_CONFLICT, "this key was already used; choose a new key")
+
+
+def partly_done(done: str, error: WeightlineError) -> WeightlineError:
+    """For a large call whose later step failed. If its key ran out, the caller needs a new one to finish."""
+    cause = OUT_OF_TIME if error.reason.cause == OUT_OF_TIME else None
+    return WeightlineError(Code.CATALOG_UNAVAILABLE, f"{done}: {error}", cause)
 
 
 @asynccontextmanager

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from itertools import count, repeat
 
 from weightline.controller.api.context import Api, check_could_exist
+from weightline.controller.api.refusals import partly_done
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.starts import known_starts, page_of
@@ -96,7 +97,7 @@ async def _stop_in_slices(
             outcome = await api.core.submit(StopStarts(part), next(keys))
         except WeightlineError as error:
             if first or begun:
-                raise WeightlineError(Code.CATALOG_UNAVAILABLE, f"only some were stopped: {error}") from None
+                raise partly_done("only some were stopped", error) from None
             raise
         latest = {start.name: start for start in outcome.starts}
         latest.update((s.name, s) for s in await api.read_starts([id for id in part if id not in latest]))
