@@ -14,7 +14,7 @@ from contextlib import contextmanager
 from gzip import BadGzipFile
 from lzma import LZMAError
 from tempfile import TemporaryFile
-from typing import IO, NamedTuple, Self
+from typing import IO, NamedTuple, Self, cast
 
 from weightline.publish.selection import way_to
 from weightline.publish.sources.base import SourceFile, bad_file
@@ -66,7 +66,8 @@ def _members_of(archive: tarfile.TarFile) -> Iterator[tarfile.TarInfo]:
             end = member.offset_data + member.size
             yield member
     except tarfile.ReadError:
-        if end is None or not end <= archive.fileobj.seek(0, os.SEEK_END) < end + -end % tarfile.BLOCKSIZE:
+        length = cast(IO[bytes], archive.fileobj).seek(0, os.SEEK_END)
+        if end is None or not end <= length < end + -end % tarfile.BLOCKSIZE:
             raise
 
 
