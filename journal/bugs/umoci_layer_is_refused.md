@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Scripts.** None.
+**Scripts.** `umoci_insert_is_refused`.

@@ -37,9 +37,9 @@ async def test_a_copy_that_was_killed_during_the_weights_is_refused(origin, tmp_
 
 async def test_a_hidden_part_does_not_count_once_its_file_is_there(origin, tmp_path):
     parts = [".m.bin.Xy12Ab", "._____temp/m.bin"]
-    source = write_folder(tmp_path / "m", dict.fromkeys(["m.bin", "n.bin.20260131", *parts], b"x"))
-    for part in parts:
-        os.utime(f"{source}/{part}", (0, 0))
+    write_folder(tmp_path / "m", dict.fromkeys(parts, b"x"))
+    time.sleep(0.05)
+    source = write_folder(tmp_path / "m", dict.fromkeys(["m.bin", "n.bin.20260131"], b"xy"))
     assert await paths(origin, source) == ["m.bin", "n.bin.20260131"]
 
 

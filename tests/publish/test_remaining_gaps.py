@@ -1,6 +1,7 @@
 """Incomplete models whose gap shows only in where their files lie, or in what several files add up to."""
 
 import subprocess
+import time
 from contextlib import nullcontext
 from pathlib import Path
 from string import ascii_lowercase
@@ -122,3 +123,46 @@ async def test_a_file_that_a_stopped_download_had_begun_must_be_excluded(origin,
     ):
         await paths(origin, str(source))
     assert await paths(origin, str(source), exclude=["original/*"]) == ["m.safetensors"]
+
+
+@pytest.mark.parametrize("part", [".m.bin.Xy12Ab", ".rsync-partial/m.bin", ".partial/m.bin"])
+@pytest.mark.parametrize(("begun", "touched"), [(b"new", "m.bin"), (b"same", None)])
+async def test_new_rights_do_not_make_a_part_a_leftover(origin, tmp_path, part, begun, touched):
+    source = write_folder(tmp_path / "m", {"m.bin": b"same old", part: begun})
+    for path in [touched] if touched else [part, "m.bin"]:
+        time.sleep(0.05)
+        Path(source, path).chmod(0o644)
+    with pytest.raises(WeightlineError, match="download is unfinished; if it is left over"):
+        await paths(origin, source)
+    assert await paths(origin, source, exclude=[part]) == ["m.bin"]
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        ".rank0.engine.xy12ab",
+        "m.pth.tar.part",
+        "variables.data-00000-of-00001.6eF5b5dA",
+        ".weights.Xy12Ab",
+        "weights.4e71fda0.partial",
+        ".rsync-partial/tokenizer.json",
+    ],
+)
+async def test_a_part_counts_whatever_its_format(origin, tmp_path, part):
+    with pytest.raises(WeightlineError, match="download is unfinished"):
+        await paths(origin, write_folder(tmp_path / "m", {"config.json": b"{}", part: b"half"}))
+
+
+async def test_other_files_may_have_the_names_of_parts(origin, tmp_path):
+    names = [".env.sample", ".notes.Backup", ".partials/head.html", "head.partial", "notes.tmp"]
+    assert await paths(origin, write_folder(tmp_path / "m", dict.fromkeys(names, b"x"))) == names[3:]
+
+
+@pytest.mark.parametrize(
+    "entry", ["data/w", "data/.wh.w", "data/.wh..wh..opq", "up/models/w", "up/.wh.models", "up/.wh..wh..opq"]
+)
+async def test_a_layer_may_not_reach_the_model_through_a_link(origin, images, entry):  # noqa: F811
+    lower = {"models/w": b"old", "data": "up/models", "up": "/", "etc/x": b"x"}
+    with pytest.raises(WeightlineError, match="runtimes differ"):
+        await published(origin, images.of(lower, {entry: b""}))
+    assert await published(origin, images.of(lower, {"up/etc/x": b""})) == {"w": b"old"}

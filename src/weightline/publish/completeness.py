@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from itertools import count
 
-from weightline.publish.formats import Contents, distributed
+from weightline.publish.formats import Contents, distributed, is_named_like_a_model
 from weightline.records.names import shown
 
 _OF_TOTAL = re.compile(r"(.*\D|)(\d+)([-_. ]?of[-_. ]?)(\d+)(\D.*|)", re.IGNORECASE)
@@ -24,6 +24,8 @@ _RANKS = ("mp_rank_", "pp_rank_", "model-rank-", "__")
 _DOCUMENTS = (".md", ".txt", ".pdf", ".png", ".jpg", ".jpeg", ".svg")
 _UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".part", ".partial", ".tmp")
 """What download tools add to the name of a file that they are still writing, or put beside it."""
+_SURELY_UNFINISHED = re.compile(r"\.(aria2|crdownload|gstmp|incomplete|[\da-f]{8}\.partial)$")
+"""No other file is called so, whatever its format."""
 _RANDOM_SUFFIX = re.compile(r"\.[\da-f]{8}\.partial$|\.(?!\d+$)[\da-fA-F]{8}$")
 """What rclone adds, and what the AWS tools do. Digits alone are more likely a date."""
 
@@ -121,14 +123,15 @@ class Completeness:
             if is_series and (missing := _first_missing(present, first)) < max(parts):
                 yield from self._gap(before, after, parts, missing)
 
-    def of_downloads(
-        self, weights: tuple[str, ...], awaits: Callable[[str, str], bool]
-    ) -> Iterator[tuple[str, str]]:
+    def of_downloads(self, awaits: Callable[[str, str], bool]) -> Iterator[tuple[str, str]]:
         for path in sorted({*self._sizes, *self._left_out}):
             stem, suffix = posixpath.splitext(_RANDOM_SUFFIX.sub(".partial", path))
             # aria2 gives the file its name and its full size at once, and keeps its progress beside it.
             taken = path in self._sizes or (suffix == ".aria2" and stem in self._sizes)
-            is_part = suffix in _UNFINISHED and (whole := stem.rstrip("_")).lower().endswith(weights)
+            whole = stem.rstrip("_")
+            is_part = suffix in _UNFINISHED and (
+                is_named_like_a_model(whole) or _SURELY_UNFINISHED.search(path)
+            )
             if is_part and (taken or (whole not in self._sizes and awaits(path, whole))):
                 yield path, "shows that a download is unfinished"
 

@@ -80,7 +80,7 @@ async def inspect(
         if _INDEX.search(file.path) and file.bytes <= MAX_HEADER_BYTES:
             (text,) = await source.read_whole([file])
             gaps += completeness.of_index(file.path, _shards_in(file.path, bytes(text), contents))
-    gaps += completeness.of_downloads(WEIGHTS, awaits)
+    gaps += completeness.of_downloads(awaits)
     in_headers = list(completeness.of_headers(contents))
     gaps += [*completeness.of_names(WEIGHTS), *in_headers, *completeness.of_checkpoints(), *doubts]
     if not allow_incomplete:

@@ -14,6 +14,7 @@ __all__ = [
     "Contents",
     "Reader",
     "begins_like_weights",
+    "is_named_like_a_model",
     "needs_header",
     "read_contents",
 ]
@@ -24,6 +25,9 @@ _WITH_HEADERS = (
 )
 """Names of files that can be neither empty nor begin with zeros alone. Any other .bin may be raw data."""
 WEIGHTS = (*_WITH_HEADERS, ".bin", ".distcp", ".onnx_data", ".onnx.data")
+_UNREAD_FORMATS = re.compile(
+    r"\.(engine|plan|nemo|tflite|llamafile|mar|ptl|pte|torchscript|pkl|pb|npy|tar|zip|data-\d+-of-\d+)$"
+)
 _MAGICS = (gguf.MAGIC, archives.ZIP_MAGIC, *archives.TORCH_MAGICS, archives.HDF5_MAGIC)
 _LENGTH_BYTES = 8
 _ARCHIVE = re.compile(rb"\x1f\x8b\x08(?!\0{5}\{)|.{257}ustar(\x0000|  \0)", re.DOTALL)
@@ -75,6 +79,11 @@ def begins_like_weights(head: bytes) -> bool:
         or (head.startswith(archives.ZIP_MAGIC) and b"/data.pkl" in head)
         or (safetensors.begins(head) and safetensors.has_traces(head))
     )
+
+
+def is_named_like_a_model(name: str) -> bool:
+    """Also in a format that has no reader here."""
+    return name.lower().endswith(WEIGHTS) or bool(_UNREAD_FORMATS.search(name.lower()))
 
 
 def needs_header(name: str) -> bool:

@@ -14,7 +14,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from weightline.common.chunks import Buffer
-from weightline.publish.formats import WEIGHTS
+from weightline.publish.formats import WEIGHTS, is_named_like_a_model
 from weightline.publish.selection import Selection
 from weightline.publish.sources import hub_downloads
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
@@ -24,18 +24,19 @@ from weightline.records.reasons import Code, WeightlineError
 _BOOKKEEPING = ("/.git", "/.cache/huggingface")
 """Never part of a model. A clone's .git holds every weight again, and may hold a token."""
 _HIDDEN_PART = re.compile(
-    r"\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.(?!sha\d{3}|md5sum|blake3|backup)[A-Za-z\d]{6}"
+    r"\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.(?!(?i:sha\d{3}|md5sum|blake3|backup))([A-Za-z\d]{6})"
 )
 """How AzCopy and rsync call a file until it is whole."""
 _NAMELESS_PART = re.compile(r"\.tmp[A-Za-z\d]{6}")
 """How the safetensors library does."""
-_FOLDER_OF_PARTS = re.compile(r"(.*/|)(\._____temp|\.rsync-partial|\.~tmp~)/")
-"""Where ModelScope keeps parts, and rsync with the usual `--partial-dir` or with `--delay-updates`."""
+_FOLDER_OF_PARTS = re.compile(r"(.*/|)(\._____temp|\.([\w-]*[-_])?partial([-_][\w-]*)?|\.parts?|\.~tmp~)/")
+"""Where ModelScope keeps parts, and rsync with a usual `--partial-dir` or with `--delay-updates`."""
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 _STAMP_STEP_S = 2.0
 """A write that follows another within this long may leave the time stamps as they are."""
 _FORK_S = 0.2
 """A child process has its parent's open files until it runs its own program."""
+_COMPARED_BYTES = 1024 * 1024
 _SAMPLES = 4
 _SAMPLE_BYTES = 4096
 
@@ -84,13 +85,16 @@ class Folder(Source):
         for parts, above in {match[0]: match[1] for match in matches}.items():
             for path in Path(self._root, parts).rglob("*"):
                 inner = path.relative_to(Path(self._root, parts))
-                wholes[f"{parts}{inner}"] = f"{above}{inner}"
+                if os.path.isfile(path):
+                    wholes[f"{parts}{inner}"] = f"{above}{inner}"
         for file in self._listed:
             folder, name = posixpath.split(file.path)
             if not name.startswith(".") or self._selection.excludes(file.path):
                 continue
             if found := _HIDDEN_PART.fullmatch(name):
-                wholes[file.path] = posixpath.join(folder, found[1] or found[2])
+                # Six small letters are more likely a word, as in .env.sample.
+                if found[1] or is_named_like_a_model(found[2]) or re.search("[A-Z]", found[3][1:]):
+                    wholes[file.path] = posixpath.join(folder, found[1] or found[2])
             elif _NAMELESS_PART.fullmatch(name) and any(
                 posixpath.dirname(path) == folder and self._selection.wants(path)
                 for path in (
@@ -99,12 +103,10 @@ class Folder(Source):
                 )
             ):
                 yield file.path, "shows that a save is unfinished; if it is left over, delete or exclude it"
-        written_ns = {file.path: file.touched for file in self._listed}
         for part, whole in sorted(wholes.items()):
-            with suppress(OSError):
-                is_newer = os.stat(f"{self._root}/{part}").st_mtime_ns >= written_ns.get(whole, 0)
-                if is_newer and whole.endswith(WEIGHTS) and self._selection.wants(whole):
-                    yield part, "shows that a download is unfinished"
+            is_wanted = self._selection.wants(whole) and not self._selection.excludes(part)
+            if is_wanted and not _is_left_over(Path(self._root, part), Path(self._root, whole)):
+                yield part, "shows that a download is unfinished; if it is left over, delete or exclude it"
 
     def _open_for_writing(self, files: Sequence[SourceFile]) -> Iterable[tuple[str, str]]:
         # rsync writes to a hidden name, such as .model.safetensors.Xy12Ab.
@@ -183,6 +185,23 @@ class Folder(Source):
         if count != end - start:
             raise changed(file.path)
         return data
+
+
+def _is_left_over(part: Path, whole: Path) -> bool:
+    """Whether the file was written after this part of it. If not, it may be of the checkpoint before.
+
+    A file's time of change also moves with `chmod`, `chown` or a copy, so that alone shows nothing.
+    """
+    try:
+        if not (part.is_file() and whole.is_file()):
+            return False
+        with part.open("rb") as begun, whole.open("rb") as finished:
+            was, now = os.fstat(begun.fileno()), os.fstat(finished.fileno())
+            start = max(0, was.st_size - _COMPARED_BYTES)
+            ends = {os.pread(file.fileno(), was.st_size - start, start) for file in (begun, finished)}
+    except OSError:
+        return False
+    return was.st_mtime_ns == was.st_ctime_ns < now.st_ctime_ns and len(ends) == 1
 
 
 def _new_buffer(size: int) -> memoryview:

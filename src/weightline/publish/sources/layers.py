@@ -120,9 +120,28 @@ class Layers:
         try:
             yield
         except WeightlineError:
-            if path.startswith(inside) or inside.startswith(f"{path}/"):
-                raise
+            for place in (path, self._touched_by(path)):
+                if place.startswith(inside) or f"/{inside}".startswith(f"/{place}/") or not place:
+                    raise
             self._is_outside_clear = False
+
+    def _touched_by(self, path: str) -> str:
+        """What an entry replaces or deletes, for a runtime that follows the links on its way."""
+        above, base = posixpath.split(path)
+        names, way, links = above.split("/")[::-1], list[str](), 0
+        while names and links <= _MAX_LINKS:
+            name = names.pop()
+            if name == "..":
+                way = way[:-1]
+            elif name in ("", "."):
+                continue
+            elif isinstance(entry := self._find("/".join((*way, name))), str):
+                links += 1
+                names += entry.split("/")[::-1]
+                way = [] if entry.startswith("/") else way
+            else:
+                way.append(name)
+        return "/".join(way if base == _OPAQUE else (*way, base.removeprefix(_WHITEOUT)))
 
     def linked_layers(self, inside: str) -> list[int]:
         """The numbers of the layers to give to `add_linked`, since links lead to files that were passed."""
