@@ -13,6 +13,7 @@ from weightline.kubernetes.objects import Pod
 from weightline.policy.agent import events
 from weightline.records.pods import KubernetesView, PodStarts
 from weightline.records.starts import Owner, State
+from weightline.records.views import ProgressView
 
 
 def test_the_agent_reports_a_pod_for_as_long_as_it_waits_for_room() -> None:
@@ -56,3 +57,16 @@ async def test_a_machine_cannot_have_a_pod_on_another_node_evicted() -> None:
     damaged = Owner("", "m0", "m0"), Owner("", "m1", "m1")
     await evicting.evict(KubernetesView({}, {}, (), (), damaged, {}, damaged_on={"m0": "m0", "m1": "m0"}))
     assert [call.kwargs["name"] for call in connection.client.create.call_args_list] == ["m0"]
+
+
+async def test_a_pod_that_waits_for_a_shared_file_has_room_and_stays(monkeypatch: pytest.MonkeyPatch) -> None:
+    connection, calls = AsyncMock(), Mock()
+    monkeypatch.setattr(evictions, "ROOM_WAIT_S", 0)
+    waiting = Mock(state=State.QUEUED, progress=ProgressView("waiting", 0, 100, None))
+    calls.progress.return_value = PodStarts({"sharing": waiting}, {})
+    evicting, uids = evictions.Evictions(connection, calls, lambda _: None), ("sharing", "stuck")
+    for uid in uids:
+        spec = pod_spec("m:1", gpus=1, nodeName="m0")
+        evicting.set_pod(msgspec.convert({"metadata": {"name": uid, "uid": uid}, "spec": spec}, Pod))
+    await evicting.evict(KubernetesView({}, {}, (), (), (), {}, roomless=dict.fromkeys(uids, "m0")))
+    assert [call.kwargs["name"] for call in connection.client.create.call_args_list] == ["stuck"]

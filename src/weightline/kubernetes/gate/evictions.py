@@ -24,9 +24,7 @@ from weightline.kubernetes.objects import Budget, Pod
 from weightline.kubernetes.pods import VERSION, gpus_of, owner_of, sources_of
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
 from weightline.records.reasons import Code
-from weightline.records.reports import Phase
-from weightline.records.starts import Owner, State
-from weightline.records.views import StartView
+from weightline.records.starts import Owner
 
 CIRCLE_S = 5.0
 """How long a budget and a repair must wait for each other. A new Pod asks for its copy sooner."""
@@ -98,8 +96,7 @@ class Evictions:
         stuck = {uid: self._pods[uid] for uid in here if gpus_of(self._pods[uid])}
         self._roomless_since = {uid: before.get(uid, now) for uid in stuck}
         overdue = [uid for uid in stuck if now - self._roomless_since[uid] >= ROOM_WAIT_S][:MAX_PODS_A_CALL]
-        starts = (await asyncio.to_thread(self._calls.progress, uids=overdue)).starts if overdue else {}
-        for owner in (owner_of(stuck[uid]) for uid in overdue if not _is_under_way(starts.get(uid))):
+        for owner in [owner_of(stuck[uid]) for uid in await self._without_a_start(overdue)]:
             why = f"its node has had no disk room for its copy for {ROOM_WAIT_S:g} s [{Code.NO_DISK_SPACE}]"
             try:
                 await self._ask_to_evict(owner)
@@ -148,23 +145,21 @@ class Evictions:
                 if awaited := repairs & {(machine, version) for version in _versions(pod)}:
                     needing[uid] = awaited
         # If the copy is only missing, they can fetch it.
-        starts = (await asyncio.to_thread(self._calls.progress, uids=list(needing))).starts if needing else {}
-        return {uid: awaited for uid, awaited in needing.items() if not _is_under_way(starts.get(uid))}
+        return {uid: needing[uid] for uid in await self._without_a_start(list(needing))}
+
+    async def _without_a_start(self, uids: list[str]) -> list[str]:
+        """A start that lacks room, or must wait for a repair, is turned down at once.
+
+        So any live one is under way, even if it only waits, as for a file that another fetch brings.
+        """
+        starts = (await asyncio.to_thread(self._calls.progress, uids=uids)).starts if uids else {}
+        return [uid for uid in uids if uid not in starts]
 
 
 def _repairs_for(pod: Pod, view: KubernetesView) -> set[Repair]:
     """A Pod on a copy that the store has already replaced is in nobody's way but its own."""
     uid, machine = owner_of(pod).uid, machine_name(pod.spec.nodeName or "")
     return {(machine, version) for version in view.unsound.get(uid) or (uid,)}
-
-
-def _is_under_way(start: StartView | None) -> bool:
-    """A start that must wait for a repair is turned down before it has fetched a byte."""
-    if start is None:
-        return False
-    return start.state is not State.QUEUED or bool(
-        start.progress and start.progress.phase is not Phase.WAITING
-    )
 
 
 def _phase(pod: Pod) -> str | None:
