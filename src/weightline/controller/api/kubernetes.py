@@ -4,6 +4,7 @@ import random
 from collections.abc import Iterable
 
 from weightline.controller.api.context import Api
+from weightline.controller.api.refusals import final_under, refuse_if_used
 from weightline.controller.api.routes import Lane, Routes
 from weightline.net.pki.authority import credential_of, read_signing_request
 from weightline.policy.scheduler.pods import is_steered
@@ -96,13 +97,15 @@ async def enrol_node(api: Api, name: str, body: pods.KeyBody, key: str | None) -
 async def forget_node(api: Api, name: str, key: str | None) -> pods.Described:
     """Give up on a node that is silent or whose Node is deleted, revoke its key and free its name."""
     await api.catch_up()
-    if not _is_unregistered(api, name):
-        if not (machine := api.machine(name)).spec.kubernetes:
-            raise WeightlineError(Code.FORBIDDEN, f"machine {name} is not a Kubernetes node")
-        deleted = machine.node is not None and machine.node.deleted
-        if not deleted and api.core.telemetry.presence(name) is not Presence.SILENT:
-            raise WeightlineError(Code.CONFLICT, f"machine {name} still answers")
-        await api.core.submit(DeclareDead((name,)))
+    async with final_under(api, key):
+        if not _is_unregistered(api, name):
+            if not (machine := api.machine(name)).spec.kubernetes:
+                raise WeightlineError(Code.FORBIDDEN, f"machine {name} is not a Kubernetes node")
+            deleted = machine.node is not None and machine.node.deleted
+            if not deleted and api.core.telemetry.presence(name) is not Presence.SILENT:
+                raise WeightlineError(Code.CONFLICT, f"machine {name} still answers")
+            await refuse_if_used(api, key)
+            await api.core.submit(DeclareDead((name,)), key and f"{key}/dead")
     await api.core.submit(ForgetMachines((name,)), key)
     return pods.Described((name,))
 
