@@ -7,7 +7,7 @@
 **Cause.** A new key replaced only a silent machine, and an agent that answers under a new Node was taken for the same host.
 
 **Fix.** An agent that has a key asks for no other. So once a request has waited for 30 s, it replaces the machine, if the API server says that it came from the
-present Node. The old host's token names the old Node, so it cannot do the same in return.
+present Node. The old host's token names the old Node, so it cannot do the same in return. Two hosts under one Node could (`two_hosts_swap_a_nodes_key`).
 
 **Tried and dropped.** Nothing else was tried.
 

@@ -18,6 +18,8 @@ GATE = "weightline/copy"
 """The scheduling gate, and the Pod condition that says what it waits for."""
 MACHINE_LABEL = "weightline/machine"
 """The kubelet puts it on a Node once the driver has registered there. Its value is the machine's name."""
+ENROLLED_LABEL = "weightline/enrolled"
+"""The gate controller puts it on a Node whose host has enrolled. Its value is the UID that the host knew."""
 NOT_READY_TAINT = "weightline/not-ready"
 """A node pool can give it to new Nodes. The gate controller removes it once they can mount."""
 

@@ -15,9 +15,11 @@ from lightkube.resources.certificates_v1 import CertificateSigningRequest as Req
 from lightkube.types import PatchType
 
 from weightline.client.kubernetes import KubernetesCalls
+from weightline.kubernetes import objects
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.watching import follow
 from weightline.kubernetes.node import SIGNER, machine_name
+from weightline.kubernetes.pods import ENROLLED_LABEL
 from weightline.net.pki.authority import read_signing_request
 from weightline.records.machines import Node
 from weightline.records.reasons import Code, WeightlineError
@@ -113,21 +115,30 @@ class Enrolment:
             name, _ = read_signing_request(pem)
             if name != machine_name(node):
                 return f"node {node} may enrol only as {machine_name(node)}"
-            if name not in self._cluster.nodes:
+            if (facts := self._cluster.nodes.get(name)) is None:
                 return f"there is no Node {node}"
-            await asyncio.to_thread(self._take_name, name, pem, self._has_waited_as_the_node(request, name))
+            # The old host's token names the old Node. Of two hosts under one Node, the first keeps the name.
+            (uid,) = (request.spec.extra or {}).get(NODE_UID) or [""]
+            is_first = uid == facts.uid != facts.labels.get(ENROLLED_LABEL)
+            await asyncio.to_thread(self._take_name, name, pem, is_first and self._has_waited(request))
+            await self._mark_as_enrolled(node, uid)
         except WeightlineError as error:
             if error.reason.code not in _FINAL:
                 raise
             return str(error)
         return None
 
-    def _has_waited_as_the_node(self, request: Request, name: str) -> bool:
-        """The old host's token names the old Node, so it cannot take the name back from one that answers."""
+    async def _mark_as_enrolled(self, node: str, uid: str) -> None:
+        patch = {"metadata": {"labels": {ENROLLED_LABEL: uid}}}
+        try:
+            await self._kube.patch(objects.Node, node, patch, patch_type=PatchType.MERGE)
+        except HTTPError as error:
+            log.warning("cannot label Node %s, so a second host could take its name: %s", node, error)
+
+    def _has_waited(self, request: Request) -> bool:
         assert request.metadata and request.metadata.uid
         now = time.monotonic()
-        is_present = (request.spec.extra or {}).get(NODE_UID) == [self._cluster.nodes[name].uid]
-        return is_present and now - self._seen_at.get(request.metadata.uid, now) >= REPLACE_AFTER_S
+        return now - self._seen_at.get(request.metadata.uid, now) >= REPLACE_AFTER_S
 
     def _take_name(self, name: str, signing_request: str, even_if_it_answers: bool) -> None:
         """A node that has lost its key, or a new Node of an old name, replaces the silent machine."""

@@ -1,0 +1,66 @@
+"""Which of two hosts gets a Node's name. The test plays the API server and the controllers."""
+
+from base64 import b64encode
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+from lightkube.resources.certificates_v1 import CertificateSigningRequest
+
+from weightline.kubernetes.gate import enrolment
+from weightline.kubernetes.gate.cluster import Cluster
+from weightline.kubernetes.objects import Node
+from weightline.net.pki.authority import create_key, signing_request
+from weightline.records.reasons import Code, WeightlineError
+
+
+class Controllers:
+    """Whoever is enrolled answers."""
+
+    def __init__(self) -> None:
+        self.key: str | None = None
+        self.deleted = False
+
+    def enrol(self, name: str, key: str) -> None:
+        if self.key not in (None, key):
+            raise WeightlineError(Code.NAME_IN_USE, "another machine is enrolled")
+        self.key = key
+
+    def describe_nodes(self, nodes: dict[str, Mock]) -> None:
+        self.deleted = nodes["n"].deleted
+
+    def forget(self, name: str) -> None:
+        if not self.deleted:
+            raise WeightlineError(Code.CONFLICT, "it still answers")
+        self.key, self.deleted = None, False
+
+
+async def test_only_the_first_host_of_a_node_replaces_one_that_answers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(enrolment, "REPLACE_AFTER_S", 0)
+    kube, cluster = AsyncMock(), Cluster()
+    enrolling = enrolment.Enrolment(kube, Controllers(), cluster, "account")
+
+    def set_node(uid: str, **metadata: object) -> None:
+        cluster.set_node(
+            msgspec.convert({"metadata": {"name": "n", "uid": uid} | metadata, "spec": {}}, Node)
+        )
+
+    def patch(kind: type, name: str, change: dict, **_: object) -> None:
+        if kind is Node:
+            set_node(cluster.nodes[name].uid, **change["metadata"])
+
+    async def enrols(uid: str) -> bool:
+        pem = b64encode(signing_request("n", create_key(tmp_path / "key")).encode()).decode()
+        extra = {enrolment.NODE_NAME: ["n"], enrolment.NODE_UID: [uid]}
+        spec = {"request": pem, "signerName": "s", "username": "account", "extra": extra}
+        request = CertificateSigningRequest.from_dict({"metadata": {"name": "r", "uid": "r"}, "spec": spec})
+        return await enrolling._answer(request, is_newest=True)
+
+    kube.patch.side_effect = patch
+    set_node("old")
+    assert [await enrols("old"), await enrols("old")] == [True, False]
+    set_node("new")
+    assert [await enrols("old"), await enrols("new"), await enrols("new")] == [False, True, False]
