@@ -24,10 +24,7 @@ that the copy is damaged (`test_a_driver_that_stops_leaves_only_a_damaged_copy_b
 Two more finds followed. A held Pod outlived its deletion by up to 45 s, so the driver now lets go once the Pod is deleted (`test_a_pod_whose_container_is_held_can_be_deleted`).
 And an agent could not restart while the API server was away, which now held containers too, so it uses its saved rack (`test_a_node_that_has_a_rack_starts_without_the_api_server`).
 
-**Still open.** While the driver is dead, or frozen for 45 s, a container starts unchecked, and is only evicted afterwards. Closing the
-barrier whenever the driver stops would cover an orderly stop, but after an uninstall or a downgrade no container could ever restart.
-A container with its own `/etc/hosts` is not held, and nor is any while another keeps that file open for writing (`open_hosts_file_ends_the_hold`).
-Giving the path a new file would mend the second, but could copy it halfway through the kubelet's own write, and was not tried.
+**Still open.** `dead_driver_holds_nothing_back`, `own_hosts_file_gets_no_check` and `killed_driver_bars_a_pod_after_a_rollback` say what is left, and why.
 
 **Rejected on paper.** With `requiresRepublish` the kubelet calls again, but as far as we know it does not wait for the answer before a
 restart. fanotify's permission events need the host's `CAP_SYS_ADMIN`, so the confined kubelet could not test them, and they too end with their

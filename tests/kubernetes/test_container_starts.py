@@ -3,9 +3,12 @@
 import json
 import os
 import re
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
+import psutil
 import pytest
 from lightkube.resources.core_v1 import Pod
 
@@ -109,6 +112,68 @@ def test_a_pod_whose_container_is_held_can_be_deleted(site: Installation) -> Non
         agent.resume()
 
 
+def test_no_container_restarts_on_damaged_bytes_while_a_killed_driver_comes_back(site: Installation) -> None:
+    hashes = run_pod(site, "bridged")
+    run_pod(site, "sound")
+    (driver,) = site.node.processes("csi")
+    driver.kill()
+    rot(site, "bridged")
+    crash(site, "bridged")
+    crash(site, "sound")
+    # The kubelet restarts the driver at once, so each is paused until both containers are due.
+    due_at = time.monotonic() + 8
+    while time.monotonic() < due_at:
+        for driver in site.node.processes("csi"):
+            with suppress(psutil.NoSuchProcess):
+                driver.suspend()
+        time.sleep(0.05)
+    for driver in site.node.processes("csi"):
+        driver.resume()
+    eventually(lambda: watch_for_wrong_bytes(site, "bridged", hashes) and not site.pins("ok/bridged:1"))
+    eventually(lambda: site.node.container_logs("sound_").count("checked") == 2, 25)
+
+
+def test_no_container_restarts_on_damaged_bytes_while_another_keeps_etc_hosts_open(
+    site: Installation,
+) -> None:
+    (server,) = container_pod("beside", "ok/beside:1")["containers"]
+    command = ["sh", "-c", "exec 3>>/etc/hosts; echo opened; sleep 1d; true"]
+    writer = server | {"name": "writer", "command": command, "securityContext": {"runAsUser": 0}}
+    hashes = run_pod(site, "beside", containers=[server, writer])
+    eventually(lambda: "opened" in site.node.container_logs("beside_"))
+    hosts = site.node.box.path(f"/var/lib/kubelet/pods/{site.api.get(Pod, 'beside').metadata.uid}/etc-hosts")
+    eventually(
+        lambda: re.search(rf"LEASE +ACTIVE .*:{hosts.stat().st_ino} ", Path("/proc/locks").read_text())
+    )
+    assert "beside" in hosts.read_text()
+    rot(site, "beside")
+    crash(site, "beside")
+    eventually(lambda: watch_for_wrong_bytes(site, "beside", hashes) and not site.pins("ok/beside:1"))
+
+
+def restart_with_own_hosts_on_damage(site: Installation, name: str) -> dict[str, str]:
+    spec = container_pod(name, f"ok/{name}:1")
+    spec["containers"][0]["volumeMounts"].append({"name": "hosts", "mountPath": "/etc/hosts"})
+    spec["volumes"].append({"name": "hosts", "hostPath": {"path": "/etc/hosts"}})
+    hashes = run_pod(site, name, containers=spec["containers"], volumes=spec["volumes"])
+    passed = f"/var/lib/kubelet/pods/{site.api.get(Pod, name).metadata.uid}/plugins/weightline/passed"
+    eventually(lambda: "server" in site.node.box.path(passed).read_text(), 20)
+    rot(site, name)
+    crash(site, name)
+    return hashes
+
+
+def test_a_container_with_its_own_etc_hosts_is_checked_after_its_start(site: Installation) -> None:
+    restart_with_own_hosts_on_damage(site, "hosted")
+    await_eviction(site, "hosted")
+
+
+@pytest.mark.xfail(strict=False, reason="own_hosts_file_gets_no_check: it races with the check of its start")
+def test_no_container_with_its_own_etc_hosts_restarts_on_damaged_bytes(site: Installation) -> None:
+    hashes = restart_with_own_hosts_on_damage(site, "unheld")
+    eventually(lambda: watch_for_wrong_bytes(site, "unheld", hashes) and not site.pins("ok/unheld:1"))
+
+
 @contextmanager
 def without_driver(site: Installation) -> Iterator[None]:
     def select(labels: dict[str, str] | None) -> None:
@@ -131,7 +196,7 @@ def test_a_start_that_a_dead_driver_missed_is_checked_when_it_is_back(site: Inst
     await_eviction(site, "missed")
 
 
-@pytest.mark.xfail(strict=True, reason="container_restarts_unchecked: a dead driver holds nothing back")
+@pytest.mark.xfail(strict=True, reason="dead_driver_holds_nothing_back: no process is left to hold it")
 def test_no_container_restarts_on_damaged_bytes_while_the_driver_is_down(site: Installation) -> None:
     hashes = run_pod(site, "unguarded")
     with without_driver(site):

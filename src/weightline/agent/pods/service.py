@@ -16,7 +16,7 @@ from weightline.agent.pods import pin_files
 from weightline.agent.pods.mounts import mounted_versions, strays
 from weightline.common.threads import in_thread
 from weightline.policy.agent import AgentState, actions, events, layout
-from weightline.protocol import volumes
+from weightline.protocol import leases, volumes
 from weightline.records.names import check_name
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -51,6 +51,7 @@ class PodService:
         self._saves: asyncio.Queue[actions.SavePodPin] = asyncio.Queue()
         self._latest: dict[str, actions.SavePodPin] = {}
         """By UID, until it is on the disk."""
+        self._leases = leases.Duplicates()
 
     async def boot(self) -> None:
         """Tells the state machine of the pins and mounts that are there, before it looks at the store."""
@@ -68,6 +69,7 @@ class PodService:
             raise WeightlineError(
                 Code.BAD_CONFIG, f"cannot listen on `pods_socket`, {path}: {error}"
             ) from None
+        self._tasks.create_task(self._keep_leases(path))
         return server
 
     def perform(self, action: actions.SavePodPin | actions.AnswerVolume | actions.ScanMounts) -> None:
@@ -80,6 +82,13 @@ class PodService:
                     answer.set_result(action.refusal)
             case actions.ScanMounts():
                 self._tasks.create_task(self._scan(action.job))
+
+    async def _keep_leases(self, path: str) -> None:
+        try:
+            with self._leases.receiving(path):
+                await asyncio.Future()
+        except OSError as error:
+            log.warning("containers will not wait for a CSI driver that restarts: %s", error)
 
     async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError):
@@ -103,6 +112,7 @@ class PodService:
                         volumes.send(writer, volumes.Done())
                     case volumes.ListTargets(shown=shown):
                         await self._compare(shown)
+                        self._leases.keep_only([pod.owner.uid for pod in self._state.holdings.pods.granted()])
                         volumes.send(writer, self._listing())
             except (ValueError, msgspec.DecodeError, WeightlineError) as error:
                 volumes.send(writer, volumes.Refused(Reason(Code.BAD_REQUEST, str(error))))

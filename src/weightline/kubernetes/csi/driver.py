@@ -7,6 +7,7 @@ import socket
 import struct
 from collections.abc import AsyncIterator, Coroutine, Iterable
 from contextlib import asynccontextmanager, closing, suppress
+from functools import partial
 from pathlib import Path
 from weakref import WeakValueDictionary
 
@@ -20,7 +21,7 @@ from weightline.kubernetes.csi.notes import Notes
 from weightline.kubernetes.csi.progress import Progress
 from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import DIRECT_IO, DRIVER, owner_of, sources_of, spec_of, version_in
-from weightline.protocol import volumes
+from weightline.protocol import leases, volumes
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Owner
 
@@ -55,7 +56,7 @@ class Driver:
         self._progress = progress
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._notes = Notes(kubelet_dir)
-        self.guards = Guards(self._notes, self._check, tasks)
+        self.guards = Guards(self._notes, self._check, tasks, partial(leases.share, agent_socket))
         for call in self._notes.mounted.values():
             if binding.is_bound(Path(call.target)):
                 self.guards.add(call.owner, just_verified=False)

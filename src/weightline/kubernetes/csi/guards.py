@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from weightline.kubernetes.csi.barrier import Barrier
 from weightline.kubernetes.csi.notes import Notes
@@ -15,11 +16,19 @@ CHECK_AGAIN_S = 1.0
 
 
 class Guards:
-    """`check` returns None if a Pod's copies have just been verified, and otherwise tells the Pod why not."""
+    """`check` returns None if a Pod's copies have just been verified, and otherwise tells the Pod why not.
+
+    `share` gives the agent the lease of the Pod with this UID.
+    """
 
     def __init__(
-        self, notes: Notes, check: Callable[[Owner], Awaitable[Reason | None]], tasks: asyncio.TaskGroup
+        self,
+        notes: Notes,
+        check: Callable[[Owner], Awaitable[Reason | None]],
+        tasks: asyncio.TaskGroup,
+        share: Callable[[str, int | None], None] = lambda *_: None,
     ) -> None:
+        self._share = share
         self._notes = notes
         self._check = check
         self._tasks = tasks
@@ -28,11 +37,11 @@ class Guards:
     def add(self, pod: Owner, just_verified: bool) -> None:
         if pod not in self._guards:
             own = self._notes.folder_of(pod)
-            barrier = Barrier(own.parents[1], own)
+            barrier = Barrier(own.parents[1], own, partial(self._share, pod.uid))
             if just_verified:
                 barrier.reset()
             task = self._tasks.create_task(self._guard(pod, barrier))
-            task.add_done_callback(lambda _: barrier.release())
+            task.add_done_callback(lambda _: barrier.leave())
             self._guards[pod] = barrier, task
 
     def keep_only(self, pods: set[Owner]) -> None:
