@@ -69,7 +69,7 @@ class PodService:
             raise WeightlineError(
                 Code.BAD_CONFIG, f"cannot listen on `pods_socket`, {path}: {error}"
             ) from None
-        self._tasks.create_task(self._keep_leases(path))
+        self._tasks.create_task(self._keep_leases(path, server))
         return server
 
     def perform(self, action: actions.SavePodPin | actions.AnswerVolume | actions.ScanMounts) -> None:
@@ -83,10 +83,10 @@ class PodService:
             case actions.ScanMounts():
                 self._tasks.create_task(self._scan(action.job))
 
-    async def _keep_leases(self, path: str) -> None:
+    async def _keep_leases(self, path: str, server: asyncio.Server) -> None:
         try:
             with self._leases.receiving(path):
-                await asyncio.Future()
+                await server.wait_closed()
         except OSError as error:
             log.warning("containers will not wait for a CSI driver that restarts: %s", error)
 
