@@ -10,7 +10,7 @@
 
 **Test.** `tests/agent/test_reboots.py`, on made-up files of sysfs. It replaces two expected failures, which asked that the old id alone should do. No real machine was rebooted.
 
-**Cost.** A virtual machine that is cloned with its UUID and its cards' addresses is now taken for a reboot at any address, if the original is silent when it first appears. A machine with a new board or first card still waits, since nothing tells it from a clone.
+**Cost.** A virtual machine that is cloned with its UUID and its cards' addresses was then taken for a reboot at any address, which [a later fix](vm_clone_passes_for_a_reboot.md) ended. A machine with a new board or first card still waits, since nothing tells it from a clone.
 
 **Considered.** Accepting any one card that both have. Some boards' management cards, and the default cards of some hypervisors, all have one address.
 

@@ -18,7 +18,10 @@ FIRST = {
     "cards": (ETHERNET, INFINIBAND % "49"),
     "store": "store",
     "address": "10.0.0.1:1",
+    "cpu": "processor\t: 0\nflags\t\t: fpu lm avx2\n",
 }
+VIRTUAL = {"cpu": "processor\t: 0\nflags\t\t: fpu hypervisor avx2\n"}
+ARM = {"cpu": "processor\t: 0\nFeatures\t: fp asimd\n"}
 NO_BOARD = {"board": ""}
 MOVED = {"address": "10.0.0.2:1"}
 REORDERED = {"cards": (INFINIBAND % "50", ETHERNET)}
@@ -37,13 +40,18 @@ REORDERED = {"cards": (INFINIBAND % "50", ETHERNET)}
         ({}, {"boot": "first", "store": "copy"}, False),
         (NO_BOARD, MOVED, False),
         ({"cards": ()}, MOVED, False),
+        (VIRTUAL, REORDERED | {"store": "new"}, True),
+        (VIRTUAL, MOVED, False),
+        (ARM, MOVED, False),
+        ({}, VIRTUAL | MOVED, False),
     ],
 )
 def test_a_machine_is_known_by_its_board_and_all_its_cards(tmp_path, monkeypatch, before, changes, let_in):
-    def spec_of(classes: Path, boot, board, cards, store, address):
+    def spec_of(classes: Path, boot, board, cards, store, address, cpu):
         (classes / "dmi/id").mkdir(parents=True)
         (classes / "dmi/id/product_uuid").write_text(board)
         host.BOOT_ID.write_text(boot)
+        host.CPU_INFO.write_text(cpu)
         for index, card in enumerate(cards, 2):
             add_card(classes, f"card{index}", index, card)
         (root := tmp_path / store).mkdir(exist_ok=True)
@@ -56,6 +64,7 @@ def test_a_machine_is_known_by_its_board_and_all_its_cards(tmp_path, monkeypatch
         )
 
     monkeypatch.setattr(host, "BOOT_ID", tmp_path / "boot_id")
+    monkeypatch.setattr(host, "CPU_INFO", tmp_path / "cpuinfo")
     monkeypatch.setattr(host, "BOARD_FROM_UNIT", tmp_path / "absent")
     fleet = Fleet(0)
     fleet.spec = spec_of(tmp_path / "before", **FIRST | before)

@@ -9,6 +9,7 @@ from pathlib import Path
 from weightline.records.machines import Hardware
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+CPU_INFO = Path("/proc/cpuinfo")
 BOARD_FROM_UNIT = Path("/run/weightline-board-uuid")
 """Only root may read the board's UUID, so the systemd unit puts a copy here."""
 _PERMANENT, _SET = b"0", b"3"
@@ -42,8 +43,19 @@ def hardware_id(root: Path, classes: Path = Path("/sys/class")) -> str:
 def hardware_facts(classes: Path = Path("/sys/class")) -> Hardware | None:
     cards = sorted(filter(None, map(_own_address, classes.glob("net/*"))))
     board = _read(classes / "dmi/id/product_uuid") or _read(BOARD_FROM_UNIT)
-    facts = BOOT_ID.read_bytes(), b" ".join(cards), board
-    return Hardware(*(sha256(fact).hexdigest()[:16] if fact else "" for fact in facts)) if cards else None
+    if not cards:
+        return None
+    return Hardware(_hashed(BOOT_ID.read_bytes()), _hashed(b" ".join(cards)), _hashed(board), _is_physical())
+
+
+def _hashed(fact: bytes) -> str:
+    return sha256(fact).hexdigest()[:16] if fact else ""
+
+
+def _is_physical() -> bool:
+    """Only x86 processors say, so any other counts as virtual."""
+    flags = next((line for line in _read(CPU_INFO).splitlines() if line.startswith(b"flags")), None)
+    return flags is not None and b"hypervisor" not in flags.split()
 
 
 def _own_address(card: Path) -> bytes:

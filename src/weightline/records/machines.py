@@ -15,6 +15,8 @@ class Hardware(Data):
     cards: str
     """Of all its network cards' own addresses."""
     board: str = ""
+    physical: bool = False
+    """The processor says that no hypervisor runs it, so no other machine has this board and these cards."""
 
 
 class MachineSpec(Data):

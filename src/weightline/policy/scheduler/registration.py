@@ -148,11 +148,14 @@ def _could_be_a_reboot(known: MachineSpec, new: MachineSpec) -> bool:
 
 
 def _is_same_hardware_rebooted(known: MachineSpec, new: MachineSpec) -> bool:
-    """Cards alone prove nothing, since some virtual machines all get the same one."""
+    """A virtual machine can be cloned with its board's UUID and its cards, so its address must stay too."""
     old, now = known.hardware, new.hardware
     if old is None or now is None or old.boot == now.boot or old.cards != now.cards:
         return False
-    return old.board == now.board if old.board and now.board else new.peer_address == known.peer_address
+    if old.board and now.board and old.board != now.board:
+        return False
+    is_unique = all(each.physical and each.board for each in (old, now))
+    return is_unique or new.peer_address == known.peer_address
 
 
 def _clash(machine: Machine, address: str) -> str:
