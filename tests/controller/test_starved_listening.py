@@ -30,3 +30,20 @@ def test_it_notices_a_silent_machine_in_time_but_blames_none_for_itself(unheard,
         clock.tick()
         sessions.tick()
     assert sum(call.args[1] is Presence.SILENT for call in relay.pass_presence.call_args_list) == silent
+
+
+@pytest.mark.parametrize("machines", [2, 10])
+@pytest.mark.parametrize("waits_s", [[6.0], [60.0, 60.0], [3.0, 3.0, 3.0]])
+def test_long_waits_for_a_core_silence_nobody(machines, waits_s):
+    """Its proxies wait too, so the heartbeats that were sent meanwhile may come only some turns later."""
+    host = SimpleNamespace(now=0.0, time=lambda: host.now, monotonic=lambda: host.now)
+    clock, relay = Clock(lambda: host.now, host), Mock()
+    sessions = AgentSessions(clock, Mock(members=()), Mock(), relay, Mock())
+    clock.hears_fleet = lambda: sessions.few_are_late(0)
+    for number in range(machines):
+        sessions._mark_heard(f"m{number}")
+    for wait_s in waits_s:
+        host.now += wait_s
+        clock.tick()
+        sessions.tick()
+    assert {call.args[1] for call in relay.pass_presence.call_args_list} == {Presence.HEARD}

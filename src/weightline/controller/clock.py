@@ -12,6 +12,8 @@ MIN_PACE = 0.1
 """However starved this controller is, a dead leader is noticed in ten times the usual time."""
 MIN_LISTENING_PACE = 0.55
 """A silent machine is then noticed within 4 s, which leaves a second to commit that."""
+MAX_LISTENING_TICK_S = 0.5
+"""Well under the time that makes a machine late, since no heartbeat is read during one long wait."""
 STRETCH_WINDOW_S = 2.0
 STARVED_STRETCH = 3.0
 """Above this, the controller spends two thirds of its time waiting for a core."""
@@ -88,7 +90,8 @@ class Clock:
         waited_s = min(denied_s - self._denied_s, gap_s)
         awake_s = min(max(gap_s - waited_s, MIN_PACE * gap_s), MAX_TICK_S)
         self.awake_s += awake_s
-        self.listening_s += max(awake_s, MIN_LISTENING_PACE * waited_s) if self.hears_fleet() else awake_s
+        counted_s = min(MIN_LISTENING_PACE * waited_s, MAX_LISTENING_TICK_S) if self.hears_fleet() else 0.0
+        self.listening_s += max(awake_s, counted_s)
         weight = gap_s / (gap_s + STRETCH_WINDOW_S)
         share = waited_s / gap_s if gap_s else 0.0
         self._denied_share += weight * (share - self._denied_share)
