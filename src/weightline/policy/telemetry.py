@@ -18,6 +18,8 @@ FAILOVER_S = 4.0
 REVIVAL_S = 3.0
 """A controller that is heard again needs this long to notice which of its agents have gone meanwhile."""
 STALL_NOTICE_S = 5.0
+PLACED_NOTICE_S = 7.0
+"""An agent says after 5 s what a server waits for. This holds if it cannot, however late that is noticed."""
 DEAF = Reason(
     Code.CATALOG_UNAVAILABLE,
     "this controller does not hear all the others, so cannot tell which machines answer; ask another",
@@ -196,6 +198,14 @@ class Telemetry:
             return None
         return Reason(Code.STALLED, f"the agent of {machine.name} has yet to say what its disk holds")
 
+    def overdue(self, start: Start, now: float) -> Reason | None:
+        """A reason for a start that has been placed for long with none. Here `now` is Unix time."""
+        if start.placed_at is None or abs(now - start.placed_at) <= PLACED_NOTICE_S:
+            return None
+        if start.machine in self.unsure:
+            return DEAF
+        return Reason(Code.STALLED, f"machine {start.machine} has not said that the server is ready, nor why")
+
     def progress(self, start: Start, total_bytes: int, now: float) -> tuple[Progress | None, Reason | None]:
         """How far a start that is not yet running has come, and why it stands still if it does."""
         if start.state not in (State.QUEUED, State.PLACED):
@@ -216,7 +226,9 @@ class Telemetry:
         # A start that does not fit is rejected, so that reason is left over from a fetch ahead.
         if reason is None and work and work.reason and work.reason.code is not Code.NO_DISK_SPACE:
             reason = work.reason
-        if reason is None and still_s > STALL_NOTICE_S and start.machine not in self.unsure:
+        if reason is None and still_s > STALL_NOTICE_S and start.machine in self.unsure:
+            reason = DEAF
+        elif reason is None and still_s > STALL_NOTICE_S:
             doing = work.phase if work else "taking up the start"
             reason = Reason(
                 Code.STALLED, f"machine {start.machine} has made no progress {doing} for {still_s:.0f} s"

@@ -45,6 +45,9 @@ class Renderer:
             reason = self._trouble(start)
         if reason is None and start.state in (State.PLACED, State.STOPPING):
             reason = self._core.telemetry.unreported(self._state.machines.get(start.machine or ""))
+        # An event may be rendered long after its start has moved on.
+        if reason is None and start.state is State.PLACED and self._state.starts.get(start.name) == start:
+            reason = self._core.telemetry.overdue(start, self._core.now())
         # By position, which is twice as fast for a long list.
         return views.StartView(
             start.name,
