@@ -10,6 +10,6 @@
 
 **Test.** `test_a_flood_of_refused_starts_pushes_out_no_other` in `tests/controller/test_history.py`.
 
-**Cost.** The bounds in bytes remain, because refusing new work instead would let one client stop all starts. So a key whose own starts were refused can still expire early in such a flood. A leader of 0.5.0 does not expire the new series; the next newer one does.
+**Cost.** The bounds in bytes remained, and were [dealt with later](flood_expires_keys.md). A leader of 0.5.0 does not expire the new series; the next newer one does.
 
 **Scripts.** `key_gets_410_within_minutes`

@@ -16,7 +16,7 @@ from weightline.controller.api.admission import Caller, ConcurrencyLimiter, Prog
 from weightline.etcd import codec, staging
 from weightline.etcd.gossip import EMPTY
 from weightline.etcd.supervisor.resumption import choose_resumers
-from weightline.records.starts import Request
+from weightline.records.starts import EndedStart, Start, StartSpec, State
 
 
 @pytest.mark.xfail(strict=True, reason="a flood that repeats many names cannot be told from as many programs")
@@ -58,13 +58,14 @@ async def test_a_controller_that_compares_only_the_fence_can_lead_after_a_staged
 
 
 @pytest.mark.xfail(
-    strict=True, reason="key_gets_410_within_minutes: a flood of bytes still expires keys early"
+    strict=True, reason="ended starts beyond an eighth of the quota go, and their keys get 410"
 )
-async def test_an_idempotency_key_outlasts_any_flood_for_a_day():
+async def test_a_start_that_ran_outlasts_any_number_of_others_for_a_day():
     store = Store()
-    history = await store.new_term(uptime_s=0)
-    await store.write(history, [Request("once/first", "", ())])
+    store.tables[EndedStart] = {}
+    history, spec = await store.new_term(uptime_s=0), StartSpec("m:1", labels={"k": "x" * 2_000})
     for batch in range(3):
         await store.commit(history, after_s=2)
-        await store.write(history, [Request(f"once/{batch}-{n}", "", ()) for n in range(1_000)])
-    assert "once/first" in store.tables[Request]
+        names = (f"{batch}-{number}" for number in range(500))
+        await store.write(history, [EndedStart(n, Start(n, spec, State.STOPPED, 0.0)) for n in names])
+    assert "0-0" in store.tables[EndedStart]

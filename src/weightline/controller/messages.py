@@ -42,6 +42,8 @@ class Submit(Data, tag="submit"):
     command: Command
     backlog: int = 0
     """The other calls that its caller has in progress. The leader lets more modest callers pass it."""
+    keyless: bool = False
+    """Its caller gave no key, so only this controller repeats it."""
 
 
 class Decided(Data, tag="decided"):

@@ -8,13 +8,13 @@ from random import Random
 from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.health import Health
-from weightline.controller.leader.history import ONCE_KEY_PREFIX
+from weightline.controller.leader.history import ONCE_KEY_PREFIX, START_KEY_PREFIX
 from weightline.controller.leader.leadership import is_understood
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Decided, Submit
-from weightline.records.commands import Command, Outcome
+from weightline.records.commands import Command, CreateStarts, Outcome
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import EndedStart, Start
+from weightline.records.starts import EndedStart, Request, Start
 
 RESEND_S = 2.0
 RETRY_S = 0.02
@@ -37,14 +37,14 @@ class Submitter:
     async def submit(self, command: Command, key: str | None = None, backlog: int = 0) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
         self._health.refuse_if_others_serve()
-        key = ONCE_KEY_PREFIX + (key or self._rng.randbytes(12).hex())
+        name = ONCE_KEY_PREFIX + (key or self._rng.randbytes(12).hex())
         try:
             async with asyncio.timeout(self._health.hold_calls_s):
-                decided = await self._ask_leader(Submit(next(self._ids), key, command, backlog))
+                decided = await self._ask_leader(Submit(next(self._ids), name, command, backlog, not key))
                 while True:
                     with suppress(WeightlineError):
                         await self._catalog.reach(decided.revision)
-                        repeated = await self._look_up(decided.outcome.repeated)
+                        repeated = await self._look_up(command, decided.outcome.repeated)
                         break
                     await asyncio.sleep(RETRY_S)
         except TimeoutError:
@@ -89,11 +89,14 @@ class Submitter:
             understood = is_understood(submit.command, self._catalog, self._mesh)
             self._mesh.send(fence.leader if understood else self._mesh.name, submit)
 
-    async def _look_up(self, ids: tuple[str, ...]) -> tuple[Start, ...]:
+    async def _look_up(self, command: Command, ids: tuple[str, ...]) -> tuple[Start, ...]:
         live = self._catalog.state.starts
         found = {name: live[name] for name in ids if name in live}
         if gone := [name for name in ids if name not in found]:
             found |= {
                 name: ended.start for name, ended in (await self._catalog.read(EndedStart, gone)).items()
             }
+        if len(found) < len(ids) and isinstance(command, CreateStarts):
+            for request in (await self._catalog.read(Request, [START_KEY_PREFIX + command.key])).values():
+                found = request.refused_starts() | found
         return tuple(found[name] for name in ids if name in found)

@@ -29,6 +29,11 @@ def refusal_for_time(key: str, now: float) -> Reason | None:
     return Reason(Code.CONFLICT, message, OUT_OF_TIME)
 
 
+def is_void_by(key: str, at: float) -> bool:
+    span = _TIMED.fullmatch(key)
+    return span is not None and int(span[2]) / 1000 < at
+
+
 def time_told_by(refusal: Reason) -> float | None:
     told = _TOLD.search(refusal.message) if refusal.cause == OUT_OF_TIME else None
     return float(told[1]) if told else None

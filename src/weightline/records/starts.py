@@ -1,6 +1,7 @@
 """One replica of a version, from request to end."""
 
 import re
+from collections.abc import Sequence
 
 from msgspec import json
 from msgspec.structs import replace
@@ -29,6 +30,7 @@ LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
 """The causes in a start's reason while its server has ended, and what is left of it holds the GPUs."""
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
 _WITH_NAME = re.compile("[A-Za-z0-9_-]{1,64}")
+_KEPT_CHARACTERS = 400
 _START_ID = re.compile("s-[0-9a-f]{19}")
 
 
@@ -180,6 +182,23 @@ class Request(Data, tag="request"):
     """How many ids follow the last of `start_ids` in a row. From format 2 on, this keeps the record small."""
     deployment: bytes = b""
     """The `Deployment` as the request left it, in MessagePack."""
+    refused: Start | None = None
+    """The first of its starts that was refused. The later ones differ only in their ids."""
+    brief: bool = False
+    """No caller repeats it after some minutes, so it may be deleted early."""
+
+    @classmethod
+    def of(cls, name: str, body_digest: str, starts: Sequence[Start], refusal: Reason | None) -> "Request":
+        refused = next((start for start in starts if start.state is State.REFUSED), None)
+        ids = tuple(start.name for start in starts)
+        return cls(name, body_digest, ids, refusal, refused=refused and _abridged(refused))
+
+    def refused_starts(self) -> dict[str, Start]:
+        """A flood of refused starts pushes them out of the history, but their key must still give them."""
+        if self.refused is None:
+            return {}
+        ids = self.all_start_ids
+        return {id: replace(self.refused, name=id) for id in ids[ids.index(self.refused.name) :]}
 
     @property
     def all_start_ids(self) -> tuple[str, ...]:
@@ -190,6 +209,12 @@ class Request(Data, tag="request"):
         if rest and _START_ID.fullmatch(first[0]) and rest == _ids_after(first[0], len(rest)):
             return replace(self, start_ids=first, following=len(rest))
         return self
+
+
+def _abridged(start: Start) -> Start:
+    """No answer shows labels or params, which can be large. A reason may repeat the labels."""
+    reason = start.reason and replace(start.reason, message=start.reason.message[:_KEPT_CHARACTERS])
+    return replace(start, spec=replace(start.spec, labels={}, params={}), reason=reason)
 
 
 def _ids_after(id: str, count: int) -> tuple[str, ...]:

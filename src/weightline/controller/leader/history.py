@@ -18,6 +18,8 @@ CLOCK = "head/clock"
 SAVE_CLOCK_S = 60.0
 MAX_START_KEYS = 18_000_000
 """A day at over 200 requests a second. They take about half of the catalog's quota."""
+BRIEF_S = 600.0
+"""Even a flood leaves a brief key for this long."""
 INDEX_PAGE = 500
 NAMES_AN_EXPIRY = 1_000
 MAX_DELETIONS_A_BATCH = 1_000
@@ -35,8 +37,10 @@ class _Series:
     keep_newest: int | None = None
     """Applies to records over a day old, since a key may be repeated until then."""
     keep_bytes: float = math.inf
-    refused: bool = False
-    """Refused starts have a series of their own, so that a flood of them pushes out no others."""
+    least_s: float = 0.0
+    """No number of bytes expires a record sooner."""
+    minor: bool = False
+    """Refused starts and brief keys have series of their own, so a flood of them pushes out no others."""
     total: int = 0
     total_bytes: int = 0
     oldest: deque[Expiry] = field(default_factory=deque)
@@ -55,7 +59,9 @@ class _Series:
     def takes(self, change: Change) -> bool:
         if type(change) is not self.kind or not change.name.startswith(self.prefix):
             return False
-        return self.refused == (type(change) is EndedStart and change.start.state is State.REFUSED)
+        if type(change) is EndedStart:
+            return self.minor == (change.start.state is State.REFUSED)
+        return self.minor == (type(change) is Request and change.brief)
 
     def name_at(self, total: int) -> str:
         return f"{self.name}{total:016x}"
@@ -64,7 +70,7 @@ class _Series:
         surplus = self.keep_newest is not None and self.total - expiry.total >= self.keep_newest
         return (
             (surplus and now - expiry.at > DAY_S)
-            or self.total_bytes - expiry.total_bytes > self.keep_bytes
+            or (self.total_bytes - expiry.total_bytes > self.keep_bytes and now - expiry.at >= self.least_s)
             or now - expiry.at > self.keep_s
         )
 
@@ -81,17 +87,26 @@ class History:
         self._offset = 0.0
         self._saved_at = 0.0
         self._start_keys = _Series("start/", Request, START_KEY_PREFIX, DAY_S)
+        self._call_keys = _Series("once/", Request, ONCE_KEY_PREFIX, DAY_S)
+        self._call_key_bytes = quota_bytes / 4
         self._series = [
             _Series("ended/", EndedStart, "", 7 * DAY_S, keep_newest=250_000, keep_bytes=quota_bytes / 8),
             self._start_keys,
-            _Series("once/", Request, ONCE_KEY_PREFIX, DAY_S, keep_bytes=quota_bytes / 32),
-            _Series("refused/", EndedStart, "", 7 * DAY_S, 250_000, quota_bytes / 32, refused=True),
+            self._call_keys,
+            _Series("brief/", Request, ONCE_KEY_PREFIX, DAY_S, None, quota_bytes / 32, BRIEF_S, minor=True),
+            _Series("refused/", EndedStart, "", 7 * DAY_S, 250_000, quota_bytes / 32, minor=True),
         ]
 
     @property
     def has_room_for_keys(self) -> bool:
         keys = self._start_keys
         return not keys.oldest or keys.total - keys.oldest[0].total < MAX_START_KEYS
+
+    @property
+    def has_room_for_calls(self) -> bool:
+        """Whether one more Idempotency-Key can be kept for a day."""
+        keys = self._call_keys
+        return not keys.oldest or keys.total_bytes - keys.oldest[0].total_bytes < self._call_key_bytes
 
     async def open(self) -> None:
         heads = await self._catalog.read(Expiry, [CLOCK, *(series.head for series in self._series)])

@@ -16,15 +16,24 @@ from prometheus_client import Histogram
 
 from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
-from weightline.controller.leader.history import MAX_START_KEYS, ONCE_KEY_PREFIX, START_KEY_PREFIX, History
+from weightline.controller.leader.history import (
+    BRIEF_S,
+    MAX_START_KEYS,
+    ONCE_KEY_PREFIX,
+    START_KEY_PREFIX,
+    History,
+)
 from weightline.controller.leader.sizes import refusal_for_size
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
 from weightline.records.catalog import STILL_RECOVERING, Change, Fence
 from weightline.records.commands import (
+    AllowVersions,
     ChangeDeployment,
     Command,
     CreateStarts,
+    DescribeNodes,
+    EnrolMachine,
     ForgetMachines,
     Outcome,
     SaveVersion,
@@ -33,7 +42,7 @@ from weightline.records.commands import (
 )
 from weightline.records.deployments import Deployment
 from weightline.records.guidance import Guidance
-from weightline.records.keys import refusal_for_time
+from weightline.records.keys import is_void_by, refusal_for_time
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import EndedStart, Request, Start
 
@@ -56,6 +65,12 @@ So a caller that floods the leader waits behind those that do not.
 
 DECIDING = Histogram("weightline_scheduler_decide_seconds", "Time to decide one batch")
 COMMITTING = Histogram("weightline_scheduler_commit_seconds", "Time to commit one batch")
+_KEYS_FULL = Reason(
+    Code.OVERLOADED,
+    "the catalog has no room to keep another Idempotency-Key for a day; until older ones expire, send "
+    f"no key, or one of the form valid:FROM-UNTIL:ANYTHING that ends within {BRIEF_S:g} s",
+    "keys_full",
+)
 _canonical = msgpack.Encoder(order="deterministic").encode
 
 
@@ -186,6 +201,9 @@ class Term:
         if refusal := self._refusal_for_room(submit.command, len(encoded)):
             return Outcome(refusal=refusal)
         now = self._clock.now()
+        brief = submit.keyless or not self._history.has_room_for_calls
+        if brief and not _may_be_brief(submit, now):
+            return Outcome(refusal=_KEYS_FULL)
         late = refusal_for_time(submit.key.removeprefix(ONCE_KEY_PREFIX), now)
         outcome = Outcome(refusal=late) if late else self._scheduler.submit(submit.command, now)
         refusal = outcome.refusal
@@ -193,7 +211,9 @@ class Term:
             return Outcome(refusal=STILL_RECOVERING)
         if refusal is None or refusal.code is not Code.OVERLOADED:
             key = keys[-1] if refusal else keys[0]
-            request = Request(key, digest, tuple(start.name for start in outcome.starts), refusal)
+            request = Request.of(key, digest, outcome.starts, refusal)
+            if brief and key == submit.key:
+                request = replace(request, brief=True)
             if refusal is None and isinstance(submit.command, SetDeployment | ChangeDeployment):
                 written = self._scheduler.state.deployments[submit.command.name]
                 outcome = replace(outcome, deployment=written.as_shown)
@@ -274,6 +294,17 @@ def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcom
 def _as_requested(command: Command) -> Command:
     """Without what a controller has added, which may differ when the request is repeated."""
     return replace(command, relying_on=()) if isinstance(command, ForgetMachines) else command
+
+
+def _may_be_brief(submit: Submit, now: float) -> bool:
+    """Whether no repeat of the command can act twice if its call's key is kept only for `BRIEF_S`.
+
+    Starts have a key of their own, saving or enrolling twice changes nothing, and the gate controller gives
+    up a call within seconds.
+    """
+    harmless = CreateStarts | SaveVersion | EnrolMachine | SteerPods | DescribeNodes | AllowVersions
+    key = submit.key.removeprefix(ONCE_KEY_PREFIX)
+    return submit.keyless or isinstance(submit.command, harmless) or is_void_by(key, now + BRIEF_S)
 
 
 def _keys_of(submit: Submit) -> list[str]:
