@@ -70,6 +70,41 @@ SAFEGUARDS = {
         ["lose_a_write"],
         {"start_lost", "version_lost", "went_backwards"},
     ),
+    "copy-check": Sabotage(
+        "etcd/supervisor/member.py",
+        {
+            "await self._check_history()": "pass",
+            "await check_keys_and_values(self.etcd)": "pass",
+        },
+        ["rot_catalog"],
+        {"no_convergence"},
+        ("--stubborn",),
+        seconds=20,
+    ),
+    "full-disk": Sabotage(
+        "etcd/supervisor/surveyor.py",
+        {"rejoin.surveyed_unusable(position, entries)": "rejoin.surveyed(EMPTY, None)"},
+        ["reopen_full"],
+        {"start_lost", "version_lost", "went_backwards", "no_convergence"},
+        ("--stubborn",),
+    ),
+    "hearing": Sabotage(
+        "controller/hearing.py",
+        {"awake_s - self._heard_all_s > DEAF_AFTER_S or ": ""},
+        ["sever_and_depose"],
+        {"false_silence", "ended_without_cause"},
+        ("--stubborn", "--hosts"),
+        seconds=120,
+    ),
+    "awaited-briefly": Sabotage(
+        "policy/scheduler/liveness.py",
+        {"REPORT_WITHIN_S = 4.0": "REPORT_WITHIN_S = math.inf"},
+        ["restart_on_hung_disk"],
+        {"starts_held_up"},
+        ("--stubborn",),
+        seconds=20,
+        elsewhere={"controller/leader/term.py": {"must_hold and waiting.due_at < held_since": "False"}},
+    ),
     "hidden-store": Sabotage(
         "agent/launcher/hiding.py",
         {

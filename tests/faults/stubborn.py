@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import mmap
 import os
 import time
 from collections.abc import Awaitable, Callable, Iterator
@@ -15,24 +16,21 @@ from tests.faults.load import Load
 from tests.faults.local import ROOMY, Local
 from tests.faults.scenario import all_controllers_vote
 
-# etcd sends a new member its file, and not its log, only after this many entries.
-SNAPSHOT_ENTRIES = 2_100
+SNAP_FOLDER = "catalog/copy-*/member/snap"
 IN_EVERY_MANIFEST = b"more/shard-1.bin"
 MNT_DETACH = 2
 
 
 async def rot_catalog(local: Local, load: Load, rng: Random) -> None:
     """Bits flip in the file of etcd's leader. Then all restart in turn, and it goes last."""
-    caller, rotten = load.caller, local.etcd_leader()
-    folder = local.disks[rotten] / "catalog"
-    for _ in range(0 if any(folder.glob("copy-*/member/snap/*.snap")) else SNAPSHOT_ENTRIES):
+    caller = load.caller
+    # etcd sends a new member its file, and not its log, only once it has taken a snapshot.
+    while not any(local.disks[rotten := local.etcd_leader()].glob(f"{SNAP_FOLDER}/*.snap")):
         await caller.call(caller.anyone(), "POST", "/v1/fleet/uncordon", {"machines": ["nobody"]})
     others = [name for name in local.controllers if name != rotten]
     with caller.recorder.fault("rot_catalog", rotten):
-        await local.act("pause", rotten)
-        for database in folder.glob("copy-*/member/snap/db"):
+        for database in local.disks[rotten].glob(f"{SNAP_FOLDER}/db"):
             _flip_every(database, IN_EVERY_MANIFEST)
-        await local.act("resume", rotten)
         for name in (*rng.sample(others, len(others)), rotten):
             with caller.recorder.fault("crash", name):
                 await local.act("restart", name)
@@ -40,11 +38,11 @@ async def rot_catalog(local: Local, load: Load, rng: Random) -> None:
 
 
 def _flip_every(path: Path, text: bytes) -> None:
-    with path.open("r+b") as file:
-        content, at = file.read(), -1
-        assert text in content
-        while (at := content.find(text, at + 1)) >= 0:
-            os.pwrite(file.fileno(), bytes([text[0] ^ 1]), at)
+    """etcd runs on, since a pause would cost it the lead. It moves pages, so each search starts afresh."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as content:
+        assert content.find(text, 0) >= 0
+        while (at := content.find(text, 0)) >= 0:
+            content[at] ^= 1
 
 
 async def reopen_full(local: Local, load: Load, majority: list[str]) -> None:
