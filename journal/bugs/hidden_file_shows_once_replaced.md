@@ -20,4 +20,4 @@ An overlay on the folder needs a work folder beside it, and does not define what
 **Test.** `tests/agent/test_replaced_secrets.py`, and in `tests/agent/test_hiding.py`, `test_what_takes_a_hidden_name_under_a_running_server_is_hidden_too`.
 
 **Cost.** Up to two threads in each confined server's keeper. A frozen folder misses later entries, and takes a mount for each entry. Without root, servers can no longer add entries directly beside a hidden file.
-Under root, opening a file there took 42 µs against 3 µs elsewhere, in one run in which a polling server saw none of 2,000 rotated keys. A paused keeper holds up its server's opening of files there. Renames into such a folder fail. A hidden folder that is replaced, or a name that is first made, mostly still shows until it is covered, since [treating their parents alike broke servers](hiding_breaks_renames_beside_it.md). So does a secret whose whole parent is replaced.
+Under root, opening a file there took 42 µs against 3 µs elsewhere, in one run in which a polling server saw none of 2,000 rotated keys. A paused keeper holds up its server's opening of files there. Renames into such a folder fail. A hidden folder that is replaced, or a name that is first made, mostly still shows until it is covered, since [treating their parents alike broke servers](hiding_breaks_renames_beside_it.md). So does a secret whose whole parent is replaced. [A third fix](swapped_folder_shows_until_covered.md) ended those three, and the failing renames, under root.

@@ -29,14 +29,15 @@ async def test_a_root_server_gets_no_secret_that_comes_while_its_keeper_is_slow(
         key.rename(home / "etc/first")
     if change == "folder replaced":
         key.mkdir()
-    wait = "until [ -e go ]; do sleep 0.01; done"
-    reads = "cat key key/inner; cat public; echo more >> public"
-    script = f"cd {home}/etc; touch begun; {wait}; mkdir trying; {reads}"
+    # The shell does it all itself, so the first file that it opens after the pause is the secret.
+    wait = "echo up > begun; until [ -e go ]; do :; done"
+    secret = "key/inner" if change == "folder replaced" else "key"
+    script = f"cd {home}/etc; {wait}; read got < {secret}; printf %s $got; cat public; echo more >> public"
     (other := home / "etc/other").write_text("a secret file, for which the folder is vetted")
     hide = [str(key), str(other)] if change != "replaced" else [str(key)]
     async with launcher(home, {"r": shell(f"exec 2>/dev/null; {script}")}, hide=hide) as agent:
         start = agent.launch("r")
-        await until((home / "etc/begun").exists)
+        await until(lambda: (home / "etc/begun").exists() and (home / "etc/begun").read_text())
         (keeper := (server := agent.server(start)).parent()).suspend()
         await until(lambda: all(thread_state(keeper.pid, each.id) == "T" for each in keeper.threads()))
         if change == "folder replaced":
@@ -46,7 +47,6 @@ async def test_a_root_server_gets_no_secret_that_comes_while_its_keeper_is_slow(
         else:
             rotate(key)
         (home / "etc/go").touch()
-        await until((home / "etc/trying").exists)
         await until(lambda: "more" in (home / "etc/public").read_text() or is_held_up(server))
         keeper.resume()
         await until(lambda: "more" in (home / "etc/public").read_text())
@@ -159,8 +159,7 @@ def thread_state(pid: int, thread: int) -> str:
 
 
 def is_held_up(server) -> bool:
-    waits = subprocess.run(["ps", "-o", "wchan:40=", "--ppid", str(server.pid)], capture_output=True)
-    return b"fanotify" in waits.stdout
+    return "fanotify" in Path(f"/proc/{server.pid}/wchan").read_text()
 
 
 @pytest.mark.parametrize("folder", ["writable", "large", "temporary", "of links"])

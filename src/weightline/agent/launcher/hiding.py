@@ -27,6 +27,7 @@ _NEVER_FROZEN = {"/dev", "/dev/shm"}
 _SMALL_BYTES = 1 << 20
 _TRIES = 20
 _MOST_LINKS = 40
+_MOST_TURNS = 64
 _LOOK_EVERY_MS = 1000
 _IN_MOVED_TO, _IN_CREATE = 0x80, 0x100
 _DISK_DRIVERS = ("ng", "nvme", "sg")
@@ -49,10 +50,11 @@ def hide(paths: list[str], spared: str, points: "tuple[str, ...]" = ()) -> list[
 def forestall(paths: list[str], spared: str, vetting: Vetting | None, private_bytes: int) -> None:
     """Keeps what takes one of these names out of reach, even before it is covered. Raises OSError.
 
-    Either the folder around it stops following the machine's, or each file that is opened there is vetted.
-    A path that ends with a slash is left out. Call it before `hide`.
+    Either each file that is opened on its mounts is vetted, or the folder around it stops following the
+    machine's. The second is never done for a path that ends with a slash. Call it before `hide`.
     """
     targets, paths = _in_view(paths, spared), [path for path in paths if not path.endswith("/")]
+    vetted = _vet(targets, vetting)
     names = {*targets} & {*_in_view(paths, spared)}
     files = {name for name in names if not os.path.isdir(name)}
     links = {link for path in paths if os.path.realpath(path) in names for link in _links_from(path)}
@@ -72,7 +74,7 @@ def forestall(paths: list[str], spared: str, vetting: Vetting | None, private_by
                 continue
         elif not is_settled:
             # A link may be turned to a place that is not vetted.
-            if vetting and links.isdisjoint(here) and vetting.extend_to(folder, secrets):
+            if links.isdisjoint(here) and vetted.issuperset(secrets):
                 continue
             if not can_list or len(entries) > _MOST_FROZEN_ENTRIES:
                 raise Unhideable(
@@ -80,6 +82,9 @@ def forestall(paths: list[str], spared: str, vetting: Vetting | None, private_by
                     f"that the agent's user can list, and that has at most {_MOST_FROZEN_ENTRIES} entries"
                 )
         _freeze(folder, files, private_bytes)
+        _vet(
+            [target for target in targets if _within(target, folder)], vetting
+        )  # Its entries are new mounts.
 
 
 def drop_deleted(machine: int) -> None:
@@ -129,9 +134,15 @@ class Names:
 
     def __init__(self, paths: list[str], spared: str) -> None:
         self._fixed = _every_path(paths, spared, mounting.mounts())
+        self._linked = [path for path in paths if os.path.realpath(path) != os.path.normpath(path)]
+        self._turned: list[str] = []
+        """Where those have led lately. A file may have been opened just before a link was turned again."""
 
     def __contains__(self, path: object) -> bool:
-        return any(_within(str(path), name) for name in self._fixed)
+        for target in map(os.path.realpath, self._linked):
+            if target not in self._fixed and target not in self._turned:
+                self._turned = [*self._turned[-_MOST_TURNS:], target]
+        return any(_within(str(path), name) for name in (*self._fixed, *self._turned))
 
 
 class Changes:
@@ -178,6 +189,17 @@ class Changes:
             events = os.read(self._events, 1 << 16)
             if any(name in events for name in self._names) or os.times().elapsed >= give_up_at:
                 return
+
+
+def _vet(targets: list[str], vetting: Vetting | None) -> set[str]:
+    """Vets every mount on the way to these, since any folder there may be swapped. Returns those it could."""
+    vetted = set()
+    for target in targets:
+        way = {target[:end] or "/" for end, each in enumerate(f"{target}/") if each == "/"} - _NEVER_FROZEN
+        # The keeper must read /proc in order to answer.
+        if vetting and not _within(target, "/proc") and all([*map(vetting.extend_to, way)]):
+            vetted.add(target)
+    return vetted
 
 
 def _in_view(paths: list[str], spared: str) -> list[str]:
