@@ -8,14 +8,14 @@ It had only the moment until its keeper covered the new one.
 **Cause.** Only a folder with a hidden file was vetted, through a mount of its own. [Such a mount around every hidden name broke renames](hiding_breaks_renames_beside_it.md).
 
 **Fix, under root.** The keeper makes no mount for vetting any more. It marks the server's own copies of the mounts that lead to each hidden name, so no rename can fail, and renames into a secret's folder work again.
-A hidden path that has a link in it is resolved anew for each opening.
+Each hidden path is [resolved anew for each opening](secret_that_becomes_a_link_is_readable.md).
 
 With that alone, a polling server still read 38 to 76 times in 500 swaps that came 5 ms apart: a folder was moved aside between an opening and the answer to it. So a file that has been refused stays refused under any name.
 The server then read nothing in 500 swaps of each of three kinds, against over 60,000 times before the fix. A first opening can still get through if the folder comes and is moved aside again before the keeper has run at all.
 
 **Test.** `tests/agent/test_swapped_folders.py`, with a keeper that never covers anything again. Eleven of its cases failed before the fix.
 
-**Cost.** Under root, most files that a server opens wait for its keeper. A look at a file, its opening and its closing took about 120 µs against 6 µs, on a busy host. A keeper that is paused holds them all up. Its copies, cache and scratch folder are mounts that are not marked.
+**Cost.** Under root, most files that a server opens wait for its keeper. A look at a file, its opening and its closing took 210 to 240 µs against 6 µs, on a busy host, so 10,000 files cost a server's start about 2 s. A keeper that is paused holds them all up. Its copies, cache and scratch folder are mounts that are not marked.
 
 **Still open without root.** Linux gives an ordinary user these means, and each fails:
 

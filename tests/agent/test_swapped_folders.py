@@ -56,6 +56,7 @@ def output(home, hidden: str, change: str, script: str, groups: str = "left") ->
         ("top/keys/key", "mv new top", "mv top/keys old; mv new/keys top"),
         ("top/keys/key", "mv new top", "mv top old; mv new top"),
         ("top/keys/key", "mv new first; ln -s first top", "ln -sfn new top"),
+        ("top/keys/key", "mv new top", "ln -sf ../../new/keys/key top/keys"),
         ("top/keys", "mv new first; mkdir top; ln -s ../first/keys top", "ln -sfn ../new/keys top/keys"),
         (
             "top/keys/key",
@@ -72,6 +73,7 @@ def output(home, hidden: str, change: str, script: str, groups: str = "left") ->
         "its parent is swapped",
         "a folder further up is swapped",
         "a link further up is turned",
+        "a file becomes a link",
         "a link to a folder is turned",
         "a frozen folder is swapped",
     ],

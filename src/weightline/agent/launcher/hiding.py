@@ -28,6 +28,20 @@ _SMALL_BYTES = 1 << 20
 _TRIES = 20
 _MOST_LINKS = 40
 _MOST_TURNS = 64
+_REMOTE_KINDS = (
+    "9p",
+    "afs",
+    "autofs",
+    "beegfs",
+    "ceph",
+    "cifs",
+    "fuse",
+    "gpfs",
+    "lustre",
+    "nfs",
+    "smb",
+    "weka",
+)
 _LOOK_EVERY_MS = 1000
 _IN_MOVED_TO, _IN_CREATE = 0x80, 0x100
 _DISK_DRIVERS = ("ng", "nvme", "sg")
@@ -133,14 +147,19 @@ class Names:
     """Tells whether a real path is hidden, as fast as each opening of a file needs."""
 
     def __init__(self, paths: list[str], spared: str) -> None:
-        self._fixed = _every_path(paths, spared, mounting.mounts())
-        self._linked = [path for path in paths if os.path.realpath(path) != os.path.normpath(path)]
+        self._fixed = _every_path(paths, spared, table := mounting.mounts())
+        remote = [mount.point for mount in table if mount.kind.startswith(_REMOTE_KINDS)]
+        self._followed = [
+            p for p in paths if not any(_within(os.path.realpath(p), point) for point in remote)
+        ]
+        """Each may be a link, or become one. A look at a server that is down would hold up every opening."""
         self._turned: list[str] = []
         """Where those have led lately. A file may have been opened just before a link was turned again."""
 
     def __contains__(self, path: object) -> bool:
-        for target in map(os.path.realpath, self._linked):
-            if target not in self._fixed and target not in self._turned:
+        known = {None, *self._fixed, *self._turned}
+        for target in (os.path.realpath(each) for each in self._followed if _leads_to(each) not in known):
+            if target not in known:
                 self._turned = [*self._turned[-_MOST_TURNS:], target]
         return any(_within(str(path), name) for name in (*self._fixed, *self._turned))
 
@@ -189,6 +208,18 @@ class Changes:
             events = os.read(self._events, 1 << 16)
             if any(name in events for name in self._names) or os.times().elapsed >= give_up_at:
                 return
+
+
+def _leads_to(path: str) -> str | None:
+    """Several times as fast as `realpath`, but wrong for a mount that is being taken away."""
+    try:
+        found = os.open(path, os.O_PATH)
+    except OSError:
+        return None
+    try:
+        return os.readlink(f"/proc/self/fd/{found}").removesuffix(" (deleted)")
+    finally:
+        os.close(found)
 
 
 def _vet(targets: list[str], vetting: Vetting | None) -> set[str]:
