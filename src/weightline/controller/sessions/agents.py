@@ -83,7 +83,7 @@ class _Session:
     """The UIDs of Pods whose claims are on their way to the leader."""
     takes_revoked: bool = False
     """Otherwise the agent is of level 1, and needs the whole list in a Welcome."""
-    open_questions: int = 0
+    open_questions: set[int] = field(default_factory=set)
     """A move would have them asked again, and some take hours."""
 
 
@@ -162,8 +162,9 @@ class AgentSessions:
             self._early_guidance[machine] = guidance
 
     def ask(self, machine: str, question: Question) -> None:
-        if session := self._sessions.get(machine):
-            session.open_questions += 1
+        """One that is repeated is sent only to an agent that has connected anew since."""
+        if (session := self._sessions.get(machine)) and question.id not in session.open_questions:
+            session.open_questions.add(question.id)
             self._leaving.pop(session, None)
             session.channel.send(question)
 
@@ -240,14 +241,14 @@ class AgentSessions:
             case GivingUp() if active:
                 self._spawn(self.on_giving_up(session.name, message, session.channel.send))
             case Answer():
-                session.open_questions -= 1
+                session.open_questions.discard(message.id)
                 self.on_answer(session.name, message)
 
     def _echo_for(self, session: _Session, active: bool) -> bytes:
         if self.crowded:
             return _CROWDED
         leaving = self._leaving
-        if active and self._invitations_left > 0 and session not in leaving and session.open_questions <= 0:
+        if active and self._invitations_left > 0 and session not in leaving and not session.open_questions:
             self._invitations_left -= 1
             leaving[session] = self._invite_to, self._clock.awake_s
         return frame(Heartbeat(leaving[session][0])) if session in leaving else HEARTBEAT

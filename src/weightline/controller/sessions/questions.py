@@ -14,7 +14,12 @@ from weightline.records.reports import Presence
 
 CHECK_S = 0.5
 MAX_ASKINGS = 2
-"""How often a question is asked. An agent that changes controller drops it, so once is not enough."""
+"""Through how many controllers a question is asked. An agent that moves drops it, so once is not enough."""
+REPEAT_S = (1.0, 30.0)
+"""The first and the longest pause before it is repeated through the same controller.
+
+A question or its answer is lost with an agent's process, or with a connection that is soon back.
+"""
 LOGS_TIMEOUT_S = 5.0
 VERIFY_TIMEOUT_S = 4 * 3600.0
 
@@ -39,6 +44,7 @@ class Questions:
         self._asked[question_id] = answer
         try:
             asked: list[str] = []
+            pause_s, repeat_at = REPEAT_S[0], loop.time()
             while not answer.done() and self._may_answer(machine) and loop.time() < give_up_at:
                 if self._telemetry.deaf and machine in self._telemetry.unsure:
                     raise WeightlineError.of(DEAF)
@@ -47,7 +53,10 @@ class Questions:
                     if len(asked) == MAX_ASKINGS:
                         break
                     asked.append(homes[0])
-                    self._mesh.send(homes[0], Ask(question_id, machine, ask))
+                    repeat_at = loop.time()
+                if homes and loop.time() >= repeat_at:
+                    self._mesh.send(asked[-1], Ask(question_id, machine, ask))
+                    repeat_at, pause_s = loop.time() + pause_s, min(2 * pause_s, REPEAT_S[1])
                 await asyncio.wait([answer], timeout=CHECK_S)
         finally:
             del self._asked[question_id]
@@ -56,10 +65,9 @@ class Questions:
         return answer.result()
 
     def pass_on(self, asker: str, ask: Ask) -> None:
-        self._passed_on[ask.machine, ask.id] = asker
-        asyncio.get_running_loop().call_later(
-            _timeout_s(ask.ask), self._passed_on.pop, (ask.machine, ask.id), None
-        )
+        if (key := (ask.machine, ask.id)) not in self._passed_on:
+            asyncio.get_running_loop().call_later(_timeout_s(ask.ask), self._passed_on.pop, key, None)
+        self._passed_on[key] = asker
         self._sessions.ask(ask.machine, Question(ask.id, ask.ask))
 
     def answered(self, answer: Answer) -> None:
