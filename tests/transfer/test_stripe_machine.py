@@ -123,6 +123,11 @@ def test_a_slowdown_at_any_point_costs_a_few_seconds(at_s: float, rate: float) -
     assert not world.sent[ORIGIN]
 
 
+def test_a_source_that_is_a_little_slow_and_trickles_just_before_the_end_is_left() -> None:
+    world = World(Route((A,), 3), {A: from_time(5.3, LINK / 25, 3000), ORIGIN: LINK}, chunks=24)
+    assert world.run() < 5.3 + 10
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_the_one_good_source_is_found_among_any_others(seed: int) -> None:
     rng = Random(seed)

@@ -260,7 +260,8 @@ class StripeMachine:
             self._slow_verdicts = self._own_slow_verdicts = 0
             self._hopeless_s = 0.0
             self.router.found_fast(source)
-        elif lag.behind_s > patience_s and lacking_bytes > lag.bytes_per_s * PATIENCE_S:
+        # One that seems nearly done gets that time, but once: its rate is an average, and it may have slowed.
+        elif lag.behind_s > patience_s + PATIENCE_S * (lacking_bytes <= lag.bytes_per_s * PATIENCE_S):
             self._found_slow(source, lag, now)
 
     def _rate_of_sole_source(self, lacking_bytes: int) -> float:
