@@ -21,7 +21,7 @@ async def agent(monkeypatch):
     monkeypatch.setattr(confirming, "REPORT_EVERY_S", 0.01)
     monkeypatch.setattr(confirming, "READING_S", 60)
     origin = SimpleNamespace(lost_among=AsyncMock(return_value=()), claimed=AsyncMock(return_value=MODEL))
-    origin.proof_bytes = 0
+    origin.proof_bytes, origin.ranges_proved = 0, lambda files: 0
     events, tasks = asyncio.Queue(), []
 
     def send(asked) -> None:
@@ -51,7 +51,7 @@ async def test_a_holders_read_is_progress(agent, outage):
     await agent.first(bool)
     for read in (5, 9):
         agent.confirmations.hear(HoldersReading(0, read))
-        await agent.first(Confirming("m:1", read).__eq__)
+        await agent.first(Confirming("m:1", read, holders_bytes=read).__eq__)
 
 
 async def test_holders_that_do_not_read_keep_nobody_from_the_origin_for_long(agent, monkeypatch):

@@ -313,3 +313,32 @@ def test_a_try_that_repeats_a_failed_read_is_no_progress_until_it_gets_further(a
     answer(scene, "old:1", problem="it answered 504")
     pass_time(scene, 1)
     assert [*map(shown_after, (5, 9, 10))] == [(Code.ORIGIN_UNAVAILABLE, 0)] * 2 + [(Code.STALLED, 10)]
+
+
+@pytest.mark.parametrize("news", [{"ranges": 4}, {"holders_bytes": 1}])
+def test_a_try_that_goes_on_from_a_failed_read_is_progress_at_once(asked, news):
+    scene = Scene(500 * MB)
+    scene.cache(OLD)
+    scene.agent.look_elsewhere = asked.append
+    scene.queue(WANTED)
+    scene.agent.tell(events.Confirming("old:1", 9, ranges=3))
+    answer(scene, "old:1", problem="it answered 503")
+    pass_time(scene, 1)
+    scene.agent.tell(events.Confirming("old:1", 1, **news))
+    pass_time(scene, 2)
+    assert [(work.reason.code, work.proof_bytes) for work in scene.report.work] == [(Code.STALLED, 1)]
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_no_start_is_refused_for_a_loss_that_was_found_before_it_came(asked, is_repaired):
+    scene = Scene(500 * MB)
+    scene.cache(OLD)
+    scene.agent.look_elsewhere = asked.append
+    for lost in (("old",), () if is_repaired else ("old",)):
+        start = scene.queue(WANTED)
+        pass_time(scene, 1)
+        assert scene.phase(start) is Phase.WAITING
+        answer(scene, "old:1", lost=lost)
+        assert scene.phase(start) is (Phase.REJECTED if lost else Phase.PINNED)
+        scene.drop(start)
+        pass_time(scene, 1)

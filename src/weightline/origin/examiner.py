@@ -27,6 +27,10 @@ _RANGE_S = 120.0
 """For a whole range, or for each piece of it once the origin has proved slower than that."""
 
 
+Proved = set[tuple[object, int]]
+"""The ranges of a file that were read right: the object as it was then, and the offset."""
+
+
 class _WrongBytes(Exception):
     pass
 
@@ -64,12 +68,13 @@ class Examiner:
         read: Collection[str] = (),
         closely: bool = False,
         known: Mapping[str, Damage] | None = None,
+        proved: Mapping[str, Proved] = {},
     ) -> list[Damage]:
         """The files that have no sound copy. It raises `Unfinished` unless all the others are sound.
 
         Sizes are compared and one byte is fetched, and the SHA-256s in `read` are read in full. `closely`
         also checks each chunk list, and reads files of one chunk and those that were written again.
-        `known` is the damage on record, by SHA-256.
+        `known` is the damage on record, by SHA-256. A close read skips what is in `proved`, and adds to it.
         """
         distinct = {file.sha256: file for file in reversed(files) if file.bytes}
         try:
@@ -84,7 +89,8 @@ class Examiner:
                 if len(unknown) >= _FILES_AT_ONCE:  # The origin is away, and each file would wait for it.
                     raise next(iter(unknown.values()))
                 doubt = (known or {}).get(file.sha256)
-                return await self._examine(file, copies, file.sha256 in read, closely, doubt)
+                ranges = proved.get(file.sha256, set())
+                return await self._examine(file, copies, file.sha256 in read, closely, doubt, ranges)
             except WeightlineError as error:
                 unknown[file.sha256] = error
                 return None
@@ -96,13 +102,19 @@ class Examiner:
         return damage
 
     async def _examine(
-        self, file: FileEntry, copies: list[StoredCopy], read: bool, closely: bool, known: Damage | None
+        self,
+        file: FileEntry,
+        copies: list[StoredCopy],
+        read: bool,
+        closely: bool,
+        known: Damage | None,
+        proved: Proved,
     ) -> Damage | None:
         marked, trouble = True, None
         for copy in copies:
             doubted = known is not None and not (known.newest and copy.id > known.newest and not copy.unfit)
             try:
-                if await self._is_sound(copy, read, closely, doubted):
+                if await self._is_sound(copy, read, closely, doubted, proved):
                     return None
             except WeightlineError as error:
                 trouble = error
@@ -113,7 +125,9 @@ class Examiner:
         newest = max([(known and known.newest) or new_id(), *(copy.id for copy in copies)])
         return Damage(file.path, file.sha256, marked, newest)
 
-    async def _is_sound(self, copy: StoredCopy, read: bool, closely: bool, doubted: bool) -> bool:
+    async def _is_sound(
+        self, copy: StoredCopy, read: bool, closely: bool, doubted: bool, proved: Proved
+    ) -> bool:
         try:
             place = await self._copies.place(copy)
             if copy.kind is Kind.INLINE and (read or closely) and not (copy.unfit or doubted):
@@ -130,12 +144,13 @@ class Examiner:
             rewritten = (
                 recorded_at and copy.kind is Kind.STORED and meta["last_modified"] > recorded_at.result()
             )
-            if not (copy.unfit or doubted or rewritten):
-                return not read or await self._reads_right(copy, place)
             stamp = meta["e_tag"], meta["last_modified"]
+            reads_right = partial(self._reads_right, copy, place, proved, (copy.id, stamp))
+            if not (copy.unfit or doubted or rewritten):
+                return not read or await reads_right()
             read_as, was_right = self._verdicts.get(copy.id, (None, False))
             if read or read_as != stamp or (doubted and was_right):
-                self._verdicts[copy.id] = stamp, await self._reads_right(copy, place)
+                self._verdicts[copy.id] = stamp, await reads_right()
             return self._verdicts[copy.id][1]
         except Gone:
             return False
@@ -158,8 +173,11 @@ class Examiner:
         await together(head, self._copies.record(copy))
         return head.result()["last_modified"]
 
-    async def _reads_right(self, copy: StoredCopy, place: Place) -> bool:
+    async def _reads_right(
+        self, copy: StoredCopy, place: Place, proved: Proved | None = None, state: object = None
+    ) -> bool:
         """Raises Gone for what is missing, which unlike wrong bytes may be back at the next look."""
+        done = set() if proved is None else proved
 
         async def check(start: int) -> None:
             length = min(_RANGE_BYTES, copy.bytes - start)
@@ -168,11 +186,13 @@ class Examiner:
                 hashes = await asyncio.to_thread(hash_chunks, data, copy.chunk_bytes)
             if not chunk_list.startswith(hashes, start // copy.chunk_bytes * HASH_BYTES):
                 raise _WrongBytes
+            done.add((state, start))
 
         try:
             async with asyncio.timeout(_RANGE_S):
                 chunk_list = (await self._copies.record(copy)).chunk_list
-            await in_parallel(check, range(0, copy.bytes, _RANGE_BYTES), self._ranges_at_once)
+            starts = (start for start in range(0, copy.bytes, _RANGE_BYTES) if (state, start) not in done)
+            await in_parallel(check, starts, self._ranges_at_once)
         except _WrongBytes:
             return False
         except TimeoutError:

@@ -5,8 +5,9 @@ import math
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext
+from dataclasses import dataclass, field
 
-from weightline.origin.examiner import Examiner, Unfinished
+from weightline.origin.examiner import Examiner, Proved, Unfinished
 from weightline.records.manifests import FileEntry
 from weightline.records.versions import Damage
 
@@ -14,6 +15,14 @@ REREAD_BYTES_PER_S = 10_000_000
 """A read counts for a second for each so many bytes of it, which is four hours for 140 GB."""
 SMALL_BYTES = 8 * 1024 * 1024
 LOOK_AGAIN_AFTER_S = 1.0
+RESUME_WITHIN_S = 600.0
+"""A read that broke off goes on from there, unless no try has got further for this long."""
+
+
+@dataclass
+class _Begun:
+    ranges: Proved = field(default_factory=set)
+    resumes_until: float = math.inf
 
 
 class Prover:
@@ -24,11 +33,16 @@ class Prover:
         self._reads_age = reads_age
         self._reading = asyncio.Lock()
         self._counts_until: dict[str, float] = {}
-        """By SHA-256."""
+        self._begun: dict[str, _Begun] = {}
+        """Both by SHA-256."""
+
+    def ranges_read(self, files: Sequence[FileEntry]) -> int:
+        """How far the read of these has got, over all its tries. Any thread may call it."""
+        return sum(len(each.ranges) for file in files if (each := self._begun.get(file.sha256)))
 
     async def look(self, files: Sequence[FileEntry]) -> list[Damage]:
         """The damage that shows without reading large files. Finding none proves nothing."""
-        return await self._damage_in(files, set())
+        return await self._damage_in(files, {})
 
     async def damage_in(self, files: Sequence[FileEntry]) -> list[Damage]:
         """If there is none, every file has lately been read right, and is still there just now."""
@@ -37,12 +51,36 @@ class Prover:
             return await self.look(files)
         async with self._turn() if size > SMALL_BYTES else nullcontext():
             unread = self._unread(files)
-            if damage := await self._damage_in(files, unread):
+            if damage := await self._read_on(files, unread):
                 return damage
         ended_at = time.monotonic()
         counts_s = size / REREAD_BYTES_PER_S if self._reads_age else math.inf
         self._counts_until |= dict.fromkeys(unread, ended_at + counts_s)
         return await self.look(files) if ended_at - asked_at > LOOK_AGAIN_AFTER_S else []
+
+    async def _read_on(self, files: Sequence[FileEntry], unread: set[str]) -> list[Damage]:
+        now, begun = time.monotonic(), self._begun
+        for sha256 in [sha256 for sha256, each in begun.items() if each.resumes_until <= now]:
+            del begun[sha256]
+        ours = {sha256: begun.setdefault(sha256, _Begun()) for sha256 in unread}
+        before, until = (
+            self.ranges_read(files),
+            min((each.resumes_until for each in ours.values()), default=now),
+        )
+        for each in ours.values():
+            each.resumes_until = math.inf
+        try:
+            damage = await self._damage_in(files, {sha256: each.ranges for sha256, each in ours.items()})
+        except BaseException:
+            is_further = self.ranges_read(files) > before
+            for each in ours.values():
+                each.resumes_until = min(
+                    math.inf if is_further else until, time.monotonic() + RESUME_WITHIN_S
+                )
+            raise
+        for sha256 in ours:
+            begun.pop(sha256, None)
+        return damage
 
     def _unread(self, files: Sequence[FileEntry]) -> set[str]:
         now = time.monotonic()
@@ -59,9 +97,9 @@ class Prover:
                 took_s, earlier = time.monotonic() - began_at, self._counts_until.items()
                 self._counts_until = {sha256: at + took_s for sha256, at in earlier if at > began_at}
 
-    async def _damage_in(self, files: Sequence[FileEntry], read: set[str]) -> list[Damage]:
+    async def _damage_in(self, files: Sequence[FileEntry], read: dict[str, Proved]) -> list[Damage]:
         try:
-            return await self._examiner.damage_in(files, read, closely=True)
+            return await self._examiner.damage_in(files, read, closely=True, proved=read)
         except Unfinished as unfinished:
             if not unfinished.damage:
                 raise

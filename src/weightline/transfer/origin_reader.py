@@ -84,6 +84,7 @@ class OriginReader:
         examiner = Examiner(origin.bucket, origin.copies, may_mark=False, ranges_at_once=PROOF_READS)
         examiner.on_read = self._count_proof
         self._prover = Prover(examiner)
+        self.ranges_proved = self._prover.ranges_read
         self.proof_bytes = 0
         """What has been read only to prove that the origin has it."""
         self.link_bytes_per_s = link_bytes_per_s or math.inf

@@ -41,6 +41,7 @@ class _Asked:
     read_at: float = -math.inf
     proof_before: int = 0
     """What had been read at the origin when the present try began."""
+    files: Sequence[FileEntry] = ()
 
     def settle(self, holder: str | None) -> None:
         if not self.holder.done():
@@ -139,6 +140,7 @@ class Confirmations:
 
     async def _ask_origin(self, version: str, needed: Needed, asked: _Asked) -> LookedElsewhere:
         files, saved, holder = needed.files, needed.saved, asked.holder
+        asked.files = files
         patience_s = (HOLDER_S + sum(file.bytes for file in files) / HOLDER_BYTES_PER_S) * needed.holders**2
         await asyncio.wait([holder], timeout=HEAD_START_S)
         while True:
@@ -188,7 +190,9 @@ class Confirmations:
         return is_reading
 
     def _report(self, version: str, asked: _Asked) -> None:
-        self._emit(Confirming(version, asked.read_bytes + self._origin.proof_bytes - asked.proof_before))
+        read_bytes = asked.read_bytes + self._origin.proof_bytes - asked.proof_before
+        ranges = self._origin.ranges_proved(asked.files)
+        self._emit(Confirming(version, read_bytes, holders_bytes=asked.read_bytes, ranges=ranges))
 
 
 async def _first_of(*futures: asyncio.Future[Any], within_s: float | None = None) -> None:

@@ -208,6 +208,10 @@ class Confirming(Data):
     """It grows while the origin is being read."""
     problem: str | None = None
     """Why the origin cannot say, while a holder still may."""
+    holders_bytes: int = 0
+    """The holders' part of `read_bytes`."""
+    ranges: int = 0
+    """How many have been read right at the origin. A later try does not repeat them."""
 
 
 class LookedElsewhere(Data):

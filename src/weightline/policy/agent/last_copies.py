@@ -32,8 +32,8 @@ class _Check:
     relied_on: bool = False
     """Another machine has been promised this copy since the question, so its promise would be circular."""
     called_off: bool = False
-    furthest: int = 0
-    """The most that any try has read."""
+    furthest: tuple[int, ...] = (0, 0, 0)
+    """The most that any try has reached: of all bytes, of the holders' bytes, and of the origin's ranges."""
 
     @property
     def lost(self) -> bool:
@@ -75,8 +75,9 @@ class LastCopies:
         check = self._checks[news.version]
         if isinstance(news, Confirming):
             # A try that only repeats what a failed one had read is no progress, and leaves the trouble shown.
-            if news.problem or news.read_bytes > check.furthest or not (check.news and check.news.problem):
-                check.news, check.furthest = news, max(check.furthest, news.read_bytes)
+            furthest = tuple(map(max, check.furthest, (news.read_bytes, news.holders_bytes, news.ranges)))
+            if news.problem or furthest != check.furthest or not (check.news and check.news.problem):
+                check.news, check.furthest = news, furthest
             return
         check.news, check.answered_at = news, now
         if news.called_off or (news.holder and check.relied_on):
@@ -88,6 +89,13 @@ class LastCopies:
 
     def found_lost(self, hashes: Iterable[str], now: float) -> None:
         self._lost_files |= dict.fromkeys(hashes, now)
+
+    def forget_losses(self, before: float) -> bool:
+        """The origin may have been repaired since. Says whether there were any."""
+        stale = [version for version in self.lost() if self._checks[version].answered_at < before]
+        for version in stale:
+            del self._checks[version]
+        return bool(stale)
 
     def is_leaving(self, version: str) -> bool:
         check = self._checks.get(version)

@@ -83,6 +83,7 @@ class _Attempt:
     lack: Room | None = None
     """What the file system was short of at the last write, although the agent was within its cap."""
     freed: Room = field(default_factory=Room)
+    awaited_since: float = inf
 
 
 class Store:
@@ -406,6 +407,8 @@ class Store:
 
     def _reserve(self, pin: Pin, attempts: list[_Attempt], needs: Needs, now: float) -> None:
         urgent = pin.versions[0] in needs.awaited
+        for attempt in attempts:
+            attempt.awaited_since = min(attempt.awaited_since, now) if urgent else inf
         kin = self.usage.damaged_alike([attempt.manifest.version for attempt in attempts])
         group = {attempt.manifest.version: attempt for attempt in (*attempts, *map(self._attempt, kin))}
         newcomers = self.usage.resuming({version: attempt.needs for version, attempt in group.items()})
@@ -429,6 +432,9 @@ class Store:
                     Copy(group[v].manifest, now, advanced_at=now): room for v, room in newcomers.items()
                 }
                 self._stages.reserve(copies, eviction)
+            return
+        if urgent and self.last_copies.forget_losses(before=attempts[0].awaited_since):
+            self._reserve(pin, attempts, needs, now)
             return
         rest = "pinned, awaited by other starts or kept" if urgent else "worth more"
         if lost := self.last_copies.lost():
@@ -539,5 +545,6 @@ class Store:
         self._repairs.pop(manifest.version, None)
         if attempt := self._attempts.get(manifest.version):
             attempt.disk_failures, attempt.lack, attempt.freed = 0, None, Room()
+            attempt.awaited_since = inf
         work = CopyWork(manifest.version, Phase.WAITING, 0, manifest.bytes, reason=reason)
         self._setbacks[manifest.version] = Setback(work, retry_at)
