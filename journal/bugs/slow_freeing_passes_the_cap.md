@@ -10,4 +10,7 @@
 
 **Test.** The last two tests of `tests/agent/test_disk_corners.py`, `test_a_file_of_others_counts_once_however_many_names_it_has` in `tests/agent/test_background_reads.py`, and `test_the_cap_follows_a_smaller_disk_that_is_mounted_later` in `tests/agent/test_changing_machines.py`.
 
-**Cost.** A listing every 10 s. A disk whose freeing slows down only after the head start can still pass the cap for that while. `tests/agent/test_reclaiming.py` has an expected failure for it.
+**Second fix.** A disk whose freeing slowed down only after the head start still passed the cap. The bytes that are freed are now counted against those that fetches write, and a write that would overtake the freeing does it itself first.
+The last two tests of `tests/agent/test_reclaiming.py` and `test_a_fetch_takes_its_blocks_before_it_writes_them` in `tests/transfer/test_blocks.py` show that.
+
+**Cost.** A listing every 10 s. A fetch waits for a disk that frees slowly.

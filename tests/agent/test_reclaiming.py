@@ -1,10 +1,7 @@
 """Deleted files are freed bit by bit, and never under someone who can still see them."""
 
 import os
-import threading
 import time
-
-import pytest
 
 from tests.support.clusters import eventually
 from weightline.agent.store.reclaiming import Reclaimer
@@ -45,21 +42,22 @@ def test_a_file_that_is_open_or_linked_elsewhere_keeps_its_bytes(tmp_path):
         assert len(reader.read()) == (tmp_path / "backup").stat().st_size == 2 * MIB
 
 
-@pytest.mark.xfail(reason="slow_freeing_passes_the_cap: nothing holds the fetch back once it has begun")
-def test_the_blocks_stay_ahead_of_the_link_on_a_disk_that_slows_down_later(tmp_path, monkeypatch):
+def test_the_blocks_stay_ahead_of_the_writes_on_a_disk_that_slows_down_later(tmp_path, monkeypatch):
     (tmp_path / "blob").write_bytes(bytes(8 * MIB))
-    truncate, ended = os.ftruncate, threading.Event()
-    reclaimer = Reclaimer(MIB)
+    truncate, reclaimer = os.ftruncate, Reclaimer(MIB)
     reclaimer.unlink(f"{tmp_path}/blob")
-
-    def slow_on_its_thread(*where: int) -> None:
-        if threading.current_thread() is not threading.main_thread():
-            ended.wait()
-        truncate(*where)
-
-    monkeypatch.setattr(os, "ftruncate", slow_on_its_thread)
     reclaimer.get_ahead()
-    time.sleep(1.5)
-    held = held_bytes(tmp_path)
-    ended.set()
-    assert held + 1.5 * MIB <= 8 * MIB
+    monkeypatch.setattr(os, "ftruncate", lambda *where: time.sleep(0.05) or truncate(*where))
+    for written in range(1, 9):
+        reclaimer.take(MIB)
+        assert held_bytes(tmp_path) + written * MIB <= 8 * MIB
+
+
+def test_a_write_that_has_its_blocks_waits_for_no_freeing(tmp_path):
+    (tmp_path / "blob").write_bytes(bytes(8 * MIB))
+    reclaimer = Reclaimer(2 * MIB)
+    reclaimer.unlink(f"{tmp_path}/blob")
+    reclaimer.get_ahead()
+    with reclaimer._lock:
+        for count in (2 * MIB, -MIB, MIB):
+            reclaimer.take(count)

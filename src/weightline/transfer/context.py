@@ -1,6 +1,7 @@
 """What all of one agent's transfers share."""
 
 import asyncio
+from collections.abc import Callable
 
 from weightline.common.config import AgentConfig
 from weightline.net.network import Network
@@ -35,6 +36,8 @@ class TransferContext:
         self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)
         self.inbound = Inbound(config)
         self.outbound = Direction(config, inbound=False)
+        self.take_blocks: Callable[[int], None] = lambda count: None
+        """Called before so many bytes may be written, and may wait. What was not written is given back."""
         self.served = ServedFiles()
         self.source_streams: set[Stream] = set()
         """The open connections on which this machine reads from peers."""

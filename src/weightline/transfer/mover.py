@@ -76,7 +76,9 @@ class Mover:
         file, began_at, total_bytes = first.file, time.monotonic(), flow.total_bytes if flow else 0
         run = Run(file.entry, first.chunk, count, fastest(), self._scratch)
         run.wait_ms = max(LEAST_WAIT_MS, len(self._context.inbound.readers) * 1000 // MOST_RUNS_PER_S)
+        self._context.take_blocks(most_bytes := count * first.size)
         self._copy.store(file, run, arrived, flow)
+        self._context.take_blocks(run.plain_bytes - most_bytes)
         tally.waited_s += (waited_s := run.waited_ns / 1e9)
         tally.disk_s += time.monotonic() - began_at - waited_s
         tally.arrived_bytes += flow.total_bytes - total_bytes if flow else 0

@@ -1,7 +1,8 @@
 """Gives back the space of deleted files just ahead of the fetch that needs it, instead of all before it.
 
 Freeing a large file takes the kernel a while, and the fetch would wait for that. No fetch fills space faster
-than a capped link, so a head start and a higher rate keep the blocks in use within the disk's cap too.
+than a capped link, so a head start and a higher rate normally keep ahead of it. A write that would overtake
+the freeing waits for it, which keeps the blocks in use within the disk's cap too.
 """
 
 import os
@@ -29,6 +30,9 @@ class Reclaimer:
         self._deleted: deque[Lease] = deque()
         self._lock = threading.Lock()
         self._running = False
+        self._ahead_bytes = 0.0
+        """What has been freed and not written again, since nothing was left to free."""
+        self._counting = threading.Lock()
 
     @property
     def busy(self) -> bool:
@@ -44,7 +48,16 @@ class Reclaimer:
         os.unlink(path)
         # Only a file that nobody else can see may be cut short. Any other is freed when they are done.
         if lease and (alone := lease.release()) and not alone.st_nlink:
-            self._deleted.append(lease)
+            with self._counting:
+                self._ahead_bytes = self._ahead_bytes if self.busy else 0.0
+                self._deleted.append(lease)
+
+    def take(self, count: int) -> None:
+        """Call it before a fetch writes so many bytes. A negative count gives back what it did not write."""
+        if self.busy and self._gain(-count) < 0 < count:
+            with self._lock:
+                if (lacking := -self._gain(0)) > 0:
+                    self._free(lacking + self._link_bytes_per_s * HEAD_START_S)
 
     def get_ahead(self) -> None:
         """Frees enough blocks for a fetch to begin, and the rest on a thread.
@@ -77,6 +90,11 @@ class Reclaimer:
                 if not self._running:
                     return
 
+    def _gain(self, count: int) -> float:
+        with self._counting:
+            self._ahead_bytes += count
+            return self._ahead_bytes
+
     def _free(self, amount: float) -> bool:
         """Whether anything is left."""
         while self._deleted and amount > 0:
@@ -85,7 +103,8 @@ class Reclaimer:
                 before = os.fstat(descriptor)
                 size = max(0, before.st_size - max(int(amount), MIN_BYTES))
                 os.ftruncate(descriptor, size)
-                amount -= (before.st_blocks - os.fstat(descriptor).st_blocks) * 512
+                self._gain(freed := (before.st_blocks - os.fstat(descriptor).st_blocks) * 512)
+                amount -= freed
             except OSError:
                 size = 0
             if not size:

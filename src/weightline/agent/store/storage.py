@@ -49,6 +49,7 @@ class Storage:
         self._import_dirs = config.import_dirs
         self._disk = disk
         self._transfers = transfers
+        transfers.context.take_blocks = disk.reclaimer.take
         self._tasks = tasks
         self._emit = emit
         self._limiter = RateLimiter(config.disk_bytes_per_s)
