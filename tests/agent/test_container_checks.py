@@ -48,7 +48,12 @@ def test_a_slow_check_counts_for_as_long_again_and_no_longer() -> None:
     for pause_s, is_read in ((40, False), (20, True)):
         scene.wait(pause_s)
         scene.agent.hashed.clear()
-        assert (start_container(scene), bool(scene.agent.hashed)) == (None, is_read)
+        del scene.agent.volume_answers["pod/0"]
+        scene.agent.tell(events.ContainerStarting("pod/0"))
+        while "pod/0" not in scene.agent.volume_answers:
+            scene.agent.chores()[0]()
+        assert (scene.agent.volume_answers["pod/0"], bool(scene.agent.hashed)) == (None, is_read)
+        scene.settle()
 
 
 @pytest.mark.parametrize("direct_io", [False, True])
@@ -74,3 +79,17 @@ def test_a_check_that_cannot_be_made_has_not_passed_and_ends_no_pin() -> None:
     scene.agent.tell(events.StoreReplaced())
     assert "cannot be listed" in start_container(scene).message
     assert (scene.phase(name), scene.holding(name).reason) == (Phase.READY, None)
+
+
+@pytest.mark.parametrize("silently", [False, True])
+def test_a_start_that_relies_on_a_slow_check_is_refused_after_a_write_and_followed_by_a_read(silently):
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.wait(60)
+    scene.agent.tell(events.ContainerStarting("pod/0"))
+    scene.now += 50
+    scene.settle()
+    scene.wait(40)
+    scene.agent.corrupt("a", silently=silently)
+    assert (start_container(scene) is None) == silently
+    assert scene.holding(name).reason.cause == COPY_DAMAGED

@@ -3,24 +3,30 @@
 It is the same check as before a mount. But it needs no orders, and no outcome of it ends the pin.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from math import inf
 
-from weightline.policy.agent.actions import ActionQueue, AnswerVolume
+from weightline.policy.agent.actions import ActionQueue, AnswerVolume, Inspect
+from weightline.policy.agent.disk_usage import Copy
+from weightline.policy.agent.events import Inspected, InspectionFailed
 from weightline.policy.agent.pins import Hold, Pin
+from weightline.policy.agent.verifier import is_as_read
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 
 LONGEST_CREDIT_S = 300.0
 """A check counts for as long again as it took, up to the kubelet's longest pause before another try.
 
-The kubelet cannot be held for a slow check, so it must be able to come back for the result.
+The kubelet cannot be held for a slow check, so it must be able to come back for the result. A start that
+relies on it still gets a look at the files' stamps before it, and a read of the disk behind it.
 """
 DISK_READ_COUNTS_S = 600.0
 """The disk is read behind a container's start, unless it was read or written this lately."""
 
 _UNPINNED = Reason(Code.DISK_ERROR, "the agent of this node has no pin for the Pod's mounts yet")
 _BLIND = Reason(Code.DISK_ERROR, "the node's store cannot be listed, so the copy cannot be checked")
+
+Listed = Callable[[str], Copy | None]
 
 
 class ContainerChecks:
@@ -31,20 +37,41 @@ class ContainerChecks:
         self._actions_due = actions_due
         self._asked: dict[str, Hold | None] = {}
         """By target."""
+        self._looks: dict[int, tuple[str, list[Copy]]] = {}
+        """By job: a target that relies on an earlier check, and its copies."""
 
     def ask(self, target: str, granted: Hold | None) -> None:
         self._asked[target] = granted
 
     def pins(self) -> list[Pin]:
         """Those whose files must be checked now."""
-        return [hold.pin for hold in self._asked.values() if hold]
+        looking = {target for target, _ in self._looks.values()}
+        return [hold.pin for target, hold in self._asked.items() if hold and target not in looking]
 
-    def advance(self, blind: bool, now: float) -> None:
+    def owns(self, job: int) -> bool:
+        return job in self._looks
+
+    def looked(self, event: Inspected | InspectionFailed, listed: Listed, now: float) -> None:
+        target, copies = self._looks.pop(event.job)
+        if (hold := self._asked.get(target)) is None:
+            return
+        are_listed = [*map(listed, hold.pin.versions)] == copies
+        if isinstance(event, Inspected) and are_listed and all(is_as_read(copy, event) for copy in copies):
+            hold.began_at, hold.unconfirmed = now, list(hold.pin.versions)
+            self._answer(target, None)
+        else:
+            hold.checked_until = -inf
+
+    def advance(self, blind: bool, listed: Listed, now: float) -> None:
         for target, hold in list(self._asked.items()):
             if hold is None or hold.phase not in (Phase.STARTING, Phase.READY):
                 self._answer(target, _UNPINNED)
-            elif hold.damage or blind or now < hold.checked_until:
-                self._answer(target, hold.damage or (_BLIND if blind else None))
+            elif hold.damage or blind:
+                self._answer(target, hold.damage or _BLIND)
+            elif now < hold.checked_until and all(target != each for each, _ in self._looks.values()):
+                job, copies = self._actions_due.new_job(), [*filter(None, map(listed, hold.pin.versions))]
+                self._looks[job] = target, copies
+                self._actions_due.add(Inspect(job, {copy.folder: copy.manifest for copy in copies}, {}))
         asked = {pin.id for pin in self.pins()}
         for name, hold in self._holds.items():
             awaited = hold.start.owner and (hold.due or name in asked)

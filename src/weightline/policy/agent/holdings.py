@@ -241,7 +241,6 @@ class Holdings:
             elif hold.phase is not Phase.EXITED:
                 self._consider(hold, incarnation, sound, now)
         self.pods.advance(now)
-        self.pods.container_checks.advance(blind, now)
 
     def report(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
         doing = {item.version: item.phase for item in work}

@@ -56,6 +56,7 @@ class AgentState:
         self.verifier = Verifier(self.store, self.memory, self._actions_due, settings.scrub_period_s)
         self._vouching = Vouching(settings.machine, self.store, self.verifier, self._actions_due)
         self.holdings = Holdings(self._actions_due)
+        self._container_checks = self.holdings.pods.container_checks
         self.generation = 0
         self.incarnation = 0
         self._position = (0, 0)
@@ -185,6 +186,8 @@ class AgentState:
                 self._vouching.asked(event, now)
             case events.Inspected() | events.InspectionFailed() if self._vouching.owns(event.job):
                 self._vouching.looked(event)
+            case events.Inspected() | events.InspectionFailed() if self._container_checks.owns(event.job):
+                self._container_checks.looked(event, self.store.listed, now)
             case events.DiskScanned():
                 self.store.surveyed(event, self.holdings.pinned() | self.holdings.recorded(), now)
             case events.DiskDone():
@@ -201,7 +204,7 @@ class AgentState:
                 self.store.failed(event, now)
             case events.Inspected():
                 versions = self.verifier.inspected(event, self._due(), now)
-                self.holdings.pods.container_checks.checked(versions, now)
+                self._container_checks.checked(versions, now)
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
                 if compared and self.store.has_launch_room(event.free, now):
@@ -266,6 +269,7 @@ class AgentState:
         elif now >= self._alone_from:
             alone = Needs({}, pinned | self.holdings.recorded(), {}, Wants(protect=self._kept_before), {})
             self.store.give_way(alone, now)
+        self._container_checks.advance(blind, self.store.listed, now)
         self.memory.give_back(self.holdings.versions(UNLAUNCHED))
         self.holdings.confirm(self.verifier.is_confirmed, now)
         first = {v: hold.began_at for hold in self.holdings.holds.values() for v in self._to_read_first(hold)}
@@ -288,7 +292,7 @@ class AgentState:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
         due: dict[tuple[str, ...], Loading] = {}
         # A mounted copy's own manifest was compared with the saved one before its mount.
-        mounted = self.holdings.pods.container_checks.pins()
+        mounted = self._container_checks.pins()
         for pin in (*self._with_manifests(self.holdings.unverified()), *mounted):
             if not self._to_read_first(self.holdings.holds[pin.id]):
                 due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))

@@ -18,11 +18,14 @@ RELOAD_S = 45.0
 """The pause before another try to bring an expected copy into memory."""
 RETRY_S = 5.0
 MEND_AFTER_S = 2.0
+YIELD_S = 10.0
+"""How long a read that was asked for gives way to starts. Then it runs beside them."""
 ROUTINE_READ = (256, 8 * 1024 * 1024)
 """Reading up to so many files, of so many bytes in all, is not worth showing as progress."""
 _BESIDE_STARTS = ""
 """No version has this name, so no start's check takes the place of an inspection that has it in its key."""
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
+_TAKING_STOCK = Reason(Code.DISK_ERROR, "the agent is still taking stock of its disk; try again")
 
 Versions = tuple[str, ...]
 """The versions of one pin, or a single version. They are inspected in one pass."""
@@ -42,6 +45,8 @@ class _Inspection:
     bytes_per_s: float = 0.0
     ahead: bool = False
     """It began because the scheduler expected starts."""
+    asked: bool = False
+    """It is for a verification."""
 
 
 @dataclass(slots=True)
@@ -80,6 +85,7 @@ class Verifier:
         self._verifications: list[_Verification] = []
         self._suspects: dict[HeldFile, None] = {}
         self._rest_until = -inf
+        self._yield_until = inf
         self._crowded_until = -inf
         """The kernel has taken memory back, so nothing is read ahead of a start for a while."""
         self._awaited: Mapping[Versions, Loading] = {}
@@ -152,8 +158,7 @@ class Verifier:
 
     def verify(self, asked: VerifyAsked) -> None:
         if self._store.condition is not Condition.SOUND:
-            refusal = Reason(Code.DISK_ERROR, "the agent is still taking stock of its disk; try again")
-            self._actions_due.add(AnswerVerify(asked.question, (), (), refusal))
+            self._actions_due.add(AnswerVerify(asked.question, (), (), _TAKING_STOCK))
             return
         copies = self._store.usage.copies
         versions = [v for v, copy in copies.items() if copy.committed and asked.version in (None, v)]
@@ -208,9 +213,7 @@ class Verifier:
                 copy.load_at = inf
             self._store.failures |= {copy.version: reason for copy in running.copies}
             self._rest_until = now + RETRY_S
-            for verification in self._verifications:
-                self._actions_due.add(AnswerVerify(verification.question, (), (), reason))
-            self._verifications.clear()
+            self._refuse_all(reason)
 
     def note_damage(self) -> None:
         """Cancels the inspections of withdrawn copies, and notes their damage for any `verify` under way.
@@ -230,6 +233,8 @@ class Verifier:
 
     def advance(self, awaited: Mapping[Versions, Loading], expected: Collection[str], now: float) -> None:
         self._awaited = awaited
+        if self._store.condition is not Condition.SOUND:
+            self._refuse_all(_TAKING_STOCK)
         self.note_damage()
         for versions, running in list(self._running.items()):
             if running.ahead and versions[0] not in expected and not any(versions[0] in v for v in awaited):
@@ -247,8 +252,11 @@ class Verifier:
             self._actions_due.add(AnswerVerify(verification.question, checked, damaged, verification.problem))
         # The rest goes one at a time, and only while no start is using the disk.
         is_quiet = not self._confirming and all(running.order.gently for running in self._running.values())
+        self._yield_until = min(self._yield_until, now + YIELD_S) if self._verifications else inf
         if now >= self._rest_until and is_quiet:
             self._begin_next(expected, now)
+        elif now >= max(self._rest_until, self._yield_until):
+            self._begin_asked(now, _BESIDE_STARTS)
 
     def work(self) -> Iterator[CopyWork]:
         shown: dict[str, CopyWork] = {}
@@ -260,7 +268,7 @@ class Verifier:
                 total = sum(entry.bytes for entry in running.order.files.values())
             if (total or reason) and not running.order.gently:
                 progress = (min(running.done_bytes, total), total, running.bytes_per_s)
-                for version in versions:
+                for version in filter(None, versions):
                     shown.setdefault(version, CopyWork(version, Phase.VERIFYING, *progress, reason))
         return iter(shown.values())
 
@@ -322,10 +330,24 @@ class Verifier:
             if hashed and (stamp is None or stamp.inode != hashed.inode):
                 self._store.condemn(copy, f"{path} was replaced or deleted")
 
+    def _refuse_all(self, reason: Reason) -> None:
+        for verification in self._verifications:
+            self._actions_due.add(AnswerVerify(verification.question, (), (), reason))
+        self._verifications.clear()
+
+    def _begin_asked(self, now: float, *beside: str) -> bool:
+        """Reads the next copy of a verification, unless one is being read."""
+        pending = (self._store.listed(v) for asked in self._verifications for v in asked.pending)
+        if (copy := next(filter(None, pending), None)) and not any(r.asked for r in self._running.values()):
+            self._cancel(key := (copy.version, *beside))
+            self._running[key] = self._order([copy], copy.files.values(), now, from_disk=True)
+            self._running[key].asked = True
+        return copy is not None
+
     def _begin_next(self, expected: Collection[str], now: float) -> None:
         listed = self._store.listed
-        for copy in filter(None, (listed(v) for asked in self._verifications for v in asked.pending)):
-            return self._inspect([copy], copy.files.values(), now, from_disk=True)
+        if self._begin_asked(now):
+            return None
         for file in list(self._suspects):
             for copy in file.holders:
                 if listed(copy.version) is copy:
@@ -424,6 +446,15 @@ class Verifier:
             (verification.shadowed if shadowed else verification.checked).append(version)
             if damaged:
                 verification.damaged.append(version)
+
+
+def is_as_read(copy: Copy, event: Inspected) -> bool:
+    """Whether nothing has been written to a copy, or put in it, since its files were hashed."""
+    unchanged = (
+        file.read_at > -inf and file.stamp and file.stamp == event.stamps.get(f"{copy.folder}/{path}")
+        for path, file in copy.files.items()
+    )
+    return not event.folder_faults and all(unchanged)
 
 
 def _files_of(copies: Sequence[Copy]) -> list[HeldFile]:

@@ -1,12 +1,10 @@
 """Telling a machine that is about to give up its copy that this one is sound, and stays."""
 
-from math import inf
-
 from weightline.policy.agent.actions import ActionQueue, AnswerVerify, Inspect
 from weightline.policy.agent.disk_usage import Copy
 from weightline.policy.agent.events import Inspected, InspectionFailed, VerifyAsked, VouchAsked
 from weightline.policy.agent.store import Store
-from weightline.policy.agent.verifier import Verifier
+from weightline.policy.agent.verifier import Verifier, is_as_read
 from weightline.policy.keepers import keeper_rank
 from weightline.records.versions import Archived
 
@@ -50,7 +48,8 @@ class Vouching:
         if (
             isinstance(event, Inspected)
             and self._store.listed(copy.version) is copy
-            and _is_as_read(copy, event)
+            and event.sound
+            and is_as_read(copy, event)
         ):
             self._actions_due.add(AnswerVerify(asked.question, (copy.version,), ()))
         else:
@@ -58,11 +57,3 @@ class Vouching:
 
     def _read_all(self, asked: VouchAsked) -> None:
         self._verifier.verify(VerifyAsked(asked.question, asked.version))
-
-
-def _is_as_read(copy: Copy, event: Inspected) -> bool:
-    unchanged = (
-        file.read_at > -inf and file.stamp and file.stamp == event.stamps.get(f"{copy.folder}/{path}")
-        for path, file in copy.files.items()
-    )
-    return bool(event.sound) and not event.folder_faults and all(unchanged)
