@@ -98,7 +98,7 @@ def prepare(
             write_secret(home / _LAST_STORE, bytes(store))
     # Servers run as the agent's user, and must not find a way to enrol.
     own_token.unlink(missing_ok=True)
-    return _also_dialling(agent, join) if was_enrolled and not enrol else agent
+    return _also_dialling(agent, join) if was_enrolled else agent
 
 
 def _also_dialling(agent: AgentConfig, join: Sequence[str]) -> AgentConfig:
