@@ -11,6 +11,11 @@ from lightkube.resources import core_v1, policy_v1
 from msgspec import Struct
 
 
+class OwnerReference(Struct):
+    kind: str = ""
+    name: str = ""
+
+
 class Metadata(Struct):
     name: str | None = None
     namespace: str | None = None
@@ -18,6 +23,7 @@ class Metadata(Struct):
     resourceVersion: str | None = None
     deletionTimestamp: str | None = None
     labels: dict[str, str] | None = None
+    ownerReferences: list[OwnerReference] | None = None
 
 
 class Resources(Struct):
@@ -103,6 +109,8 @@ class Node(GlobalResource, Struct):
 
 class BudgetSpec(Struct):
     selector: LabelSelector | None = None
+    minAvailable: int | str | None = None
+    maxUnavailable: int | str | None = None
 
 
 class BudgetStatus(Struct):

@@ -19,6 +19,7 @@ rules:
   # For a Pod whose copy is damaged. It is deleted only if its budget waits for that copy's repair.
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
   - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list]}
+  - {apiGroups: [apps], resources: [statefulsets/scale], verbs: [get]}
   - {apiGroups: [""], resources: [pods], verbs: [delete]}
   # `patch` removes the taint weightline/not-ready.
   - {apiGroups: [""], resources: [nodes], verbs: [list, watch, patch]}

@@ -13,6 +13,8 @@ from weightline.kubernetes.pods import owner_of
 
 Repair = tuple[str, str]
 """A machine, and a version whose copy is damaged there."""
+StatefulSet = tuple[str, str]
+"""Its namespace and name."""
 
 
 def to_delete(
@@ -20,16 +22,20 @@ def to_delete(
     successors: Mapping[str, Collection[Repair]],
     pods: Mapping[str, Pod],
     budgets: Mapping[str, Collection[Budget]],
+    overdue: Collection[str] = (),
+    scales: Mapping[StatefulSet, int] = {},
 ) -> set[str]:
     """The damaged Pods that must go although their budgets refuse.
 
     `damaged` has the repairs that each Pod is in the way of, and `successors` those that each Pod waits for
-    before its mount. These and `pods` are by UID, and `budgets` are by namespace.
+    before its mount. These and `pods` are by UID, and `budgets` are by namespace. The Pods of `overdue`
+    have been unready for too long to count on. `scales` has the replicas that StatefulSets should have.
     """
     unready = {
         uid: repairs for uid, repairs in damaged.items() if _condition(pods[uid], "Ready").status == "False"
     }
     waiting = {**successors, **unready}
+    made = Counter(stateful_set_of(pod) for pod in pods.values() if not pod.metadata.deletionTimestamp)
     stuck: set[str] = set()
     needed: set[Repair] = set()
     for namespace, its_budgets in budgets.items():
@@ -38,7 +44,10 @@ def to_delete(
         for budget in its_budgets:
             covered = _covered(budget, neighbours)
             counts.update(covered)
-            if _is_stuck(budget, {uid: pods[uid] for uid in covered}, waiting):
+            # A StatefulSet makes its next Pod only once the one before is ready.
+            halted = filter(None, {stateful_set_of(pods[uid]) for uid in covered & waiting.keys()})
+            unmade = sum(max(0, scales.get(each, 0) - made[each]) for each in halted)
+            if _is_stuck(budget, {uid: pods[uid] for uid in covered}, {*waiting, *overdue}, unmade):
                 stuck |= covered
                 needed.update(repair for uid in covered & waiting.keys() for repair in waiting[uid])
         # Kubernetes evicts no Pod that has two budgets.
@@ -55,21 +64,33 @@ def to_delete(
     return doomed
 
 
+def stateful_set_of(pod: Pod) -> StatefulSet | None:
+    owners = (each.name for each in pod.metadata.ownerReferences or () if each.kind == "StatefulSet")
+    return next(((owner_of(pod).namespace, name) for name in owners), None)
+
+
+def is_healthy(pod: Pod) -> bool:
+    """As a budget counts it."""
+    return _condition(pod, "Ready").status == "True" and not pod.metadata.deletionTimestamp
+
+
 def _covered(budget: Budget, pods: Mapping[str, Pod]) -> set[str]:
     selector = budget.spec.selector if budget.spec else None
     labelled = ((uid, pod.metadata.labels or {}) for uid, pod in pods.items())
     return {uid for uid, labels in labelled if selector is not None and selects(selector, labels)}
 
 
-def _is_stuck(budget: Budget, covered: Mapping[str, Pod], waiting: Collection[str]) -> bool:
-    """Whether it would allow an eviction if all its Pods were healthy, but not without those that cannot be.
-
-    `expectedPods` may include Pods that have ended, so it is only a ceiling.
-    """
-    if (status := budget.status) is None:
+def _is_stuck(budget: Budget, covered: Mapping[str, Pod], waiting: Collection[str], unmade: int) -> bool:
+    """Whether it would allow an eviction with all its Pods healthy, but not without those that cannot be."""
+    if (status := budget.status) is None or (spec := budget.spec) is None:
         return False
-    unhealthy = [uid for uid, pod in covered.items() if _condition(pod, "Ready").status != "True"]
-    if min(status.expectedPods, status.currentHealthy + len(unhealthy)) <= status.desiredHealthy:
+    unhealthy = [uid for uid, pod in covered.items() if not is_healthy(pod)]
+    at_best = status.expectedPods
+    if spec.maxUnavailable is None and not isinstance(spec.minAvailable, str):
+        # In this form it is not the owners' scale. It counts Pods that have ended, and none yet to be made.
+        staying = sum(not covered[uid].metadata.deletionTimestamp for uid in unhealthy)
+        at_best = min(at_best, status.currentHealthy + staying) + unmade
+    if at_best <= status.desiredHealthy:
         return False
     coming = sum(
         uid not in waiting and _condition(covered[uid], "PodScheduled").reason != "Unschedulable"

@@ -6,18 +6,19 @@ No container can start on a damaged copy, and it is repaired only once no Pod on
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from math import inf
 
 from httpx2 import HTTPError
 from lightkube import ApiError, AsyncClient
 from lightkube.models.meta_v1 import DeleteOptions, ObjectMeta, Preconditions
-from lightkube.resources import core_v1
+from lightkube.resources import apps_v1, core_v1
 from msgspec.structs import replace
 
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.events import Notice, write_event
-from weightline.kubernetes.gate.circles import Repair, to_delete
+from weightline.kubernetes.gate.circles import Repair, StatefulSet, is_healthy, stateful_set_of, to_delete
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.node import machine_name
 from weightline.kubernetes.objects import Budget, Pod
@@ -28,6 +29,8 @@ from weightline.records.starts import Owner
 
 CIRCLE_S = 5.0
 """How long a budget and a repair must wait for each other. A new Pod asks for its copy sooner."""
+READY_WAIT_S = 900.0
+"""How long a budget counts on a Pod that is not healthy, which may itself be waiting for another."""
 ROOM_WAIT_S = 300.0
 """How long a Pod may hold GPUs on a node that has no disk room for it."""
 _HELD_BY_A_BUDGET = 429
@@ -38,7 +41,7 @@ log = logging.getLogger(__name__)
 class Evictions:
     """Evicts within disruption budgets, unless a budget and the repair wait for each other.
 
-    `refused_by` gives, for the UID of a gated Pod, the machine whose disk last failed it.
+    `refused_by` gives, for the UID of a gated Pod, the machine that last turned it down for a damaged copy.
     """
 
     def __init__(
@@ -54,16 +57,23 @@ class Evictions:
         self._roomless_since: dict[str, float] = {}
         self._pods: dict[str, Pod] = {}
         """By UID: those that have Weightline volumes, have not ended, and are not being deleted."""
+        self._unhealthy: dict[str, tuple[Pod, float]] = {}
+        """By UID, and since when: any that a budget may be waiting for, or for whose successor it may."""
 
     def set_pod(self, pod: Pod) -> None:
-        ended = pod.metadata.deletionTimestamp or _phase(pod) in ("Succeeded", "Failed")
-        if ended or not sources_of(pod):
-            self.remove_pod(owner_of(pod).uid)
-        else:
-            self._pods[owner_of(pod).uid] = pod
+        uid = owner_of(pod).uid
+        _, since = self._unhealthy.get(uid, (pod, time.monotonic()))
+        self.remove_pod(uid)
+        live = not pod.metadata.deletionTimestamp and _phase(pod) not in ("Succeeded", "Failed")
+        if live and sources_of(pod):
+            self._pods[uid] = pod
+        # Any other owner makes the successor at once.
+        if not is_healthy(pod) and (live or (pod.metadata.deletionTimestamp and stateful_set_of(pod))):
+            self._unhealthy[uid] = pod, since
 
     def remove_pod(self, uid: str) -> None:
         self._pods.pop(uid, None)
+        self._unhealthy.pop(uid, None)
 
     async def evict(self, view: KubernetesView) -> None:
         notices, held = {}, set()
@@ -72,7 +82,7 @@ class Evictions:
         for owner in view.damaged:
             try:
                 await self._ask_to_evict(owner)
-                self.remove_pod(owner.uid)
+                self._pods.pop(owner.uid, None)
                 log.warning("evicted Pod %s/%s, whose copy is damaged", owner.namespace, owner.name)
             except HTTPError as error:
                 if owner not in self.notices:
@@ -122,12 +132,14 @@ class Evictions:
             namespace: [budget async for budget in self._kube.list(Budget, namespace=namespace)]
             for namespace in {owner.namespace for owner in held}
         }
-        pods = dict(self._pods)
-        damaged = {
-            owner.uid: _repairs_for(pods[owner.uid], view) for owner in view.damaged if owner.uid in pods
-        }
+        pods = {uid: pod for uid, (pod, _) in self._unhealthy.items()} | self._pods
+        live = (owner.uid for owner in view.damaged if owner.uid in self._pods)
+        damaged = {uid: _repairs_for(pods[uid], view) for uid in live}
         successors = await self._successors({repair for each in damaged.values() for repair in each}, view)
-        doomed, now = to_delete(damaged, successors, pods, budgets), time.monotonic()
+        scales = await self._scales(pods[uid] for uid in (*damaged, *successors) if uid in pods)
+        now = time.monotonic()
+        overdue = {uid for uid, (_, since) in self._unhealthy.items() if now - since >= READY_WAIT_S}
+        doomed = to_delete(damaged, successors, pods, budgets, overdue, scales)
         self._circling_since = {uid: before.get(uid, now) for uid in doomed}
         for owner in (each for each in held if now >= self._circling_since.get(each.uid, inf) + CIRCLE_S):
             try:
@@ -135,6 +147,15 @@ class Evictions:
                 log.warning("deleted Pod %s/%s, whose budget waits for a repair", owner.namespace, owner.name)
             except HTTPError as error:
                 log.warning("cannot delete Pod %s/%s yet: %s", owner.namespace, owner.name, error)
+
+    async def _scales(self, pods: Iterable[Pod]) -> dict[StatefulSet, int]:
+        scales = {}
+        for namespace, name in filter(None, {stateful_set_of(pod) for pod in pods if not is_healthy(pod)}):
+            # Its Pods may outlive it, and another project's kind may have the same name.
+            with suppress(ApiError):
+                spec = (await self._kube.get(apps_v1.StatefulSet.Scale, name, namespace=namespace)).spec
+                scales[namespace, name] = (spec and spec.replicas) or 0
+        return scales
 
     async def _successors(self, repairs: set[Repair], view: KubernetesView) -> dict[str, set[Repair]]:
         """The Pods that have yet to mount a damaged version on its node, and can start nowhere else."""

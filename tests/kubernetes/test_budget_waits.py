@@ -1,0 +1,76 @@
+"""Whether a budget is waiting for a repair, from Pods as the API server gives them. The test plays that."""
+
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+from lightkube import ApiError
+from lightkube.models.meta_v1 import Status
+
+from tests.support.kubernetes import pod_spec
+from weightline.kubernetes.gate import evictions
+from weightline.kubernetes.objects import Budget, Pod
+from weightline.records.pods import KubernetesView, PodStarts
+from weightline.records.starts import Owner
+
+
+class Site:
+    """One budget over a StatefulSet, whose Pods `a` and `b` serve on a damaged copy."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch, form: dict, expected: int, desired: int, scale: int):
+        async def listing(*_: object, **__: object):
+            status = {"expectedPods": expected, "desiredHealthy": desired, "currentHealthy": 2}
+            yield msgspec.convert({"spec": {"selector": {}} | form, "status": status}, Budget)
+
+        self.clock, self.connection = Mock(), AsyncMock()
+        self.clock.monotonic.return_value = 0
+        monkeypatch.setattr(evictions, "time", self.clock)
+        kube, calls = self.connection.client, Mock()
+        kube.list, kube.get.return_value.spec.replicas = listing, scale
+        kube.create.side_effect = ApiError(status=Status(code=429, message="its budget refuses"))
+        calls.progress.return_value = PodStarts({}, {})
+        self.evictions = evictions.Evictions(self.connection, calls, lambda _: None)
+        for name in "ab":
+            self.add(name, "Running", ready=True)
+
+    def add(self, name: str, phase: str, ready: bool = False, mounts: bool = True, **more: str) -> None:
+        owners = [{"kind": "StatefulSet", "name": "chat"}]
+        about = {"name": name, "uid": name, "namespace": "ns", "ownerReferences": owners} | more
+        spec = pod_spec("m:1", nodeName="m0") if mounts else {"containers": []}
+        status = {"phase": phase, "conditions": [{"type": "Ready", "status": str(ready)}]}
+        self.evictions.set_pod(msgspec.convert({"metadata": about, "spec": spec, "status": status}, Pod))
+
+    async def deletes(self, at: float = 0) -> bool:
+        damaged, unsound = tuple(Owner("ns", name, name) for name in "ab"), dict.fromkeys("ab", ("m:1",))
+        view = KubernetesView({}, {}, (), (), damaged, {}, unsound=unsound)
+        for now in (at, at + evictions.CIRCLE_S):
+            self.clock.monotonic.return_value = now
+            await self.evictions.evict(view)
+        return self.connection.delete_pod.called
+
+
+@pytest.mark.parametrize(
+    ("form", "expected", "scale", "deleted"),
+    [
+        ({"maxUnavailable": 1}, 4, 0, True),
+        ({"minAvailable": "75%"}, 4, 0, True),
+        ({"minAvailable": 3}, 3, 4, True),
+        ({"minAvailable": 3}, 3, 3, False),
+        ({"maxUnavailable": 0}, 3, 3, False),
+    ],
+)
+async def test_pods_that_are_yet_to_be_made_hide_no_circle(monkeypatch, form, expected, scale, deleted):
+    site = Site(monkeypatch, form, expected, 3, scale)
+    site.add("c", "Pending")
+    assert await site.deletes() == deleted
+
+
+@pytest.mark.parametrize("other", [{"mounts": False}, {"deletionTimestamp": "soon"}])
+async def test_a_pod_that_may_become_healthy_is_awaited_but_not_for_ever(monkeypatch, other):
+    """A leader that waits for its workers, or a Pod that its StatefulSet is about to replace."""
+    site = Site(monkeypatch, {"maxUnavailable": 2}, 4, 2, 4)
+    site.add("c", "Pending")
+    site.add("d", "Running", **other)
+    assert not await site.deletes(800)
+    site.add("d", "Running", **other)
+    assert await site.deletes(900)
