@@ -7,9 +7,12 @@ import pytest
 from lightkube import ApiError
 from lightkube.models.meta_v1 import Status
 
+from tests.agent.scene import Scene
+from tests.agent.test_pods import A, ask, commit_claim, run_pod
 from tests.support.kubernetes import pod_spec
 from weightline.kubernetes.gate import evictions
 from weightline.kubernetes.objects import Budget, Pod
+from weightline.policy.agent import events
 from weightline.records.pods import KubernetesView, PodStarts
 from weightline.records.starts import Owner
 
@@ -40,9 +43,9 @@ class Site:
         status = {"phase": phase, "conditions": [{"type": "Ready", "status": str(ready)}]}
         self.evictions.set_pod(msgspec.convert({"metadata": about, "spec": spec, "status": status}, Pod))
 
-    async def deletes(self, at: float = 0) -> bool:
+    async def deletes(self, at: float = 0, **awaiting_repair: str) -> bool:
         damaged, unsound = tuple(Owner("ns", name, name) for name in "ab"), dict.fromkeys("ab", ("m:1",))
-        view = KubernetesView({}, {}, (), (), damaged, {}, unsound=unsound)
+        view = KubernetesView({}, {}, (), (), damaged, {}, unsound=unsound, awaiting_repair=awaiting_repair)
         for now in (at, at + evictions.CIRCLE_S):
             self.clock.monotonic.return_value = now
             await self.evictions.evict(view)
@@ -62,7 +65,15 @@ class Site:
 async def test_pods_that_are_yet_to_be_made_hide_no_circle(monkeypatch, form, expected, scale, deleted):
     site = Site(monkeypatch, form, expected, 3, scale)
     site.add("c", "Pending")
-    assert await site.deletes() == deleted
+    assert await site.deletes(c="m0") == deleted
+
+
+async def test_a_successor_that_was_refused_for_another_reason_breaks_no_budget(monkeypatch):
+    site = Site(monkeypatch, {"maxUnavailable": 1}, 3, 2, 3)
+    site.add("c", "Pending")
+    assert not await site.deletes()
+    assert not await site.deletes(c="another-node")
+    assert await site.deletes(c="m0")
 
 
 @pytest.mark.parametrize("other", [{"mounts": False}, {"deletionTimestamp": "soon"}])
@@ -71,6 +82,20 @@ async def test_a_pod_that_may_become_healthy_is_awaited_but_not_for_ever(monkeyp
     site = Site(monkeypatch, {"maxUnavailable": 2}, 4, 2, 4)
     site.add("c", "Pending")
     site.add("d", "Running", **other)
-    assert not await site.deletes(800)
+    assert not await site.deletes(800, c="m0")
     site.add("d", "Running", **other)
-    assert await site.deletes(900)
+    assert await site.deletes(900, c="m0")
+
+
+def test_the_agent_reports_only_the_pods_that_wait_for_others_to_leave_a_damaged_copy() -> None:
+    scene = Scene()
+    run_pod(scene, "old", A)
+    scene.agent.corrupt("a")
+    scene.agent.tell(events.VerifyAsked(1, None))
+    scene.settle()
+    ask(scene, "new", A)
+    assert scene.report.awaiting_repair == ()
+    commit_claim(scene)
+    assert scene.report.awaiting_repair == ("new",)
+    scene.agent.tell(events.VolumeReleased("new/0"))
+    assert scene.report.awaiting_repair == ()

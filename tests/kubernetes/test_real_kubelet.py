@@ -23,6 +23,7 @@ from tests.support.clusters import eventually, sha256_of_files
 from tests.support.installed_chart import CHECK, DISK, STORE, Installation, installed_chart, report
 from tests.support.kubelet import IMAGE, NODE
 from weightline.client import State
+from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.csi import protocol
 from weightline.kubernetes.csi.process import socket_path
 from weightline.kubernetes.node import SIGNER
@@ -169,6 +170,8 @@ def test_a_pod_without_room_says_so_and_starts_once_there_is(site: Installation)
 
     site.create("patient", "ok/filler:1")
     await_shown(site, "patient", "no_disk_space")
+    roomless = {site.api.get(Pod, "patient").metadata.uid: NODE}
+    eventually(lambda: KubernetesCalls(site.client).read().roomless == roomless)
     site.delete("first")
     assert site.checked("patient") == under("v0", site.publish("ok/filler:1", 97 * MB))
     assert list(site.client.copies(version="ok/first:1")) == []
@@ -184,6 +187,23 @@ def test_the_store_gives_way_when_other_files_fill_its_disk(site: Installation) 
     assert seen_by(site, "tenant") == hashes
 
     site.node.box.run("rm", f"{DISK}/images")
+    eventually(lambda: site.client.get_machine(NODE).disk_bytes == 100 * MB)
+
+
+def test_the_store_gives_way_after_its_agent_has_restarted_without_controllers(site: Installation) -> None:
+    run_pod(site, "spare", 20 * MB)
+    site.delete("spare")
+    eventually(lambda: not list(site.node.box.path(f"{STORE}/pins").glob("*")))
+    disk = site.node.box.path(DISK)
+    site.cluster.stop("c0")
+    try:
+        kill(site, "node-agent")
+        site.node.box.run("fallocate", f"--length={shutil.disk_usage(disk).free - MB}", f"{DISK}/images")
+        eventually(lambda: shutil.disk_usage(disk).free >= 0.05 * STORE_BYTES)
+    finally:
+        site.node.box.run("rm", "-f", f"{DISK}/images")
+        site.cluster.start("controller", "c0")
+        site.cluster.await_ready(NODE)
     eventually(lambda: site.client.get_machine(NODE).disk_bytes == 100 * MB)
 
 

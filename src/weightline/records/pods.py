@@ -19,6 +19,8 @@ NOT_ALLOWED = "namespace_not_allowed"
 """The cause when a Pod names a version that its namespace may not mount."""
 COPY_DAMAGED = "copy_damaged"
 """The cause in a running start's reason once its pinned copy has been found damaged."""
+AWAITS_REPAIR = "awaits_repair"
+"""The cause when a machine turns a start down because others still use its damaged copy."""
 
 
 class PodRequest(Data):
@@ -124,8 +126,8 @@ class KubernetesView(View):
     `groups` has the digest of each group of Pods. `unregistered` lists the nodes that have a key but no
     machine. After a restore `confirmed` is false, and nothing is allowed until the allowances are set again.
     `unsound` has, by the UID of each damaged Pod, those of its versions of which its node has no sound copy.
-    `damaged_on` has the machine that reports each of them, and `roomless` that of each Pod that waits for
-    disk room, both by UID.
+    `damaged_on` has the machine that reports each of them, `roomless` that of each Pod that waits for disk
+    room, and `awaiting_repair` that of each Pod that waits for them to leave, all by UID.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -139,3 +141,4 @@ class KubernetesView(View):
     unsound: dict[str, tuple[str, ...]] = {}
     roomless: dict[str, str] = {}
     damaged_on: dict[str, str | None] = {}
+    awaiting_repair: dict[str, str] = {}

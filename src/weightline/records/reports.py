@@ -94,6 +94,8 @@ class Report(Data, tag="report"):
     """The copies that it was last told never to evict, so that every controller knows the leader's choice."""
     roomless: tuple[str, ...] = ()
     """The UIDs of the Pods that wait here, and whose last start failed for lack of disk room."""
+    awaiting_repair: tuple[str, ...] = ()
+    """The same for those whose last start failed because other Pods still use a damaged copy."""
 
 
 class Presence(StrEnum):

@@ -49,7 +49,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         if start.reason and start.reason.cause == pods.COPY_DAMAGED and start.owner
     }
     heard = (name for name in nodes if presence(name) is not Presence.SILENT)
-    reports = filter(None, map(api.core.telemetry.reports.get, heard))
+    reports = list(filter(None, map(api.core.telemetry.reports.get, heard)))
     return pods.KubernetesView(
         allowed=state.pod_access.allowed if confirmed else {},
         nodes=nodes,
@@ -62,6 +62,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         unsound={owner.uid: versions for owner, versions in damaged.items()},
         roomless={uid: report.machine for report in reports for uid in report.roomless},
         damaged_on={owner.uid: starts[owner.uid].machine for owner in damaged},
+        awaiting_repair={uid: report.machine for report in reports for uid in report.awaiting_repair},
     )
 
 

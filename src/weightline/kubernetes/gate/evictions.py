@@ -158,11 +158,16 @@ class Evictions:
         return scales
 
     async def _successors(self, repairs: set[Repair], view: KubernetesView) -> dict[str, set[Repair]]:
-        """The Pods that have yet to mount a damaged version on its node, and can start nowhere else."""
+        """The Pods that have yet to mount a damaged version on its node, and can start nowhere else.
+
+        Only those that were turned down for the damage count. Nobody's leaving would help the others.
+        """
         needing: dict[str, set[Repair]] = {}
         for uid, pod in self._pods.items():
             if _phase(pod) == "Pending" and uid not in view.unsound and len(needing) < MAX_PODS_A_CALL:
-                machine = machine_name(pod.spec.nodeName) if pod.spec.nodeName else self._refused_by(uid)
+                machine = view.awaiting_repair.get(uid) if pod.spec.nodeName else self._refused_by(uid)
+                if pod.spec.nodeName and not self._is_on(uid, machine):
+                    continue
                 if awaited := repairs & {(machine, version) for version in _versions(pod)}:
                     needing[uid] = awaited
         # If the copy is only missing, they can fetch it.

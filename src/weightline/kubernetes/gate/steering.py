@@ -21,7 +21,7 @@ from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.verdicts import Verdict
 from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import GATE, owner_of, spec_of
-from weightline.records.pods import MAX_PODS_A_CALL, PodRequest, PodStarts
+from weightline.records.pods import AWAITS_REPAIR, MAX_PODS_A_CALL, PodRequest, PodStarts
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, Owner, State
 from weightline.records.views import StartView
@@ -58,7 +58,7 @@ class _Gated:
     denial: str | None = None
     """Why the API server last refused to lift the gate. The condition shows this instead of the verdict."""
     refused_by: str | None = None
-    """The machine whose disk failed its latest start to end."""
+    """The machine that turned down its latest start to end, if that was for a damaged copy."""
 
     @property
     def lifted(self) -> bool:
@@ -242,7 +242,7 @@ class Steering:
                 gated.ask_at = now + RETRY_S
             elif start:
                 if start.state in ENDED_STATES:
-                    failed = start.reason and start.reason.code is Code.DISK_ERROR
+                    failed = start.reason and start.reason.cause == AWAITS_REPAIR
                     gated.refused_by = start.machine if failed else None
                 gated.verdict = verdicts.verdict_on(start, lead_s)
                 gated.holders = answer.holders.get(start.version, ())

@@ -124,6 +124,7 @@ class AgentState:
             lost_files=self.store.last_copies.lost_files(),
             remains=self._remains,
             roomless=self.holdings.pods.roomless(),
+            awaiting_repair=self.holdings.pods.awaiting_repair(),
         )
         if report != self._sent_report:
             self._sent_report = report

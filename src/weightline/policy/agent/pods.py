@@ -16,7 +16,7 @@ from weightline.policy.agent.actions import ActionQueue, AnswerVolume, ClaimStar
 from weightline.policy.agent.container_checks import ContainerChecks
 from weightline.policy.agent.pins import Hold
 from weightline.records.orders import Orders
-from weightline.records.pods import COPY_DAMAGED
+from weightline.records.pods import AWAITS_REPAIR, COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Phase
 from weightline.records.starts import Owner, StartSpec, State, start_id
@@ -86,8 +86,10 @@ class Pods:
         return [pod for pod in self._pods.values() if pod.granted]
 
     def roomless(self) -> tuple[str, ...]:
-        failed = ((uid, pod.setback) for uid, pod in self._pods.items() if pod.asking)
-        return tuple(uid for uid, reason in failed if reason and reason.code is Code.NO_DISK_SPACE)
+        return tuple(uid for uid, reason in self._setbacks() if reason.code is Code.NO_DISK_SPACE)
+
+    def awaiting_repair(self) -> tuple[str, ...]:
+        return tuple(uid for uid, reason in self._setbacks() if reason.cause == AWAITS_REPAIR)
 
     def is_granted(self, target: str) -> bool:
         return any(pod.granted and target not in pod.asking for pod in self._with_target(target))
@@ -252,6 +254,9 @@ class Pods:
         if pod.setback and not any(hold.phase is Phase.PINNED for hold in claimed):
             return pod.setback
         return _UNRECORDED
+
+    def _setbacks(self) -> list[tuple[str, Reason]]:
+        return [(uid, pod.setback) for uid, pod in self._pods.items() if pod.asking and pod.setback]
 
     def _objection(self, hold: Hold) -> Reason | None:
         """Only the orders can allow a mount. A pin file does not show that the allowance still holds."""

@@ -29,6 +29,7 @@ from weightline.records.guidance import Wants
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan
+from weightline.records.pods import AWAITS_REPAIR
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.units import format_bytes
@@ -401,7 +402,7 @@ class Store:
             message = (
                 f"the copy of {copy.version} is damaged ({copy.fault}); it is repaired once its servers stop"
             )
-            self._fail(manifest, Reason(Code.DISK_ERROR, message), now)
+            self._fail(manifest, Reason(Code.DISK_ERROR, message, AWAITS_REPAIR), now)
             return False
         return True
 
