@@ -17,11 +17,11 @@ from weightline.etcd.census import check_keys_and_values
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
 from weightline.etcd.gossip import Invitation, Lead, ReplicaNews, ReplicaPhase
 from weightline.etcd.history_check import check_history
-from weightline.etcd.supervisor import roster
+from weightline.etcd.supervisor import applied, roster
 from weightline.etcd.supervisor.disk import QuorumNote, ReplicaDisk
 from weightline.etcd.supervisor.founding import new_cluster_id
 from weightline.etcd.supervisor.rejoin import Rejoin
-from weightline.etcd.supervisor.resumption import copies_agree, copies_differ, is_outvoted
+from weightline.etcd.supervisor.resumption import copies_agree, copies_differ, is_outvoted, latest_hashed
 from weightline.etcd.supervisor.roster import EtcdMember
 from weightline.etcd.supervisor.upkeep import drop_history
 
@@ -54,6 +54,7 @@ class MemberSupervisor:
         resumed: bool = False,
         unchecked: bool = False,
         on_disk: Callable[..., Awaitable[Any]] = asyncio.to_thread,
+        replaced_fences: frozenset[bytes] = frozenset(),
     ) -> None:
         self.etcd = etcd
         self.header: codec.Header | None = None
@@ -72,6 +73,10 @@ class MemberSupervisor:
         A resumed member's copy may have been damaged in the outage, and a learner's on the leader's disk.
         """
         self._resumed = resumed
+        self._replaced_fences = replaced_fences
+        self._checked_for: dict[str, str] = {}
+        """The run of each replica that it last invited after checking every value."""
+        self._has_handed_over = False
         self.trusted = not self._unchecked
         """Whether its copy may be read. A record whose key is damaged would seem not to exist."""
         self.differs = False
@@ -83,6 +88,12 @@ class MemberSupervisor:
         """Since when its checks have not finished, and why the last did not."""
         self._vouched: dict[str, bool] = {}
         """The runs that may be invited, and whether every value was checked since each has stopped."""
+
+    async def check_applied(self) -> None:
+        """Raises DamagedError if a member that reopened its disk has skipped commits in its log."""
+        if self._replaced_fences:
+            await applied.check_applied(self.etcd, self._replaced_fences)
+            self._replaced_fences = frozenset()
 
     async def compare_copy(self) -> None:
         """Trusts a resumed member's copy once its hash matches the others', which is quicker than a check."""
@@ -98,13 +109,26 @@ class MemberSupervisor:
                         rejoin.update(copy_hash=(reply.header.revision, reply.hash))
                     finally:
                         self._compare_until = min(self._compare_until, monotonic() + _COMPARE_S)
-            heard = rejoin.recent(monotonic())
+            heard, is_behind = rejoin.recent(monotonic()), False
+            if rejoin.own.copy_hash and (latest := latest_hashed(ballot, heard)) > rejoin.own.copy_hash[0]:
+                with suppress(UnavailableError):
+                    is_behind = not await self._hash_at(latest)
             if copies_agree(ballot, heard):
                 self.trusted = True
                 return
-            if copies_differ(ballot, heard):
-                self.trusted, self.differs, self.outvoted = False, True, is_outvoted(rejoin.own, heard)
+            if is_behind or copies_differ(ballot, heard):
+                self.trusted, self.differs = False, True
+                self.outvoted = is_outvoted(rejoin.own, heard)
                 return
+
+    async def _hash_at(self, revision: int) -> bool:
+        """False if the whole log does not bring it to that revision, which another member has reached."""
+        if await self.etcd.flush(SLOW_CALL_S) < revision:
+            return False
+        request = rpc.HashKVRequest(revision=revision)
+        reply = await self.etcd.call(self.etcd.maintenance.HashKV, request, SLOW_CALL_S)
+        self._rejoin.update(copy_hash=(revision, reply.hash))
+        return True
 
     async def check_copy(self) -> None:
         """Checks the copy before it is read, adopted or given out. `etcd` notes any damage."""
@@ -219,7 +243,11 @@ class MemberSupervisor:
         if sight == self._sight and monotonic() < self._rest_until:
             return None
         self._sight, self._rest_until = sight, 0.0
+        await self.check_applied()
         if (stored := await self.etcd.get(codec.HEADER_KEY)) is None:
+            if self._resumed:
+                with self.etcd.noting_damage():
+                    raise codec.DamagedError(codec.HEADER_KEY)
             raise UnavailableError("it has no header yet")
         header = codec.decode_header(stored)
         if header != self.header:
@@ -254,6 +282,8 @@ class MemberSupervisor:
         if header is None or rejoin.own.lead is None:
             return False
         heard = rejoin.recent(monotonic())
+        if await self._hand_over_if_suspect(heard):
+            return True
         eligible = {n: news for n, news in heard.items() if news.member_id or news.run_id in self._vouched}
         change = roster.next_change(
             rejoin.seats, rejoin.own.membership, header.voters_needed, eligible, self._invitation
@@ -276,16 +306,41 @@ class MemberSupervisor:
                 self._invitation = Invitation(
                     run_id, added.member.ID, peers, self._vouched.get(run_id, False)
                 )
+                if self._invitation.checked:
+                    self._checked_for |= {
+                        name: run_id for name, news in heard.items() if news.run_id == run_id
+                    }
             case roster.Promote(id):
                 await self.etcd.call(cluster.MemberPromote, rpc.MemberPromoteRequest(ID=id))
             case roster.Remove(id) if id == rejoin.own.member_id:
-                heirs = (news.member_id for news in heard.values() if news.phase == ReplicaPhase.VOTING)
-                heir = next((heir for heir in heirs if heir != id), 0)
-                await self.etcd.call(self.etcd.maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=heir))
+                await self._hand_over(self._heir(heard))
             case roster.Remove(id):
                 await self.etcd.call(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=id))
         log.info("changed the catalog's membership: %s", change)
         return True
+
+    async def _hand_over_if_suspect(self, heard: dict[str, ReplicaNews]) -> bool:
+        """Some damage shows only to a member that opens the file, so another voter must give its copy.
+
+        It does so only once, since the cause may lie with the learner.
+        """
+        failed = any(
+            news.got_damage and self._checked_for.get(name, news.run_id) != news.run_id
+            for name, news in heard.items()
+        )
+        if not failed or self._has_handed_over or not (heir := self._heir(heard)):
+            return False
+        log.warning("a learner failed on this replica's checked copy, so etcd's lead goes to %x", heir)
+        await self._hand_over(heir)
+        self._has_handed_over = True
+        return True
+
+    def _heir(self, heard: dict[str, ReplicaNews]) -> int:
+        voters = (news.member_id for news in heard.values() if news.phase == ReplicaPhase.VOTING)
+        return next((id for id in voters if id != self._rejoin.own.member_id), 0)
+
+    async def _hand_over(self, heir: int) -> None:
+        await self.etcd.call(self.etcd.maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=heir))
 
     async def _list_seats(self) -> list[EtcdMember]:
         return _seats(await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest()))

@@ -18,9 +18,6 @@ from weightline.etcd.client import SLOW_CALL_S, Etcd
 from weightline.etcd.supervisor import wal
 from weightline.etcd.supervisor.upkeep import make_room
 
-_TRANSACTION_FIELD = 6
-"""The number of the field of etcd's InternalRaftRequest that holds a transaction."""
-
 
 def copy_readably(old: Path, tail: wal.Tail, new: Path) -> list[Any]:
     """Makes the readable copy, and returns the transactions that it took out of the log. Blocks."""
@@ -34,7 +31,7 @@ def copy_readably(old: Path, tail: wal.Tail, new: Path) -> list[Any]:
             taken.pop()
         unreadable = len(data) >= wal.UNREADABLE_BYTES - 64
         begun |= unreadable
-        if begun and (body := wal.decode(data)[1].get(_TRANSACTION_FIELD)):
+        if begun and (body := wal.decode(data)[1].get(wal.TRANSACTION_FIELD)):
             transaction = rpc.TxnRequest.FromString(bytes(body))
             if transaction.compare and transaction.compare[0].key == codec.FENCE_KEY:
                 taken.append((index, transaction))

@@ -16,7 +16,7 @@ from weightline.etcd import codec, lasting
 from weightline.etcd.client import Etcd, UnavailableError, being_cancelled
 from weightline.etcd.gossip import ReplicaNews, ReplicaPhase
 from weightline.etcd.history_check import check_history
-from weightline.etcd.supervisor import remembered, repair, revocation, wal
+from weightline.etcd.supervisor import applied, remembered, repair, revocation, wal
 from weightline.etcd.supervisor.disk import ReplicaDisk, has_taken_snapshot
 from weightline.etcd.supervisor.disk_watch import DiskWatch
 from weightline.etcd.supervisor.founding import Restoration, found
@@ -368,6 +368,9 @@ class Replica:
         if old and not isinstance(action, Join) and action.entries:
             await self._on_disk(lambda: wal.append_entries(_tail_of(old), action.entries))
         reopening = isinstance(action, Bootstrap) and action.term
+        replaced: frozenset[bytes] = frozenset()
+        if old and (reopening or isinstance(action, Resume)):
+            replaced = await self._on_disk(lambda: applied.prepare(old, _tail_of(old)))
         if reopening and old and await self._on_disk(wal.has_unreadable_record, old):
             return await self._repair(binary, listen, old, reopening)
         copy = await self._on_disk(self._prepare_copy, action)
@@ -379,7 +382,7 @@ class Replica:
         )
         unchecked = invitation is not None and not invitation.checked
         member = MemberSupervisor(
-            etcd, self.rejoin, self.disk, copy, bool(resuming), unchecked, self._on_disk
+            etcd, self.rejoin, self.disk, copy, bool(resuming), unchecked, self._on_disk, replaced
         )
         self.process, self.member = process, member
         chores = [
@@ -397,6 +400,9 @@ class Replica:
             if member.outvoted:
                 self._surveyor.distrust()
             exited = _Cause.EXIT if (process.exit_status or 0) > 0 else _Cause.OTHER
+            if exited is _Cause.EXIT and invitation and await self._on_disk(self._failed_on_snapshot, copy):
+                self.rejoin.update(got_damage=True)
+                return f"{why}; probably {self._blame_source()}", exited
             return why, _Cause.DAMAGE if etcd.damaged else exited
         finally:
             self.member = self.process = None
@@ -407,6 +413,10 @@ class Replica:
             await etcd.close()
             if (etcd.damaged or member.differs) and copy == self.disk.current:
                 await self._on_disk(self.disk.forbid_resuming)
+
+    def _failed_on_snapshot(self, copy: Path) -> bool:
+        """Whether a learner had the leader's file and room for it, but has never answered from it."""
+        return copy != self.disk.current and has_taken_snapshot(copy) and not self.disk.shortage()
 
     def _blame_source(self) -> str:
         sources = [name for name, news in self.rejoin.recent(monotonic()).items() if news.lead]
@@ -456,6 +466,7 @@ class Replica:
                 if founding:
                     waiting = member.stopped_runs()
                     with member.checking():
+                        await member.check_applied()
                         await check_history(member.etcd)
                     await found(member.etcd, self.rejoin, founding, restoration, facts)
                     member.vouch(waiting, whole=True)

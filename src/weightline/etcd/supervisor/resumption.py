@@ -78,6 +78,11 @@ def copies_differ(ballot: Ballot, heard: Mapping[str, ReplicaNews]) -> bool:
     return len(hashes) == len(ballot.resumers) and len(set(hashes)) > len(revisions)
 
 
+def latest_hashed(ballot: Ballot, heard: Mapping[str, ReplicaNews]) -> int:
+    """The revision at which the resumed members compare their copies."""
+    return max((each[0] for each in _hashes(ballot, heard)), default=0)
+
+
 def is_outvoted(own: ReplicaNews, heard: Mapping[str, ReplicaNews]) -> bool:
     """Whether several other resumed members agree on a hash for its revision, and none agrees with it."""
     hashes = _hashes(own.ballot, heard) if own.ballot else []

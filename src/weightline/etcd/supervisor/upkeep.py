@@ -68,7 +68,7 @@ async def keep_up(
             status = await etcd.status()
             FILE_SHARE.set(status.dbSizeInUse / limits.quota_bytes)
             own_id, now = status.header.member_id, monotonic()
-            full = _is_full(status)
+            full = is_full(status)
             keep_s = limits.every_s if status.dbSizeInUse > limits.quota_bytes / 2 else limits.history_s
             revisions.append((now, status.header.revision))
             oldest = 0
@@ -108,7 +108,7 @@ async def drop_history(etcd: Etcd, revision: int) -> None:
 
 async def make_room(etcd: Etcd) -> None:
     """Lets a founder write to a copy that had reached etcd's quota."""
-    if _is_full(status := await etcd.status()):
+    if is_full(status := await etcd.status()):
         with suppress(UnavailableError):
             request = rpc.CompactionRequest(revision=status.header.revision, physical=True)
             await etcd.call(etcd.kv.Compact, request, _DEFRAGMENT_TIMEOUT_S)
@@ -116,7 +116,7 @@ async def make_room(etcd: Etcd) -> None:
         await _lift_alarms(etcd)
 
 
-def _is_full(status: rpc.StatusResponse) -> bool:
+def is_full(status: rpc.StatusResponse) -> bool:
     return any("NOSPACE" in error for error in status.errors)
 
 

@@ -16,6 +16,8 @@ from weightline.etcd.codec import DamagedError
 
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
 _CONF_CHANGE, _ADD_VOTER = 1, 0
+TRANSACTION_FIELD, ALARM_FIELD = 6, 10
+"""Of etcd's InternalRaftRequest."""
 _LENGTH_BITS = (1 << 56) - 1
 _NO_BYTES = memoryview(b"")
 UNREADABLE_BYTES = 10 * 1024 * 1024 - 1024
@@ -113,13 +115,19 @@ def copy_log(tail: Tail, folder: Path, keep: Callable[[int, memoryview], bool]) 
                 if (old_crc := extend(old_crc, data)) != record.get(2, 0):
                     raise DamagedError(segment.name.encode())
                 if kind == _ENTRY:
-                    entry, blobs = decode(memoryview(data))
-                    if not keep(entry[3], _NO_BYTES if entry.get(1) else blobs.get(4, _NO_BYTES)):
+                    entry = decode(memoryview(data))[0]
+                    if not keep(entry[3], request_in(memoryview(data))):
                         data = _encode({2: entry[2], 3: entry[3]})
                 new_crc = extend(new_crc, data)
                 file.write(_frame(kind, new_crc, data))
             file.flush()
             os.fsync(file.fileno())
+
+
+def request_in(entry: memoryview) -> memoryview:
+    """Empty for a change of members."""
+    numbers, blobs = decode(entry)
+    return _NO_BYTES if numbers.get(1) else blobs.get(4, _NO_BYTES)
 
 
 def _segments(data_dir: Path) -> list[Path]:
