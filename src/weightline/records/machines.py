@@ -90,6 +90,8 @@ class Machine(Data, tag="machine"):
     rival: str = ""
     """The address of an agent on another host that has lately tried to use this machine's key."""
     node: Node | None = None
+    has_twin: bool | None = None
+    """Whether any of those agents passes for a reboot of it. None if there is none, or 0.5.0 noted it."""
 
 
 class Inventory(Data, tag="inventory"):

@@ -58,7 +58,7 @@ class Registrations:
         incarnation = max(machine.incarnation, command.incarnation, cache.revision) + 1
         if _is_other_host(machine.spec, command.spec):
             self._refused.pop(name, None)
-            machine = replace(machine, rival="")
+            machine = replace(machine, rival="", has_twin=None)
         cache.write(
             replace(
                 machine,
@@ -78,7 +78,7 @@ class Registrations:
             if now_s - refused.last_s >= RIVAL_LAPSES_S:
                 del self._refused[name]
                 if name in self._contested:
-                    self._cache.write(replace(self._contested[name], rival=""))
+                    self._cache.write(replace(self._contested[name], rival="", has_twin=None))
 
     def notices(self) -> list[str]:
         machines = list(self._contested.values())
@@ -107,19 +107,17 @@ class Registrations:
         if _is_other_host(known.spec, spec):
             # Kubernetes gives a Node's name to one host, and the driver has that host's Pods adopted.
             is_node = known.spec.kubernetes and spec.kubernetes
-            doubtful = not is_node and (
-                not _could_be_a_reboot(known.spec, spec) or spec.peer_address == known.rival
-            )
+            looks_alike = _could_be_a_reboot(known.spec, spec)
+            has_twin = spec.peer_address == known.rival if known.has_twin is None else known.has_twin
+            doubtful = not is_node and (has_twin or not looks_alike)
             starts = cache.state.starts_on[known.name].values()
-            # A host that was refused while the original was in touch is a clone, even if that is idle.
-            is_clone = spec.peer_address == known.rival and not (
-                known.dead or _could_be_a_reboot(known.spec, spec)
-            )
+            # An image that has booted once may have booted often, so even an idle machine keeps its name.
+            is_clone = bool(known.rival) and not (known.dead or looks_alike)
             if taken or (doubtful and (is_clone or any(start.state is not State.QUEUED for start in starts))):
                 refused = self._refused.setdefault(known.name, _Refused(cache.working_s, cache.working_s))
                 refused.last_s = cache.working_s
                 if doubtful or refused.last_s - refused.first_s >= HANDOVER_S:
-                    cache.write(replace(known, rival=spec.peer_address))
+                    cache.write(replace(known, rival=spec.peer_address, has_twin=has_twin or looks_alike))
                     raise WeightlineError(Code.NAME_IN_USE, _clash(known, spec.peer_address), "key_shared")
         if taken:
             raise WeightlineError(
