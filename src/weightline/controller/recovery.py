@@ -107,7 +107,9 @@ class Recovery:
         if not is_named:
             # The backup is from before the lost cluster had an id, so any list may be that cluster's.
             anywhere = await self._facts_of_every_cluster()
-            facts = facts.merged(Lasting(retired=anywhere.retired, purged=anywhere.purged))
+            facts = facts.merged(
+                Lasting("", anywhere.retired, anywhere.revoked, anywhere.purged, kept=anywhere.kept)
+            )
         since = max(self._catalog.generation, generation + 1)
         facts = facts.merged(
             Lasting(revoked=self._lasting.revoked, keys_since=since, enrolled=self._lasting.enrolled)
@@ -274,6 +276,8 @@ def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Comm
             if name in state.machines:
                 yield commands.DeclareDead((name,), only_credential=credential)
             yield commands.ForgetMachines((name,), only_credential=credential)
+        elif known and known.credential and credential not in known.revoked:
+            yield commands.EnrolMachine(name, known.credential, known.for_pods, revoking=credential)
     for credential, each in facts.enrolled.items():
         known = state.enrolments.get(each.name)
         if known is None or (known.credential is None and credential not in known.revoked):

@@ -110,6 +110,8 @@ class EnrolMachine(Data, tag=True):
     machine: str
     credential: str
     for_pods: bool = False
+    revoking: str = ""
+    """An earlier key of that name, whose revocation the catalog has lost. A leader of 0.5.0 ignores it."""
 
 
 class RegisterAgent(Data, tag=True):

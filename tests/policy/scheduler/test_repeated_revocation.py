@@ -18,3 +18,16 @@ def test_a_late_repeat_spares_the_key_that_has_the_name_since():
     enrolment = fleet.catalog.enrolments["m0"]
     assert (enrolment.credential, enrolment.revoked) == ("new", ("key-m0",))
     assert not fleet.catalog.machines["m0"].dead
+
+
+def test_a_lost_revocation_is_repeated_although_the_next_key_has_the_name():
+    fleet = Fleet(1)
+    fleet.publish("a:1")
+    fleet.start("a:1")
+    fleet.run(2)
+    facts = Lasting(revoked=frozenset({("m0", "earlier")}))
+    for command in _commands_for(facts, fleet.catalog):
+        assert fleet.submit(command).refusal is None
+    enrolment = fleet.catalog.enrolments["m0"]
+    assert (enrolment.credential, enrolment.revoked) == ("key-m0", ("earlier",))
+    assert len(fleet.running()) == 1 and not list(_commands_for(facts, fleet.catalog))

@@ -29,6 +29,9 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
             Code.NAME_IN_USE,
             f"another machine is enrolled as {name}; `weightline forget {name}` frees the name",
         )
+    elif command.revoking and command.revoking not in known.revoked:
+        revoked = _revoke(known, command.revoking, cache.now)
+        cache.write(replace(known, revoked=revoked.revoked, revoked_at=revoked.revoked_at))
 
 
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
