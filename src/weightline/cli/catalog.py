@@ -20,6 +20,12 @@ if TYPE_CHECKING:
     from weightline.install.addresses import Site
     from weightline.records.replicas import NewGeneration, ReplicaView
 
+ALL_LOST = (
+    "If every controller's folder is lost and you have no copies, make a new cluster with the same origin "
+    "(`weightline init --dir NEW ...`), run `weightline catalog restore FILE` on that, and enrol each "
+    "machine again; servers keep running. docs/catalog.md has the steps"
+)
+
 catalog = App(name="catalog", help="Back up and restore the catalog, and look after its replicas.")
 
 
@@ -80,7 +86,18 @@ def restore(
     without
         Controllers that are gone for good.
     """
+    from weightline.etcd.backup import check_backup
+
     client = _connect(cluster)
+    try:
+        client.catalog()
+    except WeightlineError as error:
+        if error.reason.code is not Code.CATALOG_UNAVAILABLE:
+            raise
+        check_backup(file.expanduser())
+        raise WeightlineError(
+            error.reason.code, f"{error}; start the controllers first. {ALL_LOST}"
+        ) from None
     _print_generation(client.restore(file.expanduser(), discard=discard, without=_names(without)), json)
 
 

@@ -9,6 +9,7 @@ from cyclopts import Parameter
 from weightline.cli.options import Flag, JsonOption, parse_pairs, parse_quantity, split_commas
 from weightline.cli.output import print_json, print_table
 from weightline.common import config, logs, priority
+from weightline.records.reasons import Code, WeightlineError
 
 
 def init(
@@ -73,7 +74,7 @@ def controller(*, dir: Path) -> None:
     from weightline.controller.process import run
     from weightline.install.renewal import keep_renewing, renew_controller
 
-    settings = config.load(_config_file(dir), config.ControllerConfig)
+    settings = config.load(_controller_file(dir), config.ControllerConfig)
     logs.configure(settings.name)
     # A full disk must not keep it from running on its present certificate. The next try logs the cause.
     with suppress(OSError):
@@ -192,6 +193,22 @@ def origin(*, dir: Path) -> None:
 
 def _parse_rate(option: str, text: str) -> int:
     return parse_quantity(option, "bytes_per_s", text, real=True)
+
+
+def _controller_file(folder: Path) -> Path:
+    from weightline.cli.catalog import ALL_LOST
+
+    file = _config_file(folder)
+    # Any other trouble is named when the file is read.
+    with suppress(OSError):
+        if not file.exists():
+            raise WeightlineError(
+                Code.BAD_CONFIG,
+                f"there is no {file}; name a controller's folder, or mount its disk. If that is lost, put "
+                "your copy back or, while the other controllers serve, run `weightline catalog replace NAME "
+                f"HOST --dir SETUP`. {ALL_LOST}",
+            )
+    return file
 
 
 def _config_file(folder: Path) -> Path:
