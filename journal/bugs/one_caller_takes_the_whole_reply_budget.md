@@ -13,3 +13,5 @@
 **Cost.** Many callers together can hold twice as much.
 
 **Scripts.** `one_caller_takes_the_whole_reply_budget`
+
+**Later.** A second reading found that the test which replaced the expected failure allowed 192 MiB, where that had allowed five replies. Equal replies now share their memory, and the first test is back beside it: 30 stalled readers hold 1 to 2 replies' worth, against 28.

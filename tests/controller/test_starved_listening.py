@@ -5,19 +5,22 @@ from unittest.mock import Mock
 
 import pytest
 
-from weightline.controller.clock import Clock
+from weightline.controller.clock import TICK_S, Clock
 from weightline.controller.sessions.agents import AgentSessions
 from weightline.records.reports import Presence
 
-TURN_S = 0.4
+MANY_GONE = pytest.mark.xfail(strict=True, reason="beyond three late machines, a starved one doubts itself")
 
 
+@pytest.mark.parametrize("turn_s", [TICK_S, 0.4])
 @pytest.mark.parametrize(
     ("unheard", "denied_share", "silent"),
-    [(1, 0.98, 1), (10, 0.98, 0), (1, 0.0, 0)],
-    ids=["one is gone", "it is behind with all", "it was paused"],
+    [(1, 0.98, 1), pytest.param(4, 0.98, 4, marks=MANY_GONE), (10, 0.98, 0), (1, 0.0, 0)],
+    ids=["one is gone", "four are gone", "it is behind with all", "it was paused"],
 )
-def test_it_notices_a_silent_machine_in_time_but_blames_none_for_itself(unheard, denied_share, silent):
+def test_it_notices_a_silent_machine_in_time_but_blames_none_for_itself(
+    unheard, denied_share, silent, turn_s
+):
     host = SimpleNamespace(now=0.0, time=lambda: host.now, monotonic=lambda: host.now)
     clock, relay = Clock(lambda: denied_share * host.now, host), Mock()
     sessions = AgentSessions(clock, Mock(members=()), Mock(), relay, Mock())
@@ -26,7 +29,7 @@ def test_it_notices_a_silent_machine_in_time_but_blames_none_for_itself(unheard,
     while host.now < 4:
         for name in machines[unheard if host.now else 0 :]:
             sessions._mark_heard(name)
-        host.now += TURN_S if denied_share else 60
+        host.now += turn_s if denied_share else 60
         clock.tick()
         sessions.tick()
     assert sum(call.args[1] is Presence.SILENT for call in relay.pass_presence.call_args_list) == silent

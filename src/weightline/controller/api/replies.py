@@ -17,8 +17,12 @@ STALLED_S = 2.0
 class _Reply:
     source: Hashable
     transport: asyncio.Transport
-    size: int
+    body: bytes
     moved_at: float
+
+    @property
+    def size(self) -> int:
+        return len(self.body)
 
 
 class UnreadReplies:
@@ -49,7 +53,9 @@ class UnreadReplies:
             return whole
         response = web.StreamResponse(status=whole.status, headers=whole.headers)
         response.content_length = len(body)
-        self._open.add(reply := _Reply(source, request.transport, len(body), time.monotonic()))
+        # Many callers ask for the same list, and then one copy of it does.
+        whole.body = body = next((reply.body for reply in self._open if reply.body == body), body)
+        self._open.add(reply := _Reply(source, request.transport, body, time.monotonic()))
         try:
             await response.prepare(request)
             for first in range(0, len(body), PIECE_BYTES):
