@@ -8,10 +8,8 @@
 
 **Fix.** No caller may hold more than is left, as with calls in progress. The budget is now 256 MiB, so one caller still has 128.
 
-**Test.** `test_one_caller_whose_lists_all_move_leaves_room_for_another` in `tests/api/test_unread_replies.py`. It uses a new argument, so the script is what was seen to fail.
+**Test.** `test_one_caller_whose_lists_all_move_leaves_room_for_another` in `tests/api/test_unread_replies.py`. It fails if the budget is not shared out.
 
 **Cost.** Many callers together can hold twice as much.
 
 **Scripts.** `one_caller_takes_the_whole_reply_budget`
-
-**Later.** A second reading found that the test which replaced the expected failure allowed 192 MiB, where that had allowed five replies. Equal replies now share their memory, and the first test is back beside it: 30 stalled readers hold 1 to 2 replies' worth, against 28.

@@ -13,3 +13,5 @@
 **Cost.** A large read can get 429 while others are slow to take theirs.
 
 **Scripts.** None; the tests show it.
+
+**Later.** A second reading found that the test which replaced the expected failure allowed 192 MiB, where that had allowed five replies. Equal replies now share their memory, and the first test is back beside it: 30 stalled readers hold 1 to 2 replies' worth, against 28.
