@@ -48,8 +48,9 @@ class UnreadReplies:
         self, source: Hashable, request: web.Request, whole: web.StreamResponse
     ) -> web.StreamResponse:
         """Sends a large reply piece by piece, and leaves any other to the server."""
-        body = whole.body if isinstance(whole, web.Response) and request.method != "HEAD" else None
-        if not isinstance(body, bytes) or len(body) <= PIECE_BYTES or request.transport is None:
+        if not isinstance(whole, web.Response) or request.method == "HEAD":
+            return whole
+        if not isinstance(body := whole.body, bytes) or len(body) <= PIECE_BYTES or request.transport is None:
             return whole
         response = web.StreamResponse(status=whole.status, headers=whole.headers)
         response.content_length = len(body)
