@@ -14,4 +14,4 @@
 
 **Scripts.** `drain_stacks_replicas`, `adapter_roll_stacks_replicas`
 
-The second script passes an adapter that its runtime never uses, which is now refused. A copy whose runtime has `{with.adapter}` in its environment was run instead.
+The second script passes an adapter that its runtime never uses, which was [refused for a while](unused_with_is_refused.md). It now passes unchanged.

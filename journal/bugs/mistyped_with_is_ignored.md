@@ -15,4 +15,6 @@ stops no replacement.
 **Cost.** A runtime must reach some machine before a start can give its new name. `--with cache=` on a runtime with no
 `{cache_dir}` is still taken, since machines do not report that.
 
+A runtime that takes no further version was [later spared too](unused_with_is_refused.md), with a notice.
+
 **Scripts.** `mistyped_with_is_ignored`.

@@ -5,7 +5,7 @@ import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
-from typing import TYPE_CHECKING, Literal, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     from weightline.publish.upload import PublishProgress
 
 Reply = TypeVar("Reply")
+Noticed = TypeVar("Noticed", bound="Page[Any] | views.DeploymentView")
 Params = Mapping[str, str | int | float]
 MachineAction = Literal["cordon", "uncordon", "drain", "declare-dead", "forget"]
 
@@ -115,7 +116,7 @@ class Client:
         )
         try:
             self._given_up.settle()
-            return self.call("POST", "/v1/starts", Page[StartView], body).items
+            return self._told(self.call("POST", "/v1/starts", Page[StartView], body)).items
         except WeightlineError as error:
             if error.reason.code is not Code.CATALOG_UNAVAILABLE:
                 raise
@@ -291,7 +292,7 @@ class Client:
             with_versions=dict(with_versions or {}) or None,
         )
         path = f"/v1/deployments/{_segment(name)}"
-        return self._change("PUT", path, views.DeploymentView, body, if_match=if_match)
+        return self._told(self._change("PUT", path, views.DeploymentView, body, if_match=if_match))
 
     def update_deployment(
         self, name: str, *, if_match: str | None = None, create: bool = False, **changes: object
@@ -300,7 +301,7 @@ class Client:
         path = f"/v1/deployments/{_segment(name)}" + ("?create=true" if create else "")
         if "with_versions" in changes:
             changes["with"] = changes.pop("with_versions")
-        return self._change("PATCH", path, views.DeploymentView, changes, if_match=if_match)
+        return self._told(self._change("PATCH", path, views.DeploymentView, changes, if_match=if_match))
 
     def wait_for_deployment(
         self,
@@ -411,6 +412,13 @@ class Client:
             self._timeout_s,
         )
 
+    def _told(self, reply: Noticed, heading: str = "Note") -> Noticed:
+        """Logs a reply's notice, unless it has just been logged."""
+        if reply.notice and reply.notice != self._last_notice:
+            self._last_notice = reply.notice
+            log.warning("%s: %s", heading, reply.notice)
+        return reply
+
     @cached_property
     def _publisher(self) -> "Publisher":
         # Imported late, because its storage libraries would slow every other command.
@@ -449,9 +457,7 @@ class Client:
             )
         while True:
             reply = self.call("GET", f"{path}?{urlencode(query, errors='replace')}", page)
-            if reply.notice and reply.notice != self._last_notice:
-                self._last_notice = reply.notice
-                log.warning("Nothing is listed: %s", reply.notice)
+            self._told(reply, "Nothing is listed")
             yield from reply.items
             if reply.next is None:
                 return

@@ -36,7 +36,7 @@ class Page(View, Generic[Item]):
     items: list[Item]
     next: str | None = None
     notice: str | UnsetType = UNSET
-    """Sent if a filter names something that does not exist, or if a verification left something out."""
+    """Sent if a filter names nothing, a verification left something out, or a `with` is not used."""
 
 
 class ProgressView(View):
@@ -291,6 +291,8 @@ class DeploymentView(View):
     settled: bool = False
     etag: str = ""
     with_versions: dict[str, str] = field(name="with", default_factory=dict)
+    notice: str | UnsetType = UNSET
+    """Sent in a write's reply if the runtime does not use a name under `with`."""
 
 
 class ScrapeTarget(View):

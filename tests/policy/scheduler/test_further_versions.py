@@ -1,9 +1,10 @@
-"""A name under `with` that the runtime does not use is refused."""
+"""A name under `with` that the runtime does not use is refused, or gets a notice."""
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.scheduling import Fleet
+from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.starts import StartSpec
@@ -35,8 +36,15 @@ def test_a_deployment_that_has_such_a_name_can_still_be_changed(fleet):
 
 
 def test_a_start_cannot_give_a_version_that_its_runtime_would_ignore(fleet):
-    spec = StartSpec("base:1", runtime="plain", with_versions={"adapter": "lora:7"})
+    spec = StartSpec("base:1", runtime="lora", with_versions={"adapter": "lora:7", "adaptor": "lora:8"})
     assert fleet.submit(commands.CreateStarts("key", spec, 1)).refusal.cause == "unused_version"
+
+
+def test_a_runtime_that_takes_no_version_gets_one_pinned_with_a_notice(fleet):
+    spec = StartSpec("base:1", runtime="plain", with_versions={"adapter": "lora:7"})
+    assert fleet.submit(commands.CreateStarts("key", spec, 1)).refusal is None
+    assert "no {with.adapter}, so lora:7 is pinned but not given" in notice_of_unused(fleet.catalog, spec)
+    assert notice_of_unused(fleet.catalog, replace(spec, runtime="lora")) is None
 
 
 def test_a_cache_is_refused_where_no_server_would_see_it(fleet):

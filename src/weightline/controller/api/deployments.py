@@ -1,12 +1,14 @@
 """Calls about deployments."""
 
 from aiohttp import web
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
+from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.names import check_name, shown
@@ -96,7 +98,9 @@ async def _write(api: Api, command: SetDeployment | ChangeDeployment, key: str |
     written = (await api.core.submit(command, key)).deployment
     present = api.state.deployments.get(command.name)
     if present and (written is None or written.etag == present.etag):
-        return api.render.deployment(present)
+        return replace(
+            api.render.deployment(present), notice=notice_of_unused(api.state, present.spec) or UNSET
+        )
     if written is None:
         message = f"the deployment {command.name} was written, and has been deleted since"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import UNSET, Meta
+from msgspec.structs import replace
 
 from weightline.controller.api.context import Api, check_could_exist
 from weightline.controller.api.filters import with_notice
@@ -13,6 +14,7 @@ from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
+from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.protocol.messages import ReadLogs
 from weightline.records import views
 from weightline.records.commands import CreateStarts
@@ -53,7 +55,8 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
     check_could_exist(body.version)
     command = CreateStarts(body.key or key or secrets.token_hex(16), await spec_of(api, body), body.replicas)
     outcome = await api.core.submit(command, key, backlog)
-    return await page_of(api, outcome.starts)
+    notice = notice_of_unused(api.state, command.spec)
+    return replace(await page_of(api, outcome.starts), notice=notice or UNSET)
 
 
 @routes("GET /v1/starts", "read", Lane.LIST)

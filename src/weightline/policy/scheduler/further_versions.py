@@ -12,19 +12,42 @@ _CACHE = "cache"
 
 
 def refuse_unused(state: CatalogState, spec: StartSpec, given_before: Collection[str] = ()) -> None:
-    """Refuses a new name if machines have the runtime, and none of their definitions uses the name."""
-    unused, takes = set(spec.with_versions).difference(given_before), None
+    """Refuses a new name beside those that the runtime takes, since the server would load an old version.
+
+    A runtime that takes none may be given any but `cache`: the version is pinned, as was asked.
+    """
+    unused, takes = _unused(state, spec, set(spec.with_versions).difference(given_before))
+    if refused := unused if takes else unused & {_CACHE}:
+        advice = f"it takes {', '.join(sorted(takes))}" if takes else "it takes no further version"
+        message = f"{_lacks(min(refused))}, so no server would load that version; {advice}"
+        raise WeightlineError(Code.UNKNOWN_PARAM, message, "unused_version")
+
+
+def notice_of_unused(state: CatalogState, spec: StartSpec) -> str | None:
+    """For a name that was let through."""
+    unused, _ = _unused(state, spec, set(spec.with_versions))
+    if not unused:
+        return None
+    return (
+        f"{_lacks(min(unused))}, so {spec.with_versions[min(unused)]} is pinned but not given to the server"
+    )
+
+
+def _unused(state: CatalogState, spec: StartSpec, names: set[str]) -> tuple[set[str], set[str]]:
+    """The names that no definition of the runtime uses, if machines have it, and names that they do use."""
+    takes, is_defined = set[str](), False
     for machine in state.machines.values():
-        if not unused:
-            return
+        if not names:
+            break
         runtime = spec.runtime or machine.spec.default_runtime
         if runtime in machine.spec.runtimes and not machine.dead:
-            takes = machine.spec.runtime_versions.get(runtime or "", ())
-            unused = set() if runtime in _TAKE_ANY_NAME else unused.difference(takes)
+            is_defined = True
+            takes.update(machine.spec.runtime_versions.get(runtime or "", ()))
+            names = set() if runtime in _TAKE_ANY_NAME else names - takes
             if runtime not in machine.spec.cacheless_runtimes:
-                unused.discard(_CACHE)
-    if unused and takes is not None:
-        advice = f"it takes {', '.join(takes)}" if takes else "it takes no further version"
-        placeholder = "cache_dir" if min(unused) == _CACHE else f"with.{min(unused)}"
-        message = f"the runtime has no {{{placeholder}}}, so no server would load that version; {advice}"
-        raise WeightlineError(Code.UNKNOWN_PARAM, message, "unused_version")
+                names.discard(_CACHE)
+    return names if is_defined else set(), takes
+
+
+def _lacks(name: str) -> str:
+    return "the runtime has no " + ("{cache_dir}" if name == _CACHE else f"{{with.{name}}}")
