@@ -10,6 +10,6 @@
 
 **Test.** `test_a_long_trial_does_not_hold_up_a_higher_count` in `tests/policy/scheduler/test_blame_and_room.py`.
 
-**Cost.** The machine may have been at fault. A shorter trial still holds a higher count up, for at most a minute and a load.
+**Cost.** The machine may have been at fault. A shorter trial still held a higher count up, until the good release was made to [take over](two_machines_kill_ready_servers.md).
 
 **Scripts.** `long_trial_holds_up_a_higher_count`.

@@ -18,6 +18,8 @@ KEEPS_FAILING = "keeps_failing"
 """The cause while its replicas fail, time after time, before they serve."""
 CRASH_LOOP = "crash_loop"
 """The cause while they end, time after time, soon after they have begun to serve."""
+ON_TRIAL = "on_trial"
+"""The cause while a rollback may yet be taken back, since machines may be at fault."""
 
 
 class RollLimits(Data):
@@ -42,6 +44,10 @@ class Trial(Data):
     replica: str | None = None
     lasts_s: float = 0.0
     """How long it must run, if the new release's servers ended only after they were ready."""
+    after_roll: bool = False
+    """The release was `last_good` until this trial began, and will be again if it is cleared."""
+    suspends: bool = False
+    """Ready servers ended on several machines. That is seldom their fault, so it shows as a halt."""
 
 
 class Deployment(Data, tag="deployment"):
@@ -76,6 +82,8 @@ class Deployment(Data, tag="deployment"):
     """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
     failed_on: dict[str, int] = {}
     """`failures` and `crashes` by machine, for the first few machines."""
+    unsound: tuple[str, ...] = ()
+    """Machines that ended the good release's ready servers too, in a trial. They are tried last."""
     rollback: Reason | None = None
     """Why it is `halted`, or will be after a `trial`. `reason` repeats this, and adds what is wrong now."""
     trial: Trial | None = None
@@ -102,8 +110,19 @@ class Deployment(Data, tag="deployment"):
 
     @property
     def needs_operator(self) -> bool:
-        """Whether `spec` will not come to run by itself. The API calls this `halted`."""
-        return self.halted or (self.reason is not None and self.reason.cause == UNPLACEABLE)
+        """Whether `spec` is not expected to come to run by itself. The API calls this `halted`."""
+        reason = self.reason
+        return self.halted or bool(reason and reason.cause in (UNPLACEABLE, ON_TRIAL))
+
+    @property
+    def is_suspended(self) -> bool:
+        """Whether it shows as rolled back, unless its trial clears it."""
+        return self.trial is not None and self.trial.suspends
+
+    @property
+    def has_arrived(self) -> bool:
+        """Whether no roll is left to finish. Until then a rollback would go to the release before."""
+        return not self.needs_operator and (self.last_good in (None, self.spec) or not self.replicas)
 
     @property
     def as_shown(self) -> "Deployment":

@@ -244,9 +244,6 @@ def test_a_long_trial_does_not_hold_up_a_higher_count():
     assert len(fleet.running()) == 6
 
 
-@pytest.mark.xfail(
-    strict=True, reason="two_machines_kill_ready_servers: no trial is held, as it would prolong an outage"
-)
 def test_two_machines_that_kill_ready_servers_roll_no_release_back():
     fleet = deployed(2, 2, gpus=2)
     change(fleet, version="a:2")

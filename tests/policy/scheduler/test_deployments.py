@@ -279,6 +279,10 @@ def test_a_release_that_keeps_crashing_is_rolled_back_even_after_its_roll_has_fi
     fleet.breaks = lambda start: start.spec.version == "a:2" and fleet.age_s(start) > life_s
     fleet.scale("a:2", replicas, drain_s=0)
     fleet.run(4 * life_s)
+    assert chat(fleet).needs_operator
+    assert len(fleet.running("a:1")) == replicas
+    # The API shows the halt by now. It is final once the good release has outlasted the last failure.
+    fleet.run(life_s if replicas == 1 else 0)
     assert chat(fleet).halted
     assert len(fleet.running("a:1")) == replicas
 

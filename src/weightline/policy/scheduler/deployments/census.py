@@ -56,7 +56,7 @@ class Census:
         self.current: list[Start] = []
         """Of the target release, on a machine where it can stay."""
         self.old: list[Start] = []
-        """To be replaced, because of its release or because its machine is being drained."""
+        """To be replaced, because of its release or because it is evicted."""
         self.absent: list[Start] = []
         """It no longer counts, since it is stuck or its machine has long been silent."""
         self.stranded: list[Start] = []
@@ -98,11 +98,19 @@ class Census:
         return self._deployment.restored and start.state is not State.QUEUED
 
     def is_evicted(self, start: Start) -> bool:
-        """Whether a drain must replace it. A queued start moves away by itself, and a pin stays."""
+        """Whether a trial or drain must replace it. In a drain, a queued start moves away and a pin stays."""
+        if self.is_doubted(start):
+            return True
         machine = self._cache.state.machines.get(start.machine or "")
         if machine is None or machine.duty is not Duty.DRAINING or start.state is State.QUEUED:
             return False
         return not serves_an_outside_server(start, machine)
+
+    def is_doubted(self, start: Start) -> bool:
+        """Whether it is of a release that may end at any time, and that a trial has yet to judge."""
+        deployment = self._deployment
+        takes_over = deployment.trial is not None and deployment.trial.lasts_s > 0 and not deployment.halted
+        return takes_over and start.spec == deployment.target and not self.is_spared(start)
 
     def is_awaited(self, start: Start) -> bool:
         """Whether its machine is not silent, but has yet to report to this scheduler."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.deployments import trial
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
 from weightline.policy.scheduler.deployments.context import Context
-from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment, Trial
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
 
@@ -20,7 +20,6 @@ MAX_RESUMED_PAUSE_S = 10.0
 STEADY_AFTER_S = 600.0
 """A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
 ROUNDS_TO_SAY_SO = 4
-MACHINES_REMEMBERED = 32
 TRIAL_MARGIN_S = 3.0
 
 _SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
@@ -48,7 +47,7 @@ def _pause_s(rounds: int) -> float:
 
 def suspects(deployment: Deployment) -> list[str]:
     """Machines to try last, so that it shows whether the fault is theirs or the release's."""
-    return [machine for machine, count in deployment.failed_on.items() if count > 1]
+    return [*deployment.unsound, *(machine for machine, count in deployment.failed_on.items() if count > 1)]
 
 
 class Failures:
@@ -61,9 +60,10 @@ class Failures:
         if deployment.failures:
             self.of_target.until_s = cache.working_s + min(MAX_RESUMED_PAUSE_S, _pause_s(deployment.rounds))
         failing = (deployment.failures or deployment.crashes) and not deployment.halted
-        self.reason = deployment.reason if failing else None
+        self.reason = deployment.reason if failing and not deployment.is_suspended else None
         """The latest failure, while it still matters."""
         self._crashed_s = cache.working_s
+        self._longest_trial_s = 0.0
         self._rounds_s: deque[float] = deque(maxlen=ROUNDS_TO_SAY_SO)
         """When the latest rounds of failures began."""
 
@@ -73,10 +73,12 @@ class Failures:
         since_s = running_since.get(start.name, now_s)
         if reason is None or now_s - since_s >= STEADY_AFTER_S or self._is_fault_of_machine(start, reason):
             return deployment
-        if trial.is_on_trial(deployment, start):
+        if deployment.trial and trial.is_on_trial(deployment, start):
             if reason.code not in (*_SERVER_FAULTS, Code.DISK_ERROR):
                 return trial.rolled_back(deployment)
-            return trial.machine_failed(self._context, deployment, start)
+            return trial.machine_failed(
+                self._context, deployment, deployment.trial, start, self._longest_trial_s
+            )
         others = cache.state.starts_of_deployment[deployment.name]
         healthy_since = {
             name: running_since[name]
@@ -105,17 +107,19 @@ class Failures:
             deployment = replace(deployment, failures=deployment.failures + 1)
         else:
             deployment, self._crashed_s = replace(deployment, crashes=deployment.crashes + 1), now_s
+        trial_s = _trial_s(start, trial.ran_s(self._context, start, running_since))
+        self._longest_trial_s = max(self._longest_trial_s, trial_s)
         machine, failed_on = start.machine or "", deployment.failed_on
-        if machine in failed_on or len(failed_on) < MACHINES_REMEMBERED:
+        if machine in failed_on or len(failed_on) < trial.MACHINES_REMEMBERED:
             deployment = replace(deployment, failed_on=failed_on | {machine: failed_on.get(machine, 0) + 1})
-        return self._judge(deployment, start, reason, max(HALT_AFTER_FAILURES, healthy / 4), now_s - since_s)
+        return self._judge(deployment, start, reason, max(HALT_AFTER_FAILURES, healthy / 4), trial_s)
 
     def forgive(self, deployment: Deployment, census: Census) -> Deployment:
         """The deployment now that its target serves at full count."""
         quiet = self._cache.working_s - self._crashed_s >= STEADY_AFTER_S
         crashes = 0 if quiet else deployment.crashes
         if not crashes:
-            self.of_target = BackOff()
+            self.of_target, self._longest_trial_s = BackOff(), 0.0
         if not (crashes and self._shows_crash_loop):
             self.reason = None
         previous = deployment.previous if deployment.last_good == deployment.target else deployment.last_good
@@ -129,6 +133,7 @@ class Failures:
             crashes=crashes,
             rounds=self.of_target.rounds,
             failed_on=deployment.failed_on if crashes else {},
+            unsound=deployment.unsound if crashes else (),
             standing=deployment.replicas,
             trial=None,
         )
@@ -187,7 +192,7 @@ class Failures:
         )
 
     def _judge(
-        self, deployment: Deployment, start: Start, reason: Reason, limit: float, ran_s: float
+        self, deployment: Deployment, start: Start, reason: Reason, limit: float, trial_s: float
     ) -> Deployment:
         rolling = deployment.last_good != deployment.target
         total = deployment.failures + deployment.crashes
@@ -209,12 +214,12 @@ class Failures:
         )
         if not deployment.halted:
             deployment = replace(deployment, rollback=Reason(Code.BAD_RELEASE, message))
-        lasts_s = (
-            0.0
-            if start.running_at is None
-            else min(1.5 * ran_s + TRIAL_MARGIN_S, STEADY_AFTER_S - TRIAL_MARGIN_S)
-        )
-        affordable = trial.can_afford(deployment, lasts_s)
-        if start.machine and (not lasts_s or (len(deployment.failed_on) == 1 and affordable)):
-            return replace(deployment, trial=deployment.trial or Trial(start.machine, lasts_s=lasts_s))
-        return trial.rolled_back(deployment)
+        if start.machine is None:
+            return trial.rolled_back(deployment)
+        return trial.begun(deployment, start.machine, trial_s)
+
+
+def _trial_s(failed: Start, ran_s: float) -> float:
+    """How long the good release must run to have outlasted that server."""
+    longest_s = STEADY_AFTER_S - TRIAL_MARGIN_S
+    return 0.0 if failed.running_at is None else min(1.5 * ran_s + TRIAL_MARGIN_S, longest_s)

@@ -7,14 +7,14 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
 2. Silence. A replica on a machine that does not answer counts as neither serving nor failed. It is stopped
    only when the target release meets the count without it.
 3. Surge. No replica is added beyond `replicas + max_surge`, leaving aside those that are silent or stuck.
-4. Count. While a new release cannot be placed or has yet to serve, the last good one replaces what is lost.
+4. Count. While a new release cannot be placed, has yet to serve or is on trial, the last good one stands in.
 5. Retirement. No replica of a retired version is started, and no roll goes back to one.
 6. Drain. A running replica gets its `drain_s`. Only a count that comes back may shorten a long one.
 7. Blame. Only a server's own failures halt a roll.
 8. Reasons. A deployment that is short of its count has replicas under way, or a reason.
 9. Room. While it lacks replicas, no other start takes the room that its stopping replicas free.
 
-No decision reads the wall clock. What is kept in memory only delays things, so a new leader does without it.
+Only trials read the wall clock. What is kept in memory only delays things, so a new leader does without it.
 """
 
 import math
@@ -29,7 +29,7 @@ from weightline.policy.scheduler.deployments.failures import Failures, suspects
 from weightline.policy.scheduler.deployments.room import Room, by_machine
 from weightline.policy.scheduler.deployments.trial import is_on_trial
 from weightline.policy.telemetry import work_on
-from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, UNPLACEABLE, Deployment
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, ON_TRIAL, UNPLACEABLE, Deployment
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
 
@@ -136,6 +136,13 @@ class Rollout:
         spare = census.available - deployment.replicas
         for start in self._serving_old_by_spread(deployment.replicas)[:spare] if spare > 0 else ():
             self._stop(start, census.old)
+        tried = [
+            s for s in census.old if is_on_trial(deployment, s) and census.condition(s) is Condition.PROVEN
+        ]
+        if tried and census.available >= deployment.replicas:
+            # It is as good as a doubted replica, and may have the only place under `max_surge`.
+            for start in list(filter(census.is_doubted, census.serving_old))[:1]:
+                self._stop(start, census.old)
         short = deployment.replicas - census.available + sum(map(census.is_evicted, census.serving_old))
         replaced = census.proven >= deployment.replicas
         for start in sorted(census.old, key=census.condition):
@@ -233,7 +240,7 @@ class Rollout:
         if refusal or self._paused:
             # A deployment that wakes from 0 waits for room instead of bringing an old release back.
             fills = refusal is not None and (deployment.standing > 0 or refusal.cause == UNPLACEABLE)
-            goal = deployment.replicas if fills else deployment.standing
+            goal = deployment.replicas if fills or deployment.trial else deployment.standing
             claims = self._room.clearing.values() if _is_placeable(refusal) else ()
             coming = sum(len(claim.leaving) for claim in claims)
             self._start_stand_ins(goal - len(census.current) - len(census.staying_old) - coming)
@@ -261,8 +268,9 @@ class Rollout:
             clearing = [machine for machine, claim in self._room.clearing.items() if not claim.due]
             # The planner spreads each release apart, and the old replicas may be of several.
             groups = by_machine(self._census.staying_old).items()
-            if crowded := [name for name, group in groups if 2 * len(group) >= self._deployment.replicas]:
-                self._start(good, count, old, clearing + crowded)
+            crowded = [name for name, group in groups if 2 * len(group) >= self._deployment.replicas]
+            if shunned := [*crowded, *self._deployment.unsound]:
+                self._start(good, count, old, clearing + shunned)
             self._start(good, count - (len(old) - before), old, clearing)
             self._lacking_stand_ins = count - (len(old) - before)
 
@@ -414,6 +422,9 @@ class Rollout:
         if deployment.halted and not self._cache.retirement(self.target):
             rollback = deployment.rollback or _rollback_in(deployment.reason)
             return replace(deployment, rollback=rollback, reason=_beside(rollback, reason))
+        if deployment.is_suspended:
+            hope = "the roll goes on by itself if the good release ends on the same machines"
+            reason = _beside(deployment.rollback, Reason(Code.BAD_RELEASE, hope, ON_TRIAL))
         return replace(deployment, reason=reason)
 
     def _reason(self, refusal: Reason | None) -> Reason | None:

@@ -2,6 +2,9 @@
 
 The good release is started where the last one failed. If it gets further, the roll halts. If it fails too,
 the failures do not count. Where it cannot be tried, the release takes the blame.
+
+If the servers had been ready, that takes as long as they lasted, and is done on each of their machines.
+So the good release takes over meanwhile, as in a rollback, and only the verdict waits.
 """
 
 from msgspec.structs import replace
@@ -10,16 +13,41 @@ from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.faulty import STRIKES, set_aside
 from weightline.records.deployments import Deployment, Trial
-from weightline.records.machines import Duty
+from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, State
 
 LONGEST_SHARED_TRIAL_S = 60.0
-"""Nothing else is started during a trial, so only a deployment of one replica can afford a longer one."""
+"""Nothing takes over in a deployment that has halted already, so a longer one is for a lone replica only."""
+MACHINES_REMEMBERED = 32
 
 
-def can_afford(deployment: Deployment, lasts_s: float) -> bool:
-    return lasts_s <= LONGEST_SHARED_TRIAL_S or deployment.replicas == 1
+def _can_afford(deployment: Deployment, lasts_s: float) -> bool:
+    return not deployment.halted or lasts_s <= LONGEST_SHARED_TRIAL_S or deployment.replicas == 1
+
+
+def begun(deployment: Deployment, machine: str, lasts_s: float) -> Deployment:
+    """The deployment with a trial, or rolled back if none can be held."""
+    # If the good release has not been steady either, its failing on several machines would show nothing.
+    unsteady = deployment.previous is not None and deployment.fallback != deployment.previous
+    several = len(deployment.failed_on) > 1
+    if lasts_s and ((several and (unsteady or deployment.halted)) or not _can_afford(deployment, lasts_s)):
+        return rolled_back(deployment)
+    after_roll = deployment.last_good == deployment.target and not deployment.halted
+    trial = deployment.trial or Trial(machine, after_roll=after_roll)
+    suspends = trial.suspends or (several and lasts_s > 0)
+    deployment = replace(
+        deployment, trial=replace(trial, lasts_s=trial.lasts_s or lasts_s, suspends=suspends)
+    )
+    return deployment if deployment.halted else _gone_back(deployment)
+
+
+def _gone_back(deployment: Deployment) -> Deployment:
+    """With the release to go back to as `last_good`. It may yet turn out bad, if it has not been steady."""
+    good = deployment.fallback
+    return replace(
+        deployment, last_good=good, previous=None if deployment.previous == good else deployment.previous
+    )
 
 
 def afresh(deployment: Deployment) -> Deployment:
@@ -31,14 +59,18 @@ def rolled_back(deployment: Deployment) -> Deployment:
     if deployment.halted and good and reason:
         message = f"{reason.message}; then to {good.version}, as {deployment.target.version} kept failing too"
         reason = Reason(Code.BAD_RELEASE, message)
-    # The good release may yet turn out to be bad, if it has not been steady.
-    previous = None if deployment.previous == good else deployment.previous
-    halted = replace(afresh(deployment), halted=True, last_good=good, previous=previous)
-    return replace(halted, reason=reason, rollback=reason)
+    return replace(afresh(_gone_back(deployment)), halted=True, reason=reason, rollback=reason)
 
 
 def is_on_trial(deployment: Deployment, start: Start) -> bool:
     return deployment.trial is not None and deployment.trial.replica == start.name
+
+
+def ran_s(context: Context, start: Start, running_since: dict[str, float]) -> float:
+    """Only its time stamp tells how long it ran before this term, so that no failover bends a trial."""
+    cache = context.cache
+    in_term_s = cache.working_s - running_since.get(start.name, cache.working_s)
+    return max(in_term_s, cache.now - (start.running_at or cache.now))
 
 
 def conduct(
@@ -46,21 +78,21 @@ def conduct(
 ) -> Deployment:
     """Takes the trial one step further."""
     good, state = deployment.fallback, context.cache.state
-    machine = state.machines.get(trial.machine)
-    if machine is None or good is None or context.cache.retirement(good) or not deployment.replicas:
+    if good is None or context.cache.retirement(good) or not deployment.replicas:
         return _acquitted(deployment)
-    on_duty = machine.duty is Duty.ACTIVE and not (machine.dead or machine.set_aside_until)
-    if not on_duty or context.liveness.is_silent(machine.name):
-        return _acquitted(deployment)
-    if not can_afford(deployment, trial.lasts_s):
+    machine, replicas = state.machines.get(trial.machine), state.starts_of_deployment[deployment.name]
+    tried = replicas.get(trial.replica or "")
+    if machine is None or not _is_on_duty(context, machine) or (tried and tried.machine != machine.name):
+        after = _at_next_machine(deployment, trial)
+        return conduct(context, after, after.trial, running_since) if after.trial else after
+    if not _can_afford(deployment, trial.lasts_s):
         return rolled_back(deployment)
-    replicas = state.starts_of_deployment[deployment.name]
-    if tried := replicas.get(trial.replica or ""):
-        if tried.machine != machine.name:
-            return _acquitted(deployment)
-        age_s = context.cache.working_s - running_since.get(tried.name, context.cache.working_s)
-        has_passed = tried.state is State.RUNNING and age_s >= trial.lasts_s
-        return rolled_back(deployment) if has_passed else deployment
+
+    def has_lasted(start: Start) -> bool:
+        return start.state is State.RUNNING and ran_s(context, start, running_since) >= trial.lasts_s
+
+    if tried:
+        return rolled_back(deployment) if has_lasted(tried) else deployment
     if machine.name not in context.liveness.usable:
         return deployment
     live = [start for start in replicas.values() if not is_out_of_reach(deployment, start, start.reason)]
@@ -72,13 +104,36 @@ def conduct(
     ]
     if not starting and len(live) < deployment.most_replicas:
         starting, _ = context.starts.admit(good, 1, deployment.name, state.machines.keys() - {machine.name})
-    if starting:
+    # On a further machine, its own replicas may have taken the room since the trial began.
+    young = [start for start in live if start.machine == machine.name and not has_lasted(start)]
+    young = [start for start in young if trial.lasts_s and start.state is not State.STOPPING]
+    if starting := starting or [start for start in young if start.spec == good]:
         return replace(deployment, trial=replace(trial, replica=starting[0].name))
-    return deployment if any(start.state is State.STOPPING for start in live) else rolled_back(deployment)
+    waits = young or any(start.state is State.STOPPING for start in live)
+    return deployment if waits else rolled_back(deployment)
 
 
-def machine_failed(context: Context, deployment: Deployment, tried: Start) -> Deployment:
-    """The deployment after the good release has failed there too. It may be failing everywhere."""
+def _is_on_duty(context: Context, machine: Machine) -> bool:
+    is_out = machine.dead or machine.set_aside_until or context.liveness.is_silent(machine.name)
+    return machine.duty is Duty.ACTIVE and not is_out
+
+
+def _at_next_machine(deployment: Deployment, trial: Trial, longest_s: float = 0.0) -> Deployment:
+    """One broken machine must not bring back a release that also ends on sound ones."""
+    rest = {name: count for name, count in deployment.failed_on.items() if name != trial.machine}
+    if not (trial.lasts_s and rest):
+        return _acquitted(deployment)
+    trial = replace(trial, machine=min(rest), replica=None, lasts_s=max(trial.lasts_s, longest_s))
+    return replace(deployment, failed_on=rest, trial=trial)
+
+
+def machine_failed(
+    context: Context, deployment: Deployment, trial: Trial, tried: Start, longest_s: float
+) -> Deployment:
+    """The deployment after the good release has failed there too. It may be failing everywhere.
+
+    `longest_s` is the longest trial that any of the release's failures has called for.
+    """
     if (
         tried.machine
         and _has_only_failed(context, deployment, tried.machine)
@@ -87,23 +142,30 @@ def machine_failed(context: Context, deployment: Deployment, tried: Start) -> De
             and start.machine != tried.machine
             and start.state is State.RUNNING
             and start.reason is None
+            and not (trial.lasts_s and start.created_at >= tried.created_at)
             and start.name not in context.health.outdated
             for start in context.cache.state.starts_of_deployment[deployment.name].values()
         )
     ):
         set_aside(context.cache, tried.machine)
-    return _acquitted(deployment)
+    if trial.lasts_s and trial.machine not in deployment.unsound:
+        deployment = replace(deployment, unsound=(*deployment.unsound, trial.machine)[-MACHINES_REMEMBERED:])
+    return _at_next_machine(deployment, trial, longest_s)
 
 
 def _has_only_failed(context: Context, deployment: Deployment, machine: str) -> bool:
     """Whether the trial's is the third failure in a row there, and too few others fail for a common cause."""
     failed_on, starts = deployment.failed_on, context.cache.state.starts_on[machine].values()
     others_start = any((start.running_at or 0) > deployment.updated_at for start in starts)
-    return failed_on.get(machine, 0) + 1 >= STRIKES > len(failed_on) and not others_start
+    return (
+        failed_on.get(machine, 0) + 1 >= STRIKES > len({*failed_on, *deployment.unsound}) and not others_start
+    )
 
 
 def _acquitted(deployment: Deployment) -> Deployment:
     """The pauses go on growing, and a crash is remembered, since the release may be bad all the same."""
+    if deployment.trial and deployment.trial.after_roll:
+        deployment = replace(deployment, last_good=deployment.spec, previous=deployment.last_good)
     crashes = min(deployment.crashes, 1)
     rollback = deployment.rollback if deployment.halted else None
     return replace(afresh(deployment), crashes=crashes, rounds=deployment.rounds, rollback=rollback)

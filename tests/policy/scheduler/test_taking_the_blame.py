@@ -1,0 +1,107 @@
+"""While a trial shows whether machines or the release end ready servers, the good release takes over."""
+
+import pytest
+
+from tests.policy.scheduler.test_small_deployments import change, chat, deployed
+from tests.support.scheduling import Fleet
+from weightline.records.starts import State
+
+LOAD_S = 10
+
+
+def rolled(machines: int, replicas: int, gpus: int, **limits: float) -> tuple[Fleet, list[str]]:
+    """Also returns the machines, those with replicas first."""
+    fleet = deployed(machines, replicas, gpus=gpus, drain_s=0, **limits)
+    change(fleet, version="a:2")
+    fleet.run(8 * replicas)
+    assert chat(fleet).last_good == chat(fleet).spec
+    fleet.loads = lambda start: fleet.age_s(start) < LOAD_S
+    hosts = sorted(start.machine for start in fleet.running())
+    return fleet, list(dict.fromkeys([*hosts, *fleet.catalog.machines]))
+
+
+def end_servers(fleet: Fleet, lives_s: dict[str, float], of_release_s: float = 1e9) -> None:
+    """From now on, a ready server ends after its machine's time or its release's."""
+    began_s = fleet.elapsed_s
+    fleet.breaks = lambda start: (
+        start.state is State.RUNNING
+        and min(fleet.age_s(start) - LOAD_S, fleet.elapsed_s - began_s)
+        > min(lives_s.get(start.machine, 1e9), of_release_s if start.spec.version == "a:2" else 1e9)
+    )
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("life_s", [5, 50])
+@pytest.mark.parametrize(("replicas", "broken"), [(1, 2), (2, 2), (3, 3), (4, 3)])
+def test_machines_that_end_ready_servers_are_left_and_the_release_stays(replicas, broken, life_s, fails_over):
+    fleet, machines = rolled(replicas + broken + 1, replicas, gpus=1)
+    end_servers(fleet, dict.fromkeys(machines[:broken], life_s))
+    for _ in range(8):
+        fleet.run(life_s + LOAD_S + 15)
+        assert not chat(fleet).halted
+        if fails_over:
+            fleet.fail_over()
+    fleet.run(3 * (life_s + LOAD_S))
+    assert len(fleet.running("a:2")) == len(fleet.running()) == replicas
+    assert {start.machine for start in fleet.running()}.isdisjoint(machines[:broken])
+    assert chat(fleet).last_good == chat(fleet).spec and not chat(fleet).needs_operator
+
+
+@pytest.mark.parametrize("life_s", [50, 200])
+def test_the_only_machine_may_end_several_replicas_after_a_long_time(life_s):
+    fleet, machines = rolled(1, 3, gpus=8)
+    end_servers(fleet, {machines[0]: life_s})
+    for _ in range(8 * life_s):
+        fleet.run(1)
+        assert not chat(fleet).needs_operator
+
+
+@pytest.mark.parametrize("broken", range(3))
+def test_one_broken_machine_does_not_bring_a_bad_release_back(broken):
+    fleet, machines = rolled(6, 3, gpus=1)
+    end_servers(fleet, {machines[broken]: 20}, of_release_s=20)
+    while not chat(fleet).trial:
+        fleet.run(0.25)
+    known = {*fleet.catalog.starts, *fleet.ended}
+    fleet.run(150)
+    later = [start for start in (fleet.catalog.starts | fleet.ended).values() if start.name not in known]
+    assert chat(fleet).halted and all(start.spec.version == "a:1" for start in later)
+
+
+@pytest.mark.parametrize("surge", [1, 2])
+def test_a_bad_releases_other_replicas_are_replaced_before_the_verdict(surge):
+    fleet, _ = rolled(8, 6, gpus=2, max_surge=surge)
+    while not chat(fleet).trial:
+        fleet.run(150)
+        youngest = sorted(fleet.running(), key=fleet.age_s)[:3]
+        fleet.breaks = lambda start, ended=youngest: start.name in {each.name for each in ended}
+        fleet.run(1)
+    fleet.run(4 * (LOAD_S + 4))
+    assert chat(fleet).trial and (len(fleet.running("a:1")), fleet.running("a:2")) == (6, [])
+    assert chat(fleet).needs_operator and chat(fleet).reason.cause == "on_trial"
+    fleet.run(250)
+    assert chat(fleet).halted and chat(fleet).reason == chat(fleet).rollback
+
+
+@pytest.mark.parametrize("ends", ["loading", "ready"])
+def test_a_short_trial_does_not_hold_up_a_higher_count(ends):
+    fleet = deployed(1, 1, gpus=8)
+    fleet.loads = lambda start: start.spec.version == "a:1" and fleet.age_s(start) < 100
+    fleet.breaks = lambda start: start.spec.version == "a:2" and (ends == "loading" or fleet.age_s(start) > 8)
+    change(fleet, version="a:2")
+    while not (chat(fleet).trial and chat(fleet).trial.replica):
+        fleet.run(0.25)
+    change(fleet, replicas=6)
+    fleet.run(1)
+    assert chat(fleet).trial and len(fleet.catalog.starts) == 6
+
+
+@pytest.mark.xfail(
+    strict=True, reason="two_machines_kill_ready_servers: the rollback holds until the trial ends"
+)
+def test_two_machines_that_end_ready_servers_never_show_a_halt():
+    fleet, machines = rolled(5, 2, gpus=1)
+    end_servers(fleet, dict.fromkeys(machines[:2], 5))
+    for _ in range(100):
+        fleet.run(1)
+        assert not chat(fleet).needs_operator
