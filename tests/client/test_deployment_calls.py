@@ -169,6 +169,38 @@ def test_scale_waits_until_it_is_done_or_says_why_it_never_will_be(cluster, clie
         assert (found.halted, found.serving) == (True, 2)
 
 
+def test_a_rollback_goes_to_the_release_that_a_wait_has_just_returned_for(client):
+    client.wait_for_deployment(client.scale("d", "m:1", 1, runtime="web", drain_s=0), PATIENCE_S)
+    # With the old replica gone first, the new one alone serves the count from its first moment.
+    rolled = client.update_deployment("d", version="m:2", max_surge=0, max_unavailable=1)
+    client.wait_for_deployment(rolled, PATIENCE_S)
+    client.update_deployment("d", runtime="broken")
+    eventually(lambda: client.get_deployment("d").halted)
+    assert "rolled back to m:2" in client.get_deployment("d").reason.message
+
+
+def test_a_wait_names_the_surplus_on_a_silent_machine_which_is_stopped_on_its_return(cluster, client):
+    client.wait_for_deployment(client.scale("d", "m:1", 2, runtime="web", drain_s=0), PATIENCE_S)
+    machine = client.endpoints("d")[0].machine
+    cluster.fault("pause", machine)
+    try:
+        eventually(lambda: len(client.endpoints("d")) == 1)
+        scaled = weightline("scale", "d", "--replicas", 1, "--wait", cluster=cluster)
+    finally:
+        cluster.fault("resume", machine)
+    assert scaled.returncode == 0 and "Not waited for: 1 more on silent machines" in scaled.stderr
+    eventually(lambda: sum(client.get_deployment("d").counts.values()) == 1)
+
+
+def test_a_version_that_the_runtime_does_not_take_is_pinned_and_named(cluster, client):
+    words = "--runtime", "web", "--with", "adapter=m:2"
+    scaled = weightline("scale", "d", "--version", "m:1", "--replicas", 1, *words, "--wait", cluster=cluster)
+    started = weightline("start", "m:1", *words, cluster=cluster)
+    client.stop(start.id for start in client.starts(state="live") if not start.deployment)
+    for done in (scaled, started):
+        assert done.returncode == 0 and "no {with.adapter}, so m:2 is pinned but not given" in done.stderr
+
+
 def test_a_version_in_use_is_retired_only_by_force(cluster, client):
     client.scale("d", "old:1", 1, runtime="pin")
     assert "the deployment d needs old:1" in weightline("retire", "old:1", cluster=cluster).stderr

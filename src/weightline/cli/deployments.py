@@ -91,6 +91,12 @@ def scale(
         raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished") from None
     if wait:
         deployment = client.wait_for_deployment(deployment, on_poll=_say_reason())
+        if left := sum(deployment.counts.values()) - deployment.replicas:
+            print(
+                f"Not waited for: {left} more on silent machines, or with processes that will not end. "
+                f"They get no traffic; see `weightline starts --deployment {name}`.",
+                file=sys.stderr,
+            )
     return print_json(deployment) if json else _table([deployment])
 
 

@@ -180,7 +180,7 @@ class Renderer:
             reason=deployment.reason,
             updated_at=deployment.updated_at,
             serving=len(serving),
-            settled=len(as_specified) == pending == deployment.replicas and not deployment.needs_operator,
+            settled=len(as_specified) == pending == deployment.replicas and deployment.has_arrived,
             etag=deployment.etag,
             with_versions=spec.with_versions,
         )
