@@ -27,3 +27,16 @@ def test_it_does_not_pass_if_the_store_is_replaced_meanwhile():
     due = scene.agent.state.handle(events.StoreReplaced(), scene.now)
     (answer,) = (action for action in due if isinstance(action, actions.AnswerVerify))
     assert answer.refusal.code is Code.DISK_ERROR
+
+
+def test_it_is_answered_once_the_disk_has_stood_still_for_a_minute_but_not_while_it_advances():
+    scene = Scene()
+    scene.cache(ASKED)
+    (read,) = scene.agent.state.handle(events.VerifyAsked(1, None), scene.now)
+    for done in (1, 2, 3, 3):
+        scene.now += 50
+        scene.agent.tell(events.Tick(done_bytes={read.job: done}))
+    assert not scene.agent.answers
+    scene.wait(10)
+    scene.agent.tell(events.VerifyAsked(2, None))
+    assert [each.refusal.cause for each in scene.agent.answers] == ["slow_disk"] * 2

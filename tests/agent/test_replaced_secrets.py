@@ -143,7 +143,7 @@ def test_an_ordinary_users_server_renames_between_the_neighbours_of_a_hidden_fol
 async def test_a_server_lets_go_of_a_large_file_that_is_deleted_in_a_frozen_folder(home):
     (link := home / "etc/link").symlink_to("key")
     (home / "etc/download").write_bytes(bytes(2_000_000))
-    script = f"cd {home}; touch begun; while [ -s etc/download ]; do sleep 0.01; done; cat etc/public"
+    script = f"cd {home}; touch begun; while [ -e etc/download ]; do sleep 0.01; done; cat etc/public"
     async with launcher(home, {"r": shell(script)}, hide=[str(link)]) as agent:
         start = agent.launch("r")
         await until((home / "begun").exists)

@@ -1,12 +1,14 @@
 """The origin's proof ends however slowly its bytes come, as long as they do."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from tests.support.origin import noise, save, write_folder
 from weightline.origin import examiner
 from weightline.origin.bucket import Bucket
+from weightline.origin.copies import Place
 from weightline.records.reasons import WeightlineError
 
 SIZE, PIECES = 3_000_000, 10
@@ -50,3 +52,25 @@ async def test_a_range_may_take_any_time_while_its_pieces_come(origin, tmp_path,
 async def test_a_range_that_stands_still_proves_nothing(origin, tmp_path, monkeypatch):
     with pytest.raises(WeightlineError, match="too slowly"):
         await examine(origin, tmp_path, monkeypatch, pause_s=130)
+
+
+async def test_a_bucket_that_trickles_holds_up_no_read_of_another(origin, tmp_path):
+    writer, begun = origin.writer(), asyncio.Event()
+    far, near = [
+        (await save(writer, f"m:{n}", write_folder(tmp_path / str(n), {"w": noise(SIZE, n)}))).files
+        for n in (1, 2)
+    ]
+    reader = examiner.Examiner(writer.bucket, writer.copies, ranges_at_once=1)
+
+    async def trickle(*_, **__):
+        begun.set()
+        yield await asyncio.Future()
+
+    (copy,) = (await writer.copies.find([far[0].sha256]))[far[0].sha256]
+    elsewhere = SimpleNamespace(access=SimpleNamespace(url="s3://far"), stream=trickle)
+    slow = asyncio.create_task(reader._reads_right(copy, Place(elsewhere, "w")))
+    await begun.wait()
+    try:
+        assert await asyncio.wait_for(reader.damage_in(near, {near[0].sha256}), 20) == []
+    finally:
+        slow.cancel()

@@ -240,3 +240,17 @@ def test_a_shortage_here_is_not_held_against_the_peer() -> None:
     world.machine.handle(events.Interrupted("Too many open files"), world.now)
     world.run()
     assert world.sent == {A: 50}
+
+
+@pytest.mark.parametrize("wrong_for_s", [0.01, 3600])
+def test_a_holder_that_sent_a_wrong_chunk_is_tried_again_if_the_origin_has_lost_the_file(wrong_for_s) -> None:
+    class Lost(World):
+        def _read(self, action: events.Read) -> events.Event:
+            if self.machine.reading != ORIGIN and self.now >= wrong_for_s:
+                return super()._read(action)
+            self.now += 0.01
+            return events.Received(wrong=True, arrived_bytes=CHUNK)
+
+    world = Lost(Route((A,), 3), {A: LINK, ORIGIN: LINK}, chunks=20)
+    assert world.run() < 30
+    assert (world.failure and world.failure.code) == (Code.ORIGIN_CHANGED if wrong_for_s > 1 else None)

@@ -6,6 +6,7 @@ a file whose damage is on record, since a backup of the origin may have been put
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -57,7 +58,8 @@ class Examiner:
         self._bucket = bucket
         self._copies = copies
         self._ranges_at_once = ranges_at_once
-        self._reading = asyncio.Semaphore(ranges_at_once)
+        self._reading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(ranges_at_once))
+        """By URL, so that a slow bucket holds up no other."""
         self._is_slow = False
         self._verdicts: dict[str, tuple[object, bool]] = {}
         """By the id of a doubtful copy: its ETag and date when it was last read, and whether it was right."""
@@ -181,7 +183,7 @@ class Examiner:
 
         async def check(start: int) -> None:
             length = min(_RANGE_BYTES, copy.bytes - start)
-            async with self._reading:
+            async with self._reading[place.bucket.access.url]:
                 data = await self._read_range(place, start, length, copy.bytes)
                 hashes = await asyncio.to_thread(hash_chunks, data, copy.chunk_bytes)
             if not chunk_list.startswith(hashes, start // copy.chunk_bytes * HASH_BYTES):

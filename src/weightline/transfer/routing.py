@@ -226,6 +226,11 @@ class Router:
             if self._failed_tries == BLIND_TRIES:
                 self._probing_until = now + PROBE_GRACE_S
 
+    def hasten_retries(self, now: float) -> None:
+        """The origin has lost a file, so only a peer can help, and the fetch will not wait for long."""
+        for history in self._history.values():
+            history.retry_at = min(history.retry_at, now + MAX_PROBE_PAUSE_S)
+
     def probed(self, peer: Peer, fault: Fault | None, problem: str, now: float) -> None:
         history = self._history[peer]
         history.probing = False

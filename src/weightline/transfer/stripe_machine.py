@@ -321,6 +321,7 @@ class StripeMachine:
             # Bytes can be damaged on the way, and a peer that failed may be back.
             self._first_wrong_at = self._first_wrong_at if self._origin_wrongs else now
             self._origin_wrongs += 1
+            self.router.hasten_retries(now)
             has_waited = now >= max(self._first_wrong_at, self._advanced_at) + HOLDER_WAIT_S
             if self._origin_wrongs >= ORIGIN_TRIES and (has_waited or not self.router.may_have_holder(now)):
                 self._actions.append(events.Fail(reason))

@@ -13,6 +13,7 @@ from weightline.agent.kernel import check, libc
 from weightline.agent.launcher import hiding, mounting
 from weightline.agent.launcher.mounting import (
     BIND,
+    CLONE_NEWNS,
     NODEV,
     NOEXEC,
     NOSUID,
@@ -35,7 +36,7 @@ Bind = tuple[tuple[str, ...], str, bool]
 The folder is at the first of the paths that exists, since a staged copy may be committed at any moment.
 """
 
-_CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER, _CLONE_NEWPID = 0x20000, 0x8000000, 0x10000000, 0x20000000
+_CLONE_NEWIPC, _CLONE_NEWUSER, _CLONE_NEWPID = 0x8000000, 0x10000000, 0x20000000
 PR_SET_PDEATHSIG = 1
 _PR_CAPBSET_DROP, _PR_SET_NO_NEW_PRIVS = 24, 38
 _CAPABILITY_VERSION = 0x20080522
@@ -81,7 +82,7 @@ def begin_pid_namespace() -> None:
 
 def begin_mounts() -> None:
     """Gives this thread, and the processes that it starts, mounts that do not reach the machine."""
-    check("unshare", libc.unshare(_CLONE_NEWNS))
+    check("unshare", libc.unshare(CLONE_NEWNS))
     mount(None, "/", None, REC | SLAVE)
 
 
@@ -152,7 +153,7 @@ def keep_hidden(machine: int, store: str, hidden: list[str]) -> None:
 
 def begin_shared_mounts() -> None:
     """Gives this process mounts of its own. Its changes reach its server, but not the machine."""
-    check("unshare", libc.unshare(_CLONE_NEWNS))
+    check("unshare", libc.unshare(CLONE_NEWNS))
     for propagation in (SLAVE, SHARED):
         mount(None, "/", None, REC | propagation)
 

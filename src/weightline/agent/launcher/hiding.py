@@ -113,8 +113,7 @@ def drop_deleted(machine: int) -> None:
             try:
                 is_gone = not os.path.lexists(f"/proc/self/fd/{machine}{mount.point}")
                 if is_gone and os.stat(mount.point).st_size >= _SMALL_BYTES:
-                    mounting.detach(mount.point)
-                    os.unlink(mount.point)  # In a read-only folder, an entry that cannot be opened stays.
+                    mounting.remove_entry(mount.point)
             except OSError:
                 continue
 

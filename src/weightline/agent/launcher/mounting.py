@@ -1,5 +1,6 @@
 """The mount calls that confinement needs, and the table of mounts. Keepers run it, so it imports little."""
 
+import _thread
 import ctypes
 import os
 
@@ -8,6 +9,7 @@ from weightline.agent.kernel import check, libc
 RDONLY, NOSUID, NODEV, NOEXEC, REMOUNT = 1, 2, 4, 8, 32
 BIND, REC, PRIVATE, SLAVE, SHARED = 1 << 12, 1 << 14, 1 << 18, 1 << 19, 1 << 20
 _MNT_DETACH = 2
+CLONE_NEWNS = 0x20000
 _ESCAPES = {"\\040": " ", "\\011": "\t", "\\012": "\n", "\\054": ",", "\\134": "\\"}
 
 
@@ -41,6 +43,32 @@ def make_read_only(path: str) -> None:
 
 def detach(path: str) -> None:
     check(f"unmount {path}", libc.umount2(os.fsencode(path), _MNT_DETACH))
+
+
+def remove_entry(path: str) -> None:
+    """Takes away a mount and the read-only file beneath it in one step, if it can.
+
+    Linux does that for a file which is deleted in other mounts, so a thread makes some.
+    """
+
+    def remove() -> None:
+        try:
+            check("unshare", libc.unshare(CLONE_NEWNS))
+            mount(None, "/", None, REC | PRIVATE)
+            detach(path)
+            mount(None, os.path.dirname(path), None, REMOUNT | BIND | NOSUID | NODEV)
+            os.unlink(path)
+        except OSError:
+            return
+        finally:
+            done.release()
+
+    (done := _thread.allocate_lock()).acquire()
+    try:
+        _thread.start_new_thread(remove, ())
+    except RuntimeError:
+        return
+    done.acquire()
 
 
 def bind_entries(below: int, folder: str, left_out: "set[str]") -> None:

@@ -20,12 +20,15 @@ RETRY_S = 5.0
 MEND_AFTER_S = 2.0
 YIELD_S = 10.0
 """How long a read that was asked for gives way to starts. Then it runs beside them."""
+STANDSTILL_S = 60.0
+"""Whoever asked for a read is told when it has stood still for this long."""
 ROUTINE_READ = (256, 8 * 1024 * 1024)
 """Reading up to so many files, of so many bytes in all, is not worth showing as progress."""
 _BESIDE_STARTS = ""
 """No version has this name, so no start's check takes the place of an inspection that has it in its key."""
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
 _TAKING_STOCK = Reason(Code.DISK_ERROR, "the agent is still taking stock of its disk; try again")
+_STANDING_STILL = Reason(Code.DISK_ERROR, f"its disk has read nothing for {STANDSTILL_S:g} s", "slow_disk")
 
 Versions = tuple[str, ...]
 """The versions of one pin, or a single version. They are inspected in one pass."""
@@ -235,6 +238,8 @@ class Verifier:
         self._awaited = awaited
         if self._store.condition is not Condition.SOUND:
             self._refuse_all(_TAKING_STOCK)
+        elif any(each.asked and now >= each.advanced_at + STANDSTILL_S for each in self._running.values()):
+            self._refuse_all(_STANDING_STILL)
         self.note_damage()
         for versions, running in list(self._running.items()):
             if running.ahead and versions[0] not in expected and not any(versions[0] in v for v in awaited):
