@@ -16,38 +16,44 @@ from weightline.etcd.watch import CompactedError, GapError, watch
 
 _EMPTY_REVISION = 1
 _PATIENCE_S = 60.0
+_UNFRAGMENTED_BYTES = 512 * 1024 * 1024
+"""etcd takes minutes to cut many small records into fragments, but a whole reply must fit in memory."""
 
 
-async def check_history(etcd: Etcd) -> None:
-    """Raises DamagedError, and notes it in `etcd`. etcd does not let a learner do this."""
+async def check_history(etcd: Etcd, alone: bool = False) -> None:
+    """Raises DamagedError, and notes it in `etcd`. etcd does not let a learner do this.
+
+    `alone`: the member serves nobody yet, so a large reply may hold up its controller for a second.
+    """
     with etcd.noting_damage():
         try:
-            await _check(etcd)
+            await _check(etcd, alone)
         except GapError as first:
             # etcd may skip a revision by mistake, but skips the same again only if its number is damaged.
             try:
-                await _check(etcd)
+                await _check(etcd, alone)
             except GapError as second:
                 if second.gap == first.gap:
                     raise codec.DamagedError(b"the history after revision %d" % first.gap[0]) from None
                 raise
 
 
-async def _check(etcd: Etcd) -> None:
+async def _check(etcd: Etcd, alone: bool) -> None:
     try:
-        await _check_since(etcd, _EMPTY_REVISION)
+        await _check_since(etcd, _EMPTY_REVISION, alone)
     except CompactedError as compacted:
-        await _check_since(etcd, compacted.revision)
+        await _check_since(etcd, compacted.revision, alone)
 
 
-async def _check_since(etcd: Etcd, oldest: int) -> None:
+async def _check_since(etcd: Etcd, oldest: int, alone: bool) -> None:
     if (newest := (await etcd.status()).header.revision) <= oldest:
         return
     exists: dict[bytes, bool] = {}
     existed_before: dict[bytes, bool] = {}
+    fragment = not alone or etcd.used_bytes > _UNFRAGMENTED_BYTES
     etcd.being_read[oldest] += 1
     try:
-        async with aclosing(watch(etcd, oldest, _PATIENCE_S)) as revisions:
+        async with aclosing(watch(etcd, oldest, _PATIENCE_S, fragment)) as revisions:
             async for revision, events in revisions:
                 deleted: list[bytes] = []
                 async for part in slices(events):

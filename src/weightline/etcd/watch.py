@@ -27,7 +27,7 @@ class GapError(UnavailableError):
 
 
 async def watch(
-    etcd: Etcd, after: int, patience_s: float = 3.0
+    etcd: Etcd, after: int, patience_s: float = 3.0, fragment: bool = True
 ) -> AsyncGenerator[tuple[int, list[Any]], None]:
     """Every revision after `after`, in order, with its events. Raises rather than skip one.
 
@@ -41,7 +41,7 @@ async def watch(
     unfinished: list[Any] = []
     try:
         # Without fragments, a watch that is behind gets 1,000 revisions in one reply, however large.
-        create = rpc.WatchCreateRequest(key=start, range_end=end, start_revision=after + 1, fragment=True)
+        create = rpc.WatchCreateRequest(key=start, range_end=end, start_revision=after + 1, fragment=fragment)
         await stream.write(rpc.WatchRequest(create_request=create))
         while True:
             reading = asyncio.ensure_future(stream.read())

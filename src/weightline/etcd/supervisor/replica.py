@@ -467,7 +467,7 @@ class Replica:
                     waiting = member.stopped_runs()
                     with member.checking():
                         await member.check_applied()
-                        await check_history(member.etcd)
+                        await check_history(member.etcd, alone=True)
                     await found(member.etcd, self.rejoin, founding, restoration, facts)
                     member.vouch(waiting, whole=True)
                     founding = None
