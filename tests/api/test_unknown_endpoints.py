@@ -23,3 +23,14 @@ def test_no_empty_list_is_given_while_any_machine_has_yet_to_enrol():
             _refuse_if_unknowable(api, name)
     state.apply(replace(state.deployments["chat"], restored=False))
     _refuse_if_unknowable(api, "chat")
+
+
+def test_setting_a_count_does_not_make_the_replicas_known():
+    fleet = Fleet(3)
+    fleet.publish("a:1")
+    fleet.scale("a:1", 0)
+    state = fleet.catalog
+    state.apply(replace(state.enrolments["m1"], credential=None))
+    state.apply(replace(state.deployments["chat"], replicas=2))
+    with pytest.raises(WeightlineError, match="such as m1"):
+        _refuse_if_unknowable(SimpleNamespace(state=state), "chat")

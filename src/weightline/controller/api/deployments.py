@@ -129,7 +129,8 @@ def _refuse_if_unknowable(api: Api, name: str) -> None:
     starts = state.starts_of_deployment.get(name, {}).values()
     hosts = [start.machine for start in starts if start.machine and start.state is State.RUNNING]
     # Replicas that were started since the backup may be on any machine.
-    may_be_anywhere = not hosts and (name not in state.deployments or state.deployments[name].restored)
+    known = state.deployments.get(name)
+    may_be_anywhere = not hosts and (known is None or known.restored or known.replicas > 0)
     keyless = [each for each in (state.machines if may_be_anywhere else hosts) if is_keyless(each)]
     if 2 * len(keyless) > len(hosts):
         message = (

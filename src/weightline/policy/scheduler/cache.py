@@ -104,7 +104,10 @@ class SchedulerCache:
         """Why nothing of a spec that was once accepted may be started any more."""
         for name in spec.versions:
             version = self.state.versions.get(name)
-            if version is None or version.retired:
+            if version is None:
+                message = f"the catalog lacks version {name}; if the cluster is new, restore its backup"
+                return Reason(Code.UNKNOWN_VERSION, message)
+            if version.retired:
                 return Reason(Code.VERSION_RETIRED, f"version {name} is retired")
         return None
 

@@ -430,7 +430,9 @@ class Rollout:
     def _reason(self, refusal: Reason | None) -> Reason | None:
         census, health = self._census, self._context.health
         if retired := self._cache.retirement(self.target):
-            message = f"{retired.message}, so no replica can be replaced; roll to another version"
+            message = retired.message
+            if retired.code is Code.VERSION_RETIRED:
+                message += ", so no replica can be replaced; roll to another version"
             return Reason(retired.code, message, refusal.cause if refusal else None)
         if refusal and (refusal.cause == UNPLACEABLE or not census.old):
             return refusal
