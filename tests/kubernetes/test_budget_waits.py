@@ -87,6 +87,16 @@ async def test_a_pod_that_may_become_healthy_is_awaited_but_not_for_ever(monkeyp
     assert await site.deletes(900, c="m0")
 
 
+async def test_two_budgets_do_not_keep_a_pod_that_cannot_start(monkeypatch):
+    site = Site(monkeypatch, {"minAvailable": 2}, 2, 2, 2)
+    site.connection.client.create.side_effect = ApiError(status=Status(code=500, message="more than one"))
+    assert not await site.deletes()
+    status = {"containerStatuses": [{"state": {"waiting": {}}}]}
+    crashed = {"metadata": {"name": "a", "uid": "a", "namespace": "ns"}, "status": status}
+    site.evictions.set_pod(msgspec.convert(crashed | {"spec": pod_spec("m:1", nodeName="m0")}, Pod))
+    assert await site.deletes(10)
+
+
 def test_the_agent_reports_only_the_pods_that_wait_for_others_to_leave_a_damaged_copy() -> None:
     scene = Scene()
     run_pod(scene, "old", A)

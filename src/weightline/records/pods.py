@@ -128,6 +128,7 @@ class KubernetesView(View):
     `unsound` has, by the UID of each damaged Pod, those of its versions of which its node has no sound copy.
     `damaged_on` has the machine that reports each of them, `roomless` that of each Pod that waits for disk
     room, and `awaiting_repair` that of each Pod that waits for them to leave, all by UID.
+    `with_gpus` lists the UIDs of the Pods on nodes whose starts count GPUs.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -142,3 +143,4 @@ class KubernetesView(View):
     roomless: dict[str, str] = {}
     damaged_on: dict[str, str | None] = {}
     awaiting_repair: dict[str, str] = {}
+    with_gpus: tuple[str, ...] = ()

@@ -63,6 +63,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         roomless={uid: report.machine for report in reports for uid in report.roomless},
         damaged_on={owner.uid: starts[owner.uid].machine for owner in damaged},
         awaiting_repair={uid: report.machine for report in reports for uid in report.awaiting_repair},
+        with_gpus=tuple(uid for uid, start in starts.items() if start.spec.gpus and not is_steered(start)),
     )
 
 

@@ -72,6 +72,9 @@ class Cluster:
         node = self.nodes.get(machine)
         return bool(node and self.suits(machine, group) and node.gpus - self._used[node.name] >= gpus)
 
+    def counts_gpus_of(self, uid: str) -> bool:
+        return uid in self._bound
+
     def set_node(self, node: objects.Node) -> None:
         assert node.metadata.name
         facts = NodeFacts(

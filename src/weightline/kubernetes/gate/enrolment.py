@@ -68,6 +68,9 @@ class Enrolment:
                 else:
                     await asyncio.sleep(RETRY_S)
 
+    def is_asking(self, node: str) -> bool:
+        return any(self._node_of(each) == node and not _is_answered(each) for each in self._requests.values())
+
     def _put(self, request: Request) -> None:
         assert request.metadata and request.metadata.uid
         self._requests[request.metadata.uid] = request

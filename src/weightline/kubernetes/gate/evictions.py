@@ -33,7 +33,8 @@ READY_WAIT_S = 900.0
 """How long a budget counts on a Pod that is not healthy, which may itself be waiting for another."""
 ROOM_WAIT_S = 300.0
 """How long a Pod may hold GPUs on a node that has no disk room for it."""
-_HELD_BY_A_BUDGET = 429
+_HELD_BY_A_BUDGET = (429, 500)
+"""The second is for a Pod that has two."""
 
 log = logging.getLogger(__name__)
 
@@ -89,7 +90,7 @@ class Evictions:
                     log.warning("cannot evict Pod %s/%s yet: %s", owner.namespace, owner.name, error)
                 message = f"its copy is damaged, and is repaired once this Pod can be evicted: {error}"
                 notices[owner] = Notice("Warning", "CopyDamaged", message)
-                if isinstance(error, ApiError) and error.status.code == _HELD_BY_A_BUDGET:
+                if isinstance(error, ApiError) and error.status.code in _HELD_BY_A_BUDGET:
                     held.add(owner)
         self.notices = notices
         await self._evict_the_roomless(view)

@@ -66,7 +66,13 @@ class GateController:
     async def _lead(self) -> None:
         log.info("this replica now steers Pods")
         upkeep = Upkeep(
-            self._kube, self._calls, self._cluster, self._steering, self._evictions, lambda: self._settings
+            self._kube,
+            self._calls,
+            self._cluster,
+            self._steering,
+            self._evictions,
+            lambda: self._settings,
+            self._enrolment.is_asking,
         )
         try:
             async with asyncio.TaskGroup() as tasks:

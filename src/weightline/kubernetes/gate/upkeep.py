@@ -18,7 +18,7 @@ from weightline.kubernetes.gate.constraints import NodeFacts
 from weightline.kubernetes.gate.evictions import Evictions
 from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.steering import Steering
-from weightline.kubernetes.pods import MACHINE_LABEL, NOT_READY_TAINT
+from weightline.kubernetes.pods import ENROLLED_LABEL, MACHINE_LABEL, NOT_READY_TAINT
 from weightline.records.machines import Node
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
 from weightline.records.reasons import WeightlineError
@@ -33,6 +33,8 @@ GROUPS_A_CALL = 16
 """How many groups of Pods one call describes. It is small because each may list every machine."""
 SAME_MACHINE_AFTER_S = 10.0
 """A machine that still answers this long after its Node was replaced has only registered again."""
+FREE_GPUS_AFTER_S = 10.0
+"""How long a start must count GPUs that Kubernetes does not. News of a Pod's binding comes sooner."""
 
 log = logging.getLogger(__name__)
 
@@ -48,6 +50,7 @@ class Upkeep:
         steering: Steering,
         evictions: Evictions,
         settings: Callable[[], Settings],
+        is_asking_to_enrol: Callable[[str], bool],
     ) -> None:
         self._kube = kube
         self._calls = calls
@@ -55,6 +58,7 @@ class Upkeep:
         self._steering = steering
         self._evictions = evictions
         self._settings = settings
+        self._is_asking_to_enrol = is_asking_to_enrol
         self._described: dict[str, Node | None] | None = None
         """What the catalog has, for each machine that is a Kubernetes node."""
         self._digests: dict[str, str] = {}
@@ -63,6 +67,8 @@ class Upkeep:
         self._orphaned_at: dict[str, float] = {}
         self._replaced_at: dict[str, float] = {}
         self._mounting: set[str] = set()
+        self._podless_since: dict[str, float] = {}
+        self._tainted_since: dict[str, float] = {}
         self._writing = asyncio.Lock()
         self._writes = 0
 
@@ -116,11 +122,35 @@ class Upkeep:
         self._cluster.drop_idle_groups(self._steering.groups)
         await self._find_startless_pods()
         await self._forget_orphans(view.unregistered)
-        for name, node in list(self._cluster.nodes.items()):
-            tainted = any(taint.key == NOT_READY_TAINT for taint in node.taints)
-            if tainted and MACHINE_LABEL in node.labels and name in view.nodes and name not in self._silent:
-                await _logging_failure(f"remove the taint from {node.name}", self._untaint(node))
+        self._free_gpus(view.with_gpus)
+        await self._remove_taints(view)
         await self._evictions.evict(view)
+
+    def _free_gpus(self, uids: Sequence[str]) -> None:
+        """An adoption or a restore brings back the GPUs of a start whose Pod has gone."""
+        now, before = time.monotonic(), self._podless_since
+        podless = (uid for uid in uids if not self._cluster.counts_gpus_of(uid))
+        self._podless_since = {uid: before.get(uid, now) for uid in podless}
+        for uid, since in self._podless_since.items():
+            if now - since >= FREE_GPUS_AFTER_S:
+                self._steering.free_gpus_of(uid)
+
+    async def _remove_taints(self, view: KubernetesView) -> None:
+        """If a Node has not enrolled, the agent that answers may be an older host's. A new one soon asks."""
+        now, before = time.monotonic(), self._tainted_since
+        ready = [
+            node
+            for name, node in self._cluster.nodes.items()
+            if any(taint.key == NOT_READY_TAINT for taint in node.taints)
+            if MACHINE_LABEL in node.labels and name in view.nodes and name not in self._silent
+        ]
+        self._tainted_since = {node.uid: before.get(node.uid, now) for node in ready}
+        for node in ready:
+            if node.labels.get(ENROLLED_LABEL) == node.uid or (
+                now - self._tainted_since[node.uid] >= SAME_MACHINE_AFTER_S
+                and not self._is_asking_to_enrol(node.name)
+            ):
+                await _logging_failure(f"remove the taint from {node.name}", self._untaint(node))
 
     async def _adopt(self, view: KubernetesView, stale: bool = False) -> None:
         """A `stale` view was read while Nodes were being described, so it may lack those changes."""
