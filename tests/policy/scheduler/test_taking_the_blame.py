@@ -105,3 +105,19 @@ def test_two_machines_that_end_ready_servers_never_show_a_halt():
     for _ in range(100):
         fleet.run(1)
         assert not chat(fleet).needs_operator
+
+
+@pytest.mark.parametrize("life_s", [2, LOAD_S + 2])
+@pytest.mark.parametrize("at_fault", ["machine", "release"])
+def test_a_smaller_releases_own_replicas_make_room_for_the_trial(at_fault, life_s):
+    fleet = deployed(3, 2, gpus=2, width=2, max_surge=2)
+    old = set(fleet.catalog.starts)
+    fleet.loads = lambda start: fleet.age_s(start) < LOAD_S
+    fleet.breaks = lambda start: (
+        start.name not in old
+        and fleet.age_s(start) > life_s + sum(start.gpus) / 2
+        and (at_fault == "machine" or start.spec.version == "a:2")
+    )
+    change(fleet, version="a:2", gpus=1)
+    fleet.run(60)
+    assert chat(fleet).halted == (at_fault == "release")

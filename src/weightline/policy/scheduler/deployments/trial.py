@@ -104,11 +104,14 @@ def conduct(
     ]
     if not starting and len(live) < deployment.most_replicas:
         starting, _ = context.starts.admit(good, 1, deployment.name, state.machines.keys() - {machine.name})
-    # On a further machine, its own replicas may have taken the room since the trial began.
+    # Its own replicas may have the room. Those that have yet to serve would go in a rollback too.
     young = [start for start in live if start.machine == machine.name and not has_lasted(start)]
-    young = [start for start in young if trial.lasts_s and start.state is not State.STOPPING]
+    young = [start for start in young if start.state is not State.STOPPING]
     if starting := starting or [start for start in young if start.spec == good]:
         return replace(deployment, trial=replace(trial, replica=starting[0].name))
+    for start in young:
+        if start.state is not State.RUNNING and not deployment.restored:
+            context.starts.stop(start)
     waits = young or any(start.state is State.STOPPING for start in live)
     return deployment if waits else rolled_back(deployment)
 
