@@ -6,12 +6,15 @@
 
 **Cause.** A part counted as left over if its file's time of change was later. Those commands move that time and write nothing.
 
-**Fix.** The part must also be untouched since it was written, and its last MiB must equal the same range of the file. Folders such as `.partial` count as rsync's too.
+**Tried first.** A part was taken for a leftover only if it was untouched and its last MiB matched the file. Another model that tested this got a mix through with `chmod 644 *`,
+since a fine-tune's frozen tensors match too. That attempt also let any exclude dismiss a folder of parts, so `--exclude '.*'` saved a mix that had been refused before.
 
-**Test.** `test_new_rights_do_not_make_a_part_a_leftover` in `tests/publish/test_remaining_gaps.py`. The test of leftovers had set its parts' dates back, which now counts
-as touching them, so it writes them first instead.
+**Fix.** No part counts as left over. It is passed only if its file is not wanted, or an exclude spells its name out. The same now holds for a visible part, such as rclone's,
+that the patterns leave out beside an older file. Folders such as `.partial` count as rsync's too.
 
-**Cost.** A true leftover is refused after such a command, until it is deleted or excluded. One case remains: both checkpoints have the same bytes where the part ends, and the old file
-alone was touched, or all were copied without their dates.
+**Test.** `test_new_rights_do_not_make_a_part_a_leftover` in `tests/publish/test_remaining_gaps.py`, and `test_a_part_counts_until_it_is_excluded_even_if_its_file_is_there`
+in `test_other_tools.py`, which replaces the test of the exception.
 
-**Scripts.** `chmod_hides_an_unfinished_rsync`.
+**Cost.** A true leftover is refused until it is deleted or excluded.
+
+**Scripts.** `chmod_hides_an_unfinished_rsync`, `chmod_of_visible_files_hides_an_unfinished_rsync`, `broad_exclude_hides_an_unfinished_rsync`.

@@ -35,12 +35,14 @@ async def test_a_copy_that_was_killed_during_the_weights_is_refused(origin, tmp_
     assert await paths(origin, source, exclude=["*model.safetensors*"]) == ["config.json"]
 
 
-async def test_a_hidden_part_does_not_count_once_its_file_is_there(origin, tmp_path):
-    parts = [".m.bin.Xy12Ab", "._____temp/m.bin"]
+async def test_a_part_counts_until_it_is_excluded_even_if_its_file_is_there(origin, tmp_path):
+    parts = [".m.bin.Xy12Ab", "._____temp/m.bin", "m.bin.05a8cda8.partial"]
     write_folder(tmp_path / "m", dict.fromkeys(parts, b"x"))
-    time.sleep(0.05)
     source = write_folder(tmp_path / "m", dict.fromkeys(["m.bin", "n.bin.20260131"], b"xy"))
-    assert await paths(origin, source) == ["m.bin", "n.bin.20260131"]
+    for part in parts:
+        with pytest.raises(WeightlineError, match=f"{part}' shows that a download is unfinished"):
+            await paths(origin, source, exclude=[".*", "*.partial", *(set(parts) - {part})])
+    assert await paths(origin, source, exclude=parts) == ["m.bin", "n.bin.20260131"]
 
 
 @pytest.mark.parametrize("name", [".tmp471Y65", ".b.bin.Xy12Ab"])

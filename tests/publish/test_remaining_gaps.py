@@ -92,6 +92,7 @@ def test_counters_may_grow_longer(counters):
     ("names", "lack"),
     [
         ("__0_0.distcp __1_0.distcp .metadata", None),
+        ("0_0.distcp 0.metadata", None),
         ("__0_0.distcp __1_0.distcp __0.metadata __1.metadata", None),
         ("__0_0.distcp __1_0.distcp __0.metadata", "'__1_0.distcp' cannot be loaded without '.metadata'"),
         ("a/__0_0.distcp a/.metadata b/__0_0.distcp", "without 'b/.metadata', which is missing"),

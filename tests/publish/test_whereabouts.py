@@ -8,6 +8,7 @@ from tests.support.origin import noise, read_all, save, write_folder
 from weightline.common.config import OriginAccess
 from weightline.origin.store import Origin
 from weightline.publish.sources.bucket_requests import list_any_keys
+from weightline.publish.sources.objects import Objects
 from weightline.publish.upload import upload
 
 __all__ = ["bucket"]
@@ -82,3 +83,18 @@ async def test_nor_do_they_in_requests_that_are_signed_apart(bucket, monkeypatch
         origins.fault = note
         await list_any_keys(OriginAccess(url="s3://b", options=origins.options), "m/")
     assert query["X-Amz-Credential"].startswith("key/") and "X-Amz-Security-Token" not in query
+
+
+@pytest.mark.parametrize(
+    ("source", "origin", "shared"),
+    [
+        ("s3a", "s3", True),
+        ("s3", "s3a", True),
+        ("abfs", "az", True),
+        ("gs", "s3", False),
+        ("az", "https", False),
+    ],
+)
+def test_the_origins_bucket_is_known_under_any_scheme_of_its_service(source, origin, shared):
+    access = OriginAccess(url=f"{origin}://b/live", options={"endpoint": "http://127.0.0.1:1"})
+    assert bool(Objects(f"{source}://b/m", access)._bucket.access.options) == shared

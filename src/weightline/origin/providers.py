@@ -60,10 +60,11 @@ class Provider:
         return {name: value for name, value in found.items() if value}
 
     def is_where(self, other: "Provider") -> bool:
-        """False if the two name different servers or accounts, whose buckets may have the same names."""
+        """False if the two name different services, servers or accounts, whose buckets may share a name."""
         ours, theirs = self.whereabouts, other.whereabouts
         names = (ours.keys() & theirs.keys()) - {"region"}
-        return all(ours[name].rstrip("/") == theirs[name].rstrip("/") for name in names)
+        same = all(ours[name].rstrip("/") == theirs[name].rstrip("/") for name in names)
+        return same and self._prefix == other._prefix
 
     def options_with(self, whereabouts: Mapping[str, str]) -> dict[str, str]:
         """The options with these settings, in place of any spelling of them. obstore refuses two."""

@@ -9,6 +9,7 @@ from itertools import count
 from weightline.publish.formats import Contents, distributed, is_named_like_a_model
 from weightline.records.names import shown
 
+IF_LEFT_OVER = "; if it is left over, delete it or exclude it by its whole name"
 _OF_TOTAL = re.compile(r"(.*\D|)(\d+)([-_. ]?of[-_. ]?)(\d+)(\D.*|)", re.IGNORECASE)
 """As in model-00001-of-00003.safetensors, variables.data-00000-of-00002 and model.gguf.part1of3."""
 _NO_PARTS = re.compile(r"(?<![a-z\d])(fold|epoch|step)[-_. ]?\d+[-_. ]?of[-_. ]?[1-9]", re.IGNORECASE)
@@ -70,12 +71,11 @@ class Completeness:
     def of_checkpoints(self) -> Iterator[tuple[str, str]]:
         """PyTorch writes a distributed checkpoint's metadata last, and can load none of it without that."""
         for path in sorted(self._sizes):
-            if path.endswith(".distcp") and path not in self._indexed:
-                names = [beside(path, name) for name in distributed.metadata_for(posixpath.basename(path))]
-                if not any(self._sizes.get(name) for name in names):
-                    name = next((n for n in names if n in self._sizes or n in self._left_out), names[0])
-                    lack = f"{shown(name)}, which is empty" if name in self._sizes else self._absent(name)
-                    yield path, f"cannot be loaded without {lack}"
+            names = [beside(path, name) for name in distributed.metadata_for(posixpath.basename(path))]
+            if names and path not in self._indexed and not any(map(self._sizes.get, names)):
+                name = next((n for n in names if n in self._sizes or n in self._left_out), names[0])
+                lack = f"{shown(name)}, which is empty" if name in self._sizes else self._absent(name)
+                yield path, f"cannot be loaded without {lack}"
 
     def of_names(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
         """Finds missing shards by the files' names.
@@ -123,7 +123,7 @@ class Completeness:
             if is_series and (missing := _first_missing(present, first)) < max(parts):
                 yield from self._gap(before, after, parts, missing)
 
-    def of_downloads(self, awaits: Callable[[str, str], bool]) -> Iterator[tuple[str, str]]:
+    def of_downloads(self, awaits: Callable[[str, str, bool], bool]) -> Iterator[tuple[str, str]]:
         for path in sorted({*self._sizes, *self._left_out}):
             stem, suffix = posixpath.splitext(_RANDOM_SUFFIX.sub(".partial", path))
             # aria2 gives the file its name and its full size at once, and keeps its progress beside it.
@@ -132,8 +132,8 @@ class Completeness:
             is_part = suffix in _UNFINISHED and (
                 is_named_like_a_model(whole) or _SURELY_UNFINISHED.search(path)
             )
-            if is_part and (taken or (whole not in self._sizes and awaits(path, whole))):
-                yield path, "shows that a download is unfinished"
+            if is_part and (taken or awaits(path, whole, whole in self._sizes)):
+                yield path, f"shows that a download is unfinished{IF_LEFT_OVER}"
 
     def _gap(self, before: str, after: str, parts: dict[int, str], number: int) -> Iterator[tuple[str, str]]:
         if not self._indexed.issuperset(parts.values()):

@@ -58,9 +58,9 @@ async def inspect(
     files: Sequence[SourceFile],
     left_out: Collection[str],
     allow_incomplete: bool = False,
-    awaits: Callable[[str, str], bool] = lambda *_: False,
+    awaits: Callable[[str, str, bool], bool] = lambda *_: False,
 ) -> None:
-    """`awaits` is given a download's part and its final name, and says whether the patterns ask for it."""
+    """`awaits` is `Selection.awaits`."""
     gaps = await source.unfinished(files)
     if not allow_incomplete:
         _refuse(gaps)

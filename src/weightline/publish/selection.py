@@ -49,6 +49,14 @@ class Selection:
     def excludes(self, path: str) -> bool:
         return _matches(path, self._exclude)
 
+    def dismisses(self, path: str) -> bool:
+        """Whether an exclude spells this very file out. A wildcard does not say that anybody has seen it."""
+        return path in self._exclude or path.rpartition("/")[2] in self._exclude
+
+    def awaits(self, part: str, whole: str, replaces: bool) -> bool:
+        """Whether a download's part is of a wanted file. One that `replaces` a file would leave a mix."""
+        return self.wants(whole) and not (self.dismisses(part) if replaces else self.excludes(part))
+
     def unmet_includes(self, paths: Sequence[str]) -> list[str]:
         return _unmet(self._include_words, paths)
 

@@ -76,7 +76,7 @@ async def upload(
                 files,
                 visible - {file.path for file in files},
                 allow_incomplete,
-                lambda part, whole: selection.wants(whole) and not selection.excludes(part),
+                selection.awaits,
             )
         if in_place:
             # Fails early on a source that has no links.

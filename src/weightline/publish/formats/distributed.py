@@ -11,9 +11,12 @@ BEGINNING = re.compile(rb"\x80[\x02-\x05].*torch\.distributed\.", re.DOTALL)
 
 
 def metadata_for(name: str) -> list[str]:
-    """The files beside this one that may describe it. Ranks that save on their own have one each."""
-    rank = re.match(r"__\d+", name)
-    return [".metadata", f"{rank[0]}.metadata"] if rank else [".metadata"]
+    """The files beside this one that may describe it. Ranks that save on their own have one each.
+
+    PaddlePaddle's files have the same suffix, but not PyTorch's leading underscores.
+    """
+    part = re.fullmatch(r"(__\d+)_.+\.distcp", name)
+    return [".metadata", f"{part[1]}.metadata"] if part else []
 
 
 def read(file: Reader) -> Contents:

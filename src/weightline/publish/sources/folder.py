@@ -14,6 +14,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from weightline.common.chunks import Buffer
+from weightline.publish.completeness import IF_LEFT_OVER
 from weightline.publish.formats import WEIGHTS, is_named_like_a_model
 from weightline.publish.selection import Selection
 from weightline.publish.sources import hub_downloads
@@ -36,7 +37,6 @@ _STAMP_STEP_S = 2.0
 """A write that follows another within this long may leave the time stamps as they are."""
 _FORK_S = 0.2
 """A child process has its parent's open files until it runs its own program."""
-_COMPARED_BYTES = 1024 * 1024
 _SAMPLES = 4
 _SAMPLE_BYTES = 4096
 
@@ -79,7 +79,7 @@ class Folder(Source):
         return ((os.path.relpath(path, root), problem) for path, problem in found)
 
     def _hidden_parts(self) -> Iterator[tuple[str, str]]:
-        """A tool that is killed leaves its part for good, so it counts only until its file is written."""
+        """A part counts even if its file is there, since no date shows which checkpoint that is of."""
         wholes = {}
         matches = filter(None, (_FOLDER_OF_PARTS.match(file.path) for file in self._listed))
         for parts, above in {match[0]: match[1] for match in matches}.items():
@@ -89,7 +89,7 @@ class Folder(Source):
                     wholes[f"{parts}{inner}"] = f"{above}{inner}"
         for file in self._listed:
             folder, name = posixpath.split(file.path)
-            if not name.startswith(".") or self._selection.excludes(file.path):
+            if not name.startswith(".") or self._selection.dismisses(file.path):
                 continue
             if found := _HIDDEN_PART.fullmatch(name):
                 # Six small letters are more likely a word, as in .env.sample.
@@ -102,11 +102,10 @@ class Folder(Source):
                     *(other.path for other in self._listed),
                 )
             ):
-                yield file.path, "shows that a save is unfinished; if it is left over, delete or exclude it"
+                yield file.path, f"shows that a save is unfinished{IF_LEFT_OVER}"
         for part, whole in sorted(wholes.items()):
-            is_wanted = self._selection.wants(whole) and not self._selection.excludes(part)
-            if is_wanted and not _is_left_over(Path(self._root, part), Path(self._root, whole)):
-                yield part, "shows that a download is unfinished; if it is left over, delete or exclude it"
+            if self._selection.wants(whole) and not self._selection.dismisses(part):
+                yield part, f"shows that a download is unfinished{IF_LEFT_OVER}"
 
     def _open_for_writing(self, files: Sequence[SourceFile]) -> Iterable[tuple[str, str]]:
         # rsync writes to a hidden name, such as .model.safetensors.Xy12Ab.
@@ -185,23 +184,6 @@ class Folder(Source):
         if count != end - start:
             raise changed(file.path)
         return data
-
-
-def _is_left_over(part: Path, whole: Path) -> bool:
-    """Whether the file was written after this part of it. If not, it may be of the checkpoint before.
-
-    A file's time of change also moves with `chmod`, `chown` or a copy, so that alone shows nothing.
-    """
-    try:
-        if not (part.is_file() and whole.is_file()):
-            return False
-        with part.open("rb") as begun, whole.open("rb") as finished:
-            was, now = os.fstat(begun.fileno()), os.fstat(finished.fileno())
-            start = max(0, was.st_size - _COMPARED_BYTES)
-            ends = {os.pread(file.fileno(), was.st_size - start, start) for file in (begun, finished)}
-    except OSError:
-        return False
-    return was.st_mtime_ns == was.st_ctime_ns < now.st_ctime_ns and len(ends) == 1
 
 
 def _new_buffer(size: int) -> memoryview:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess
-from weightline.origin.bucket import Bucket
+from weightline.origin.bucket import BUCKET_SCHEMES, Bucket
 from weightline.origin.errors import Gone, OddKey
 from weightline.origin.layout import ObjectLink
 from weightline.origin.providers import Provider
@@ -43,9 +43,11 @@ class Objects(Source):
         self._bucket_url, self._prefix = _split(url)
         scheme = url.partition(":")[0].lower()
         variables = Provider(scheme, {})
-        is_origins = _split(origin.url)[0] == self._bucket_url
+        # One service has several schemes, such as s3 and s3a.
+        theirs, _, bucket = _split(origin.url)[0].partition("://")
+        is_origins = theirs in BUCKET_SCHEMES and self._bucket_url == f"{scheme}://{bucket}"
         options = (
-            origin.options if is_origins and variables.is_where(Provider(scheme, origin.options)) else {}
+            origin.options if is_origins and variables.is_where(Provider(theirs, origin.options)) else {}
         )
         self._bucket = Bucket(OriginAccess(url=self._bucket_url, options=options), trouble=Code.BAD_SOURCE)
         self._whereabouts = {} if options else variables.whereabouts
