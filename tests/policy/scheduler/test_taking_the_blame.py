@@ -4,6 +4,8 @@ import pytest
 
 from tests.policy.scheduler.test_small_deployments import change, chat, deployed
 from tests.support.scheduling import Fleet
+from weightline.records import commands
+from weightline.records.machines import Duty
 from weightline.records.starts import State
 
 LOAD_S = 10
@@ -121,3 +123,44 @@ def test_a_smaller_releases_own_replicas_make_room_for_the_trial(at_fault, life_
     change(fleet, version="a:2", gpus=1)
     fleet.run(60)
     assert chat(fleet).halted == (at_fault == "release")
+
+
+@pytest.mark.parametrize("event", ["silence", "death", "cordon", "zero", "retire"])
+def test_only_the_good_releases_failure_lifts_a_halt_that_has_been_shown(event):
+    fleet, machines = rolled(4, 2, gpus=2)
+    end_servers(fleet, {}, of_release_s=30)
+    while not chat(fleet).needs_operator:
+        fleet.run(0.25)
+    fleet.run(LOAD_S + 5)
+    assert chat(fleet).trial
+
+    def check():
+        assert chat(fleet).needs_operator
+
+    if event in ("silence", "death"):
+        fleet.silence(*machines[:2])
+        fleet.run(5 if event == "silence" else 400, check)
+        for machine in machines[:2] if event == "silence" else ():
+            fleet.restore(machine)
+    elif event == "cordon":
+        fleet.submit(commands.SetDuty(tuple(machines[:2]), Duty.CORDONED))
+    elif event == "zero":
+        change(fleet, replicas=0)
+        change(fleet, replicas=2)
+    else:
+        assert fleet.submit(commands.RetireVersion("a:2", force=False)).refusal is None
+    fleet.run(60, check)
+    assert chat(fleet).halted and len(fleet.running("a:1")) == 2
+
+
+def test_a_moment_of_silence_does_not_make_the_halt_of_a_good_release_final():
+    fleet, machines = rolled(5, 2, gpus=1)
+    end_servers(fleet, dict.fromkeys(machines[:2], 30))
+    while not chat(fleet).needs_operator:
+        fleet.run(0.25)
+    fleet.silence(*machines[:2])
+    fleet.run(5)
+    for machine in machines[:2]:
+        fleet.restore(machine)
+    fleet.run(200)
+    assert not chat(fleet).needs_operator and len(fleet.running("a:2")) == 2

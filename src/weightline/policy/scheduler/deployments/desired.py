@@ -78,9 +78,7 @@ def adopt_replica(cache: SchedulerCache, name: str, spec: StartSpec) -> None:
 def refuse_if_needed(cache: SchedulerCache, version: str) -> None:
     """Refuses to retire a version with which some deployment would replace a replica."""
     users = [
-        each.name
-        for each in cache.state.deployments.values()
-        if each.replicas and version in (*each.target.versions, *(each.last_good or each.target).versions)
+        each.name for each in cache.state.deployments.values() if each.replicas and version in _needed(each)
     ]
     if users and not cache.version(version).retired:
         raise WeightlineError(
@@ -89,6 +87,12 @@ def refuse_if_needed(cache: SchedulerCache, version: str) -> None:
             "first finish a roll to another version or scale to 0, or retire it with force",
             "version_in_use",
         )
+
+
+def _needed(deployment: Deployment) -> tuple[str, ...]:
+    """Not a release that shows as rolled back. Retiring it makes that final."""
+    good = deployment.last_good or deployment.target
+    return good.versions if deployment.is_suspended else (*deployment.target.versions, *good.versions)
 
 
 def _running(cache: SchedulerCache, known: Deployment) -> list[Start]:

@@ -13,7 +13,7 @@ from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.faulty import STRIKES, set_aside
 from weightline.records.deployments import Deployment, Trial
-from weightline.records.machines import Duty, Machine
+from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, State
 
@@ -78,11 +78,24 @@ def conduct(
 ) -> Deployment:
     """Takes the trial one step further."""
     good, state = deployment.fallback, context.cache.state
-    if good is None or context.cache.retirement(good) or not deployment.replicas:
+    if good is None or context.cache.retirement(good):
         return _acquitted(deployment)
     machine, replicas = state.machines.get(trial.machine), state.starts_of_deployment[deployment.name]
     tried = replicas.get(trial.replica or "")
-    if machine is None or not _is_on_duty(context, machine) or (tried and tried.machine != machine.name):
+    is_gone = machine is None or machine.dead or machine.duty is not Duty.ACTIVE
+    has_moved = tried is not None and tried.machine != trial.machine
+    if trial.suspends:
+        # A halt that has been shown is lifted only by evidence against every machine.
+        if is_gone or not deployment.replicas or context.cache.retirement(deployment.spec):
+            return rolled_back(deployment)
+        if context.liveness.is_silent(trial.machine):
+            return replace(deployment, trial=replace(trial, replica=None)) if has_moved else deployment
+        if has_moved:
+            return rolled_back(deployment)
+    if not deployment.replicas:
+        return _acquitted(deployment)
+    is_out = is_gone or has_moved or context.liveness.is_silent(trial.machine)
+    if machine is None or machine.set_aside_until or is_out:
         after = _at_next_machine(deployment, trial)
         return conduct(context, after, after.trial, running_since) if after.trial else after
     if not _can_afford(deployment, trial.lasts_s):
@@ -114,11 +127,6 @@ def conduct(
             context.starts.stop(start)
     waits = young or any(start.state is State.STOPPING for start in live)
     return deployment if waits else rolled_back(deployment)
-
-
-def _is_on_duty(context: Context, machine: Machine) -> bool:
-    is_out = machine.dead or machine.set_aside_until or context.liveness.is_silent(machine.name)
-    return machine.duty is Duty.ACTIVE and not is_out
 
 
 def _at_next_machine(deployment: Deployment, trial: Trial, longest_s: float = 0.0) -> Deployment:
