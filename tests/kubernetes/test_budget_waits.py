@@ -1,5 +1,6 @@
 """Whether a budget is waiting for a repair, from Pods as the API server gives them. The test plays that."""
 
+from contextlib import suppress
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -11,9 +12,13 @@ from tests.agent.scene import Scene
 from tests.agent.test_pods import A, ask, commit_claim, run_pod
 from tests.support.kubernetes import pod_spec
 from weightline.kubernetes.gate import evictions
+from weightline.kubernetes.gate.cluster import Cluster
+from weightline.kubernetes.gate.settings import Settings
+from weightline.kubernetes.gate.upkeep import Upkeep
 from weightline.kubernetes.objects import Budget, Pod
 from weightline.policy.agent import events
 from weightline.records.pods import KubernetesView, PodStarts
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Owner
 
 
@@ -85,6 +90,23 @@ async def test_a_pod_that_may_become_healthy_is_awaited_but_not_for_ever(monkeyp
     assert not await site.deletes(800, c="m0")
     site.add("d", "Running", **other)
     assert await site.deletes(900, c="m0")
+
+
+async def test_a_circle_must_be_seen_to_last(monkeypatch):
+    """It was seen once before the controllers went away, and is seen once when they are back."""
+    site = Site(monkeypatch, {"maxUnavailable": 1}, 3, 2, 3)
+    site.add("c", "Pending")
+    damaged, unsound = tuple(Owner("ns", name, name) for name in "ab"), dict.fromkeys("ab", ("m:1",))
+    view = KubernetesView({}, {}, (), (), damaged, {}, unsound=unsound, awaiting_repair={"c": "m0"})
+    calls = Mock()
+    calls.read.side_effect = view, WeightlineError(Code.CATALOG_UNAVAILABLE, "away"), view
+    upkeep = Upkeep(AsyncMock(), calls, Cluster(), Mock(), site.evictions, Settings, Mock())
+    for now in (0, 1, 60):
+        site.clock.monotonic.return_value = now
+        with suppress(WeightlineError):
+            await upkeep._compare()
+    assert not site.connection.delete_pod.called
+    assert await site.deletes(60, c="m0")
 
 
 async def test_two_budgets_do_not_keep_a_pod_that_cannot_start(monkeypatch):

@@ -73,7 +73,7 @@ def node_agent(
     from weightline.agent.process import run
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
-    from weightline.kubernetes.joining import drop_useless, enrol
+    from weightline.kubernetes.joining import drop_useless, enrol, load_or_drop
     from weightline.kubernetes.node import disk_fill, machine_name, rack_of
     from weightline.net.pki.identity import Credentials
     from weightline.net.pki.refusals import REFUSED
@@ -83,7 +83,7 @@ def node_agent(
     store.mkdir(mode=0o700, parents=True, exist_ok=True)
     whole_disk = shutil.disk_usage(store).total
     path = home / config.CONFIG_NAME
-    saved_rack = config.load(path, config.AgentConfig).rack if path.exists() else None
+    saved_rack = saved.rack if (saved := load_or_drop(path)) else None
     given = {
         "name": name,
         "gpus": 0,

@@ -10,7 +10,7 @@ import random
 import shutil
 import time
 from collections.abc import Sequence
-from datetime import datetime
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
@@ -22,6 +22,7 @@ from lightkube.models.certificates_v1 import CertificateSigningRequestSpec
 from lightkube.models.meta_v1 import ObjectMeta
 from lightkube.resources.certificates_v1 import CertificateSigningRequest
 
+from weightline.common import config
 from weightline.common.files import write_secret
 from weightline.install.joining import renew_at_any
 from weightline.kubernetes.api import kube_config
@@ -57,6 +58,16 @@ def enrol(ca_file: Path, name: str, credentials: Credentials, urls: Sequence[str
     return renew_at_any(name, credentials, random.sample(urls, len(urls)))
 
 
+def load_or_drop(path: Path) -> config.AgentConfig | None:
+    """Nobody edits a node's configuration, and enrolling again replaces one that is damaged."""
+    try:
+        return config.load(path, config.AgentConfig) if path.exists() else None
+    except WeightlineError as error:
+        log.warning("this node enrols again, because its configuration is damaged: %s", error)
+        path.unlink()
+        return None
+
+
 def drop_useless(credentials: Credentials, ca_file: Path, name: str) -> None:
     """Deletes credentials that cannot get this node into the chart's cluster, so that it enrols again."""
     if credentials.certificate.exists() and (fault := _fault_of(credentials, _read_authority(ca_file), name)):
@@ -73,6 +84,9 @@ def _fault_of(credentials: Credentials, charts_authority: bytes, name: str) -> s
         return f"its credentials are not whole: {error}"
     if certificate.public_key() != key.public_key():
         return "its certificate is for another key"
+    # With it no controller could even say that its key has been revoked.
+    if certificate.not_valid_after_utc < datetime.now(UTC):
+        return "its certificate has expired"
     if (named := certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value) != name:
         return f"its certificate is for the name {named!r}"
     # An older authority in the chart is one that has been replaced, and the node has its successor.

@@ -76,6 +76,10 @@ class Evictions:
         self._pods.pop(uid, None)
         self._unhealthy.pop(uid, None)
 
+    def lose_sight(self) -> None:
+        """A circle that is seen before a gap and after it need not have lasted."""
+        self._circling_since = {}
+
     async def evict(self, view: KubernetesView) -> None:
         notices, held = {}, set()
         own = (each for each in view.damaged if self._is_on(each.uid, view.damaged_on.get(each.uid)))

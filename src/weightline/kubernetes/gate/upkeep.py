@@ -73,6 +73,7 @@ class Upkeep:
         self._writes = 0
 
     async def run(self) -> None:
+        self._evictions.lose_sight()
         while True:
             await _logging_failure("compare the catalog with the cluster", self._compare())
             await asyncio.sleep(PERIOD_S)
@@ -115,7 +116,11 @@ class Upkeep:
 
     async def _compare(self) -> None:
         writes = self._writes + self._writing.locked()
-        view = await asyncio.to_thread(self._calls.read)
+        try:
+            view = await asyncio.to_thread(self._calls.read)
+        except WeightlineError:
+            self._evictions.lose_sight()
+            raise
         async with self._writing:
             await self._adopt(view, stale=writes != self._writes)
         self._steering.release_unexpected(view.unclaimed)
