@@ -11,3 +11,6 @@
 **Test.** `test_a_source_that_is_a_little_slow_and_trickles_just_before_the_end_is_left` in `tests/transfer/test_stripe_machine.py`.
 
 **Cost.** None is known.
+
+A lead of the same tester held too, on the state machine. A frame says how long its sender has waited, no hash covers that, and one NaN there ended all judging of the source. A figure that makes no sense is now dropped
+(`test_a_damaged_time_in_a_frame_excuses_no_slow_source`).

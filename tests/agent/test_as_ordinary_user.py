@@ -1,4 +1,4 @@
-"""Real agents run without root and the suite mostly with it, so the tests of servers run again without."""
+"""Real agents run without root and the suite mostly with it, so the main tests run again without."""
 
 import os
 import subprocess
@@ -35,7 +35,7 @@ os.execv(sys.executable, [sys.executable, "-m", "pytest", "-q", "-p", "no:cachep
 
 @needs_root
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize("name", ["hiding", "launcher", "what_servers_leave"])
+@pytest.mark.parametrize("name", ["hiding", "launcher", "what_servers_leave", "real_disk"])
 def test_they_pass_for_an_ordinary_user(name):
     # Git gives no earlier release from a repository that is somebody else's.
     arguments = f"tests/agent/test_{name}.py", "-k", "not last_release"

@@ -342,3 +342,12 @@ def test_no_start_is_refused_for_a_loss_that_was_found_before_it_came(asked, is_
         assert scene.phase(start) is (Phase.REJECTED if lost else Phase.PINNED)
         scene.drop(start)
         pass_time(scene, 1)
+
+
+@pytest.mark.parametrize(("read", "others"), [(50_000, ["newer:1"]), (50 * MB, [])])
+def test_another_last_copy_is_asked_about_beside_a_read_that_crawls(scene, asked, read, others):
+    scene.want(last=("old:1", "newer:1"))
+    scene.queue(WANTED)
+    scene.agent.tell(events.Confirming("old:1", read))
+    pass_time(scene, 10)
+    assert asked == ["old:1", *others]

@@ -53,6 +53,10 @@ class Fleet(World):
             await asyncio.sleep(0.5)
         return Answer(0, checked=given[0].checked, damaged=given[0].damaged)
 
+    @property
+    def linked_in(self) -> dict[str, str]:
+        return {}
+
     async def damage_in(self, files, read, closely, proved) -> list[Damage]:
         """It stands in for the examiner of the origin."""
         await asyncio.sleep(2 * bool(read))

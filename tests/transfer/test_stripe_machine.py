@@ -254,3 +254,10 @@ def test_a_holder_that_sent_a_wrong_chunk_is_tried_again_if_the_origin_has_lost_
     world = Lost(Route((A,), 3), {A: LINK, ORIGIN: LINK}, chunks=20)
     assert world.run() < 30
     assert (world.failure and world.failure.code) == (Code.ORIGIN_CHANGED if wrong_for_s > 1 else None)
+
+
+def test_a_damaged_time_in_a_frame_excuses_no_slow_source() -> None:
+    world = World(Route((A, B), 3), {A: 3000, B: LINK, ORIGIN: LINK}, chunks=20)
+    world.run(1)
+    world.machine.handle(events.Received(arrived_bytes=1, starved_s=math.nan), world.now)
+    assert world.run() < 10

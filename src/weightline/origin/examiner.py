@@ -60,6 +60,8 @@ class Examiner:
         self._ranges_at_once = ranges_at_once
         self._reading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(ranges_at_once))
         """By URL, so that a slow bucket holds up no other."""
+        self.linked_in: dict[str, str] = {}
+        """By SHA-256: the bucket in which a file that was published in place was last found sound."""
         self._is_slow = False
         self._verdicts: dict[str, tuple[object, bool]] = {}
         """By the id of a doubtful copy: its ETag and date when it was last read, and whether it was right."""
@@ -117,6 +119,9 @@ class Examiner:
             doubted = known is not None and not (known.newest and copy.id > known.newest and not copy.unfit)
             try:
                 if await self._is_sound(copy, read, closely, doubted, proved):
+                    self.linked_in.pop(file.sha256, None)
+                    if copy.kind is Kind.LINKED:
+                        self.linked_in[file.sha256] = (await self._copies.place(copy)).bucket.access.url
                     return None
             except WeightlineError as error:
                 trouble = error

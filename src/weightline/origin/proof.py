@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, field
@@ -25,16 +26,42 @@ class _Begun:
     resumes_until: float = math.inf
 
 
+@dataclass
+class _Lane:
+    """The reads of the versions that lie in the same buckets."""
+
+    reading: asyncio.Lock = field(default_factory=asyncio.Lock)
+    counts_until: dict[str, float] = field(default_factory=dict)
+    """By SHA-256."""
+
+    def unread(self, files: Sequence[FileEntry]) -> set[str]:
+        now = time.monotonic()
+        return {file.sha256 for file in files if self.counts_until.get(file.sha256, -math.inf) <= now}
+
+    @asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """Reads do not age during others, so that one which ended early is still of use."""
+        async with self.reading:
+            began_at = time.monotonic()
+            try:
+                yield
+            finally:
+                took_s, earlier = time.monotonic() - began_at, self.counts_until.items()
+                self.counts_until = {sha256: at + took_s for sha256, at in earlier if at > began_at}
+
+
 class Prover:
-    """Reads every byte at the origin, since rot shows in no other way. One large read runs at a time."""
+    """Reads every byte at the origin, since rot shows in no other way.
+
+    One large read runs at a time for each bucket. It is the last `look` that tells which that is.
+    """
 
     def __init__(self, examiner: Examiner, reads_age: bool = True) -> None:
         self._examiner = examiner
         self._reads_age = reads_age
-        self._reading = asyncio.Lock()
-        self._counts_until: dict[str, float] = {}
+        self._lanes = defaultdict[frozenset[str | None], _Lane](_Lane)
         self._begun: dict[str, _Begun] = {}
-        """Both by SHA-256."""
+        """By SHA-256."""
 
     def ranges_read(self, files: Sequence[FileEntry]) -> int:
         """How far the read of these has got, over all its tries. Any thread may call it."""
@@ -47,15 +74,16 @@ class Prover:
     async def damage_in(self, files: Sequence[FileEntry]) -> list[Damage]:
         """If there is none, every file has lately been read right, and is still there just now."""
         asked_at, size = time.monotonic(), sum(file.bytes for file in files)
-        if not self._unread(files):
+        lane = self._lanes[frozenset(self._examiner.linked_in.get(file.sha256) for file in files)]
+        if not lane.unread(files):
             return await self.look(files)
-        async with self._turn() if size > SMALL_BYTES else nullcontext():
-            unread = self._unread(files)
+        async with lane.turn() if size > SMALL_BYTES else nullcontext():
+            unread = lane.unread(files)
             if damage := await self._read_on(files, unread):
                 return damage
         ended_at = time.monotonic()
         counts_s = size / REREAD_BYTES_PER_S if self._reads_age else math.inf
-        self._counts_until |= dict.fromkeys(unread, ended_at + counts_s)
+        lane.counts_until |= dict.fromkeys(unread, ended_at + counts_s)
         return await self.look(files) if ended_at - asked_at > LOOK_AGAIN_AFTER_S else []
 
     async def _read_on(self, files: Sequence[FileEntry], unread: set[str]) -> list[Damage]:
@@ -81,21 +109,6 @@ class Prover:
         for sha256 in ours:
             begun.pop(sha256, None)
         return damage
-
-    def _unread(self, files: Sequence[FileEntry]) -> set[str]:
-        now = time.monotonic()
-        return {file.sha256 for file in files if self._counts_until.get(file.sha256, -math.inf) <= now}
-
-    @asynccontextmanager
-    async def _turn(self) -> AsyncIterator[None]:
-        """Reads do not age during others, so that one which ended early is still of use."""
-        async with self._reading:
-            began_at = time.monotonic()
-            try:
-                yield
-            finally:
-                took_s, earlier = time.monotonic() - began_at, self._counts_until.items()
-                self._counts_until = {sha256: at + took_s for sha256, at in earlier if at > began_at}
 
     async def _damage_in(self, files: Sequence[FileEntry], read: dict[str, Proved]) -> list[Damage]:
         try:

@@ -205,6 +205,8 @@ class StripeMachine:
         source = self.reading
         assert source is not None
         event.waited_s = min(event.waited_s, LONGEST_WAIT_S)
+        # The peer's own figure, which no hash covers.
+        event.starved_s = event.starved_s if 0 <= event.starved_s < HOPELESS_S else 0.0
         pieces = self._requests.settle(event.kept, now)
         self._has_part_of_piece = bool(event.arrived_bytes) and not (event.kept or event.keepalive)
         plain_bytes = sum(piece.size for piece in pieces)

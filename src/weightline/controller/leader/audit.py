@@ -38,6 +38,8 @@ SAVE_WAITS_S = 5.0
 VERIFY_BYTES = 20 * 1000**3
 VERIFY_UNCACHED = 200
 VERIFY_AT_ONCE = 8
+VERIFY_GIVES_UP = 16
+"""If so many versions have failed and none has been checked, the origin itself is taken to be away."""
 MOST_NOTICES = 5
 
 _Findings = tuple[dict[str, list[Damage]], int]
@@ -222,8 +224,25 @@ class Audit:
                 to_read[name] = sizes
             else:
                 unread += 1
-        damage = await in_parallel(lambda name: self.examine(name, to_read[name]), to_read, VERIFY_AT_ONCE)
-        return dict(zip(to_read, damage, strict=True)), unread
+        return await self._examine_all(to_read), unread
+
+    async def _examine_all(self, to_read: Mapping[str, Collection[str]]) -> dict[str, list[Damage]]:
+        """One version's bucket stops no other's check. It raises that trouble unless it has found damage."""
+        found: dict[str, list[Damage]] = {}
+        troubles: list[WeightlineError] = []
+
+        async def examine(name: str) -> None:
+            try:
+                found[name] = await self.examine(name, to_read[name])
+            except WeightlineError as error:
+                troubles.append(error)
+                if len(troubles) >= VERIFY_GIVES_UP and not found:
+                    raise
+
+        await in_parallel(examine, to_read, VERIFY_AT_ONCE)
+        if troubles and not any(found.values()):
+            raise troubles[0]
+        return found
 
     async def look_into(self, hashes: Collection[str]) -> set[str]:
         """Reads files that somebody has found wanting, and returns those that could not be read."""

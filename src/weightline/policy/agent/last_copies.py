@@ -16,6 +16,8 @@ CONFIRMED_FOR_S = 10.0
 REMEMBER_TROUBLE_S = 30.0
 OVERDUE_S = 2.0
 RETRY_S = 1.0
+CRAWL = (10.0, 10e6, 600.0)
+"""After so many seconds, a read crawls if it is below this rate and would take over so many in all."""
 
 Doubtful = Mapping[str, Manifest | None]
 """The versions whose files an eviction would delete. A leftover may have no manifest."""
@@ -52,6 +54,14 @@ class _Check:
         """Whether it is overdue only because many bytes are being read."""
         under_way = isinstance(self.news, Confirming) and not self.news.problem
         return under_way and now >= self.asked_at + OVERDUE_S
+
+    def crawls(self, total_bytes: int, now: float) -> bool:
+        after_s, bytes_per_s, longest_s = CRAWL
+        read_bytes, took_s = (
+            self.news.read_bytes if isinstance(self.news, Confirming) else 0,
+            now - self.asked_at,
+        )
+        return took_s >= after_s and read_bytes < took_s * min(bytes_per_s, total_bytes / longest_s)
 
     def is_late(self, now: float) -> bool:
         return bool(self.problem(now)) or self.is_reading(now)
@@ -150,8 +160,9 @@ class LastCopies:
             if not copy.precious or (check and check.confirmed):
                 return 0, 0.0
             if check and check.is_late(now):
-                # One version's bucket may refuse us for good, so the others get their turn.
-                return 4 if check.problem(now) else 2, check.asked_at
+                # One version's bucket may refuse us or crawl for good, so the others get their turn.
+                is_poor = check.problem(now) or check.crawls(copy.manifest.bytes, now)
+                return 4 if is_poor else 2, check.asked_at
             return 3 if copy.version in last else 1, 0.0
 
         lost = set(self.lost())
