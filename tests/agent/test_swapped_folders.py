@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import tempfile
 
 import pytest
 
@@ -82,6 +83,17 @@ def test_the_server_cannot_open_it_but_sees_what_is_new_beside_it(home, hidden, 
     subprocess.run(["sh", "-ec", f"{NEW}; {before}"], cwd=home, check=True)
     change = f"{NEW}; {change}; echo open > top/later"
     assert output(home, hidden, change, "cat top/keys/key top/later") == "open\n"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="secret_that_becomes_a_link_is_readable: a target on another mount shows until its cover",
+)
+def test_a_file_that_becomes_a_link_to_another_file_system_cannot_be_opened(home):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
+        change = f"echo secret > {other}/key; ln -sf {other}/key etc/key"
+        assert output(home, "etc/key", change, "cat etc/key etc/public") == "open\n"
 
 
 def test_a_file_that_was_refused_stays_so_when_its_folder_is_moved_aside(home):
