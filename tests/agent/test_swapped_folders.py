@@ -4,12 +4,14 @@ import os
 import subprocess
 import sys
 import tempfile
+from types import SimpleNamespace
 
 import pytest
 
 from tests.agent.test_hiding import home, needs_root
 from tests.agent.test_launcher import shell
 from tests.support.launcher import launcher
+from weightline.agent.launcher import hiding, mounting
 
 __all__ = ["home"]
 pytestmark = needs_root
@@ -113,6 +115,30 @@ async def test_the_servers_pipes_work_beside_a_secret(home):
     script = shell(f"cd {home}/etc; echo through > pipe & sleep 0.1; cat pipe")
     async with launcher(home, {"r": script}, hide=[f"{home}/etc/key"]) as agent:
         assert await agent.output(await agent.run("r")) == "through\nready\n"
+
+
+def test_leases_work_on_a_vetted_mount(home):
+    """The program that has one gives it up on the signal that tells of an opening."""
+    lease = "fcntl.fcntl(file := os.open('{}', os.O_CREAT | os.O_RDWR), fcntl.F_SETLEASE, fcntl.F_WRLCK)"
+    holding = f"import fcntl, os; {lease.format('etc/public')}; print(flush=True); input()"
+    (home / "own.py").write_text(
+        f"import fcntl, os\nfor _ in range(300): {lease.format('new')}; os.close(file)"
+    )
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", holding], cwd=home, **pipes) as holder:
+        holder.stdout.readline()
+        script = f"cat etc/public; {sys.executable} own.py && echo leased"
+        assert output(home, "etc/key", "true", script) == "open\nleased\n"
+
+
+def test_a_share_is_neither_vetted_nor_looked_at_for_each_opening(monkeypatch):
+    lines = "1 0 8:1 / / rw - ext4 /dev/sda rw", "2 1 0:50 / /share rw - nfs4 files:/ rw"
+    monkeypatch.setattr(mounting, "mounts", lambda: list(map(mounting.Mount, lines)))
+    paths, marked, looked_at = ["/share/keys/key", "/etc/key"], set(), []
+    assert hiding._vet(paths, SimpleNamespace(extend_to=lambda path: not marked.add(path))) == {"/etc/key"}
+    assert marked == {"/", "/etc", "/etc/key"}
+    monkeypatch.setattr(hiding, "_leads_to", looked_at.append)
+    assert "/share/keys/key" in hiding.Names(paths, "/nowhere") and looked_at == ["/etc/key"]
 
 
 def test_once_roots_groups_are_used_up_a_server_runs_and_gets_no_replaced_file(home):

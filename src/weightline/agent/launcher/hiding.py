@@ -28,20 +28,8 @@ _SMALL_BYTES = 1 << 20
 _TRIES = 20
 _MOST_LINKS = 40
 _MOST_TURNS = 64
-_REMOTE_KINDS = (
-    "9p",
-    "afs",
-    "autofs",
-    "beegfs",
-    "ceph",
-    "cifs",
-    "fuse",
-    "gpfs",
-    "lustre",
-    "nfs",
-    "smb",
-    "weka",
-)
+_LOCAL_KINDS = ("bcachefs", "btrfs", "devtmpfs", "ext", "f2fs", "overlay", "ramfs", "tmpfs", "xfs", "zfs")
+"""Only kinds that begin so are vetted. On a share the keeper's opening may fail, or hold up all others."""
 _LOOK_EVERY_MS = 1000
 _IN_MOVED_TO, _IN_CREATE = 0x80, 0x100
 _DISK_DRIVERS = ("ng", "nvme", "sg")
@@ -147,11 +135,8 @@ class Names:
 
     def __init__(self, paths: list[str], spared: str) -> None:
         self._fixed = _every_path(paths, spared, table := mounting.mounts())
-        remote = [mount.point for mount in table if mount.kind.startswith(_REMOTE_KINDS)]
-        self._followed = [
-            p for p in paths if not any(_within(os.path.realpath(p), point) for point in remote)
-        ]
-        """Each may be a link, or become one. A look at a server that is down would hold up every opening."""
+        self._followed = [path for path in paths if all(_way_to(os.path.realpath(path), table).values())]
+        """Each may be a link, or become one."""
         self._turned: list[str] = []
         """Where those have led lately. A file may have been opened just before a link was turned again."""
 
@@ -223,13 +208,22 @@ def _leads_to(path: str) -> str | None:
 
 def _vet(targets: list[str], vetting: Vetting | None) -> set[str]:
     """Vets every mount on the way to these, since any folder there may be swapped. Returns those it could."""
-    vetted = set()
+    vetted, table = set(), mounting.mounts()
     for target in targets:
-        way = {target[:end] or "/" for end, each in enumerate(f"{target}/") if each == "/"} - _NEVER_FROZEN
-        # The keeper must read /proc in order to answer.
-        if vetting and not _within(target, "/proc") and all([*map(vetting.extend_to, way)]):
+        way = _way_to(target, table)
+        marked = {step for step, is_local in way.items() if is_local and vetting and vetting.extend_to(step)}
+        if vetting and marked == way.keys():
             vetted.add(target)
     return vetted
+
+
+def _way_to(path: str, table: list[Mount]) -> dict[str, bool]:
+    """This and the folders above it, and whether each lies on a local file system."""
+    way = {path[:end] or "/" for end, each in enumerate(f"{path}/") if each == "/"} - _NEVER_FROZEN
+    return {
+        step: (mount := _mount_of(step, table)) is not None and mount.kind.startswith(_LOCAL_KINDS)
+        for step in way
+    }
 
 
 def _in_view(paths: list[str], spared: str) -> list[str]:

@@ -28,7 +28,8 @@ class Vetting:
     """Made before the server's process, which calls `extend_to`. Its parent calls `answer`."""
 
     def __init__(self) -> None:
-        self._events = libc.fanotify_init(_CLOEXEC | _CLASS_CONTENT, os.O_NONBLOCK | os.O_CLOEXEC)
+        # With O_NONBLOCK, a file that somebody has a lease on would be refused instead of awaited.
+        self._events = libc.fanotify_init(_CLOEXEC | _CLASS_CONTENT, os.O_CLOEXEC)
 
     @property
     def is_possible(self) -> bool:
@@ -63,8 +64,9 @@ class Vetting:
             # A folder may be moved aside between an opening under its hidden name and this answer.
             verdict = _DENY if is_hidden or identity in refused else _ALLOW
             # Neither result matters: the opener may have been killed, and a close reports others' errors.
-            libc.write(self._events, (ctypes.c_int32 * 2)(file, verdict), 8)
+            # The close comes first, or the server could not take a lease on the file that it has just opened.
             libc.close(file)
+            libc.write(self._events, (ctypes.c_int32 * 2)(file, verdict), 8)
 
 
 def _identity(file: int) -> tuple[int, int, int] | None:
