@@ -92,6 +92,8 @@ class Machine(Data, tag="machine"):
     node: Node | None = None
     has_twin: bool | None = None
     """Whether any of those agents passes for a reboot of it. None if there is none, or 0.5.0 noted it."""
+    generation: int = 0
+    """The last in which its process ran before it got `incarnation`, or else the one in which it did."""
 
 
 class Inventory(Data, tag="inventory"):

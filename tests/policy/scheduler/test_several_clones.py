@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.support.scheduling import Fleet
 from weightline.records.commands import DeclareDead, RegisterAgent
+from weightline.records.reasons import Code
 
 
 def original() -> Fleet:
@@ -44,3 +45,30 @@ def test_a_reboot_is_let_in_unless_a_clone_has_looked_just_like_it(clones, let_i
             assert not gets_in(fleet, f"clone on {hardware}", hardware)
     fleet.silence("m0")
     assert gets_in(fleet, "second boot", "own") is let_in
+
+
+def restore(fleet: Fleet) -> None:
+    fleet.fail_over()
+    fleet.scheduler.committed(9, fleet.revision, fleet.now)
+
+
+def test_a_restore_does_not_give_the_name_back_to_a_host_that_was_replaced():
+    fleet = original()
+    first = RegisterAgent("m0", "key-m0", "first", fleet.catalog.machines["m0"].incarnation, 1, fleet.spec)
+    fleet.spec = replace(fleet.spec, host_id="another host", hardware_id="other")
+    fleet.join("m0", "second")
+    restore(fleet)
+    assert fleet.scheduler.submit(first, fleet.now).refusal.code is Code.NAME_IN_USE
+
+
+@pytest.mark.parametrize(
+    ("generation", "incarnation"), [(1, 1_000), (5, 1)], ids=["the same", "a new cluster's"]
+)
+def test_a_host_that_got_the_name_after_the_backup_keeps_it(generation, incarnation):
+    fleet = original()
+    fleet.start("a:1")
+    fleet.run(2)
+    restore(fleet)
+    spec = replace(fleet.spec, host_id="another host", hardware_id="other")
+    later = RegisterAgent("m0", "key-m0", "later", incarnation, generation, spec)
+    assert fleet.scheduler.submit(later, fleet.now).refusal is None

@@ -51,7 +51,10 @@ class Registrations:
             dead_revision = 0 if restored else known.dead_revision
             cache.write(replace(known, spec=command.spec, dead_revision=dead_revision))
             return
-        if known and not restored:
+        # A restored record may be of an earlier process, but also of one that has replaced this one.
+        if known and not (
+            restored and (command.generation, command.incarnation) >= (known.generation, known.incarnation)
+        ):
             self._check_successor(known, command.spec, taken=heard or command.incarnation > 0)
         machine = known or self._returning(command)
         # Starting from the revision keeps incarnations rising even when a name is forgotten and used again.
@@ -64,6 +67,7 @@ class Registrations:
                 machine,
                 spec=command.spec,
                 incarnation=incarnation,
+                generation=command.generation if restored else cache.generation,
                 process_id=command.process_id,
                 dead_revision=0,
                 set_aside_until=0.0,
