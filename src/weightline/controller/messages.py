@@ -44,6 +44,8 @@ class Submit(Data, tag="submit"):
     """The other calls that its caller has in progress. The leader lets more modest callers pass it."""
     keyless: bool = False
     """Its caller gave no key, so only this controller repeats it."""
+    unless_used: str = ""
+    """For a step before a call's own command: the call's key, whose use makes the step void."""
 
 
 class Decided(Data, tag="decided"):

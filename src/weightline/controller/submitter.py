@@ -34,13 +34,18 @@ class Submitter:
         self._pending: dict[int, tuple[Submit, asyncio.Future[Decided]]] = {}
         self._term = (0, 0)
 
-    async def submit(self, command: Command, key: str | None = None, backlog: int = 0) -> Outcome:
+    async def submit(
+        self, command: Command, key: str | None = None, backlog: int = 0, unless_used: str | None = None
+    ) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
         self._health.refuse_if_others_serve()
         name = ONCE_KEY_PREFIX + (key or self._rng.randbytes(12).hex())
+        call = ONCE_KEY_PREFIX + unless_used if unless_used else ""
         try:
             async with asyncio.timeout(self._health.hold_calls_s):
-                decided = await self._ask_leader(Submit(next(self._ids), name, command, backlog, not key))
+                decided = await self._ask_leader(
+                    Submit(next(self._ids), name, command, backlog, not key, call)
+                )
                 while True:
                     with suppress(WeightlineError):
                         await self._catalog.reach(decided.revision)

@@ -86,7 +86,7 @@ async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineV
         # With an unknown machine among them, nothing may change.
         for name in {*body.machines} - api.state.enrolments.keys():
             api.machine(name)
-        await api.core.submit(SetDuty(names, Duty.DRAINING), key and f"{key}/{new_id()}")
+        await api.core.submit(SetDuty(names, Duty.DRAINING), key and f"{key}/{new_id()}", unless_used=key)
 
     relying_on: tuple[str, ...] = ()
     async with final_under(api, key):

@@ -133,7 +133,7 @@ class Term:
         while True:
             self._woken.clear()
             taken = self._take_commands()
-            keys = list(dict.fromkeys(key for waiting in taken for key in _keys_of(waiting.submit)))
+            keys = list(dict.fromkeys(key for waiting in taken for key in _keys_read_for(waiting.submit)))
             used = await self._persist(partial(self._catalog.read, Request, keys)) if keys else {}
             with DECIDING.time():
                 outcomes, changes = self._decide(taken, used)
@@ -198,6 +198,8 @@ class Term:
                 return Outcome(repeated=earlier.all_start_ids, refusal=earlier.refusal, deployment=written)
             message = "this key was already used for a different request; choose a new key"
             return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
+        if submit.unless_used in used:
+            return Outcome(refusal=Reason(Code.KEY_CONFLICT, "this key was already used; choose a new key"))
         if refusal := self._refusal_for_room(submit.command, len(encoded)):
             return Outcome(refusal=refusal)
         now = self._clock.now()
@@ -305,6 +307,10 @@ def _may_be_brief(submit: Submit, now: float) -> bool:
     harmless = CreateStarts | SaveVersion | EnrolMachine | SteerPods | DescribeNodes | AllowVersions
     key = submit.key.removeprefix(ONCE_KEY_PREFIX)
     return submit.keyless or isinstance(submit.command, harmless) or is_void_by(key, now + BRIEF_S)
+
+
+def _keys_read_for(submit: Submit) -> list[str]:
+    return [*_keys_of(submit), *filter(None, [submit.unless_used])]
 
 
 def _keys_of(submit: Submit) -> list[str]:
