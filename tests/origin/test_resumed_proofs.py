@@ -40,11 +40,19 @@ async def test_the_next_try_reads_only_the_rest(broken_off):
     assert broken_off.read == [100_000]
 
 
-async def test_a_try_that_comes_late_reads_it_all(broken_off, monkeypatch):
-    late = proof.time.monotonic() + proof.RESUME_WITHIN_S
-    monkeypatch.setattr(proof, "time", SimpleNamespace(monotonic=lambda: late))
+@pytest.mark.parametrize(
+    ("pauses_s", "resumes"),
+    [([60], False), ([10] * 6, True), ([10] * 61, False)],
+    ids=["nobody has tried meanwhile", "somebody has", "for too long"],
+)
+async def test_a_try_that_comes_late_reads_it_all(broken_off, monkeypatch, pauses_s, resumes):
+    clock = [proof.time.monotonic()]
+    monkeypatch.setattr(proof, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    for pause_s in pauses_s:
+        clock[0] += pause_s
+        await broken_off.prover.look(broken_off.files)
     assert await broken_off.prover.damage_in(broken_off.files) == []
-    assert sum(broken_off.read) == 2_000_000 + len(CONTENT)
+    assert sum(broken_off.read) == (100_000 if resumes else 2_000_000 + len(CONTENT))
 
 
 async def test_an_object_that_was_written_meanwhile_is_read_from_its_beginning(broken_off, origin):

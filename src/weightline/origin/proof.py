@@ -4,8 +4,8 @@ import asyncio
 import math
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, nullcontext
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager, nullcontext
 from dataclasses import dataclass, field
 
 from weightline.origin.examiner import Examiner, Proved, Unfinished
@@ -18,12 +18,15 @@ SMALL_BYTES = 8 * 1024 * 1024
 LOOK_AGAIN_AFTER_S = 1.0
 RESUME_WITHIN_S = 600.0
 """A read that broke off goes on from there, unless no try has got further for this long."""
+NEXT_TRY_S = 15.0
+"""Once nobody tries, it counts only as long as a whole read would, or for this long."""
 
 
 @dataclass
 class _Begun:
     ranges: Proved = field(default_factory=set)
     resumes_until: float = math.inf
+    counts_until: float = math.inf
 
 
 @dataclass
@@ -69,7 +72,8 @@ class Prover:
 
     async def look(self, files: Sequence[FileEntry]) -> list[Damage]:
         """The damage that shows without reading large files. Finding none proves nothing."""
-        return await self._damage_in(files, {})
+        with self._trying(files):
+            return await self._damage_in(files, {})
 
     async def damage_in(self, files: Sequence[FileEntry]) -> list[Damage]:
         """If there is none, every file has lately been read right, and is still there just now."""
@@ -79,17 +83,36 @@ class Prover:
             return await self.look(files)
         async with lane.turn() if size > SMALL_BYTES else nullcontext():
             unread = lane.unread(files)
-            if damage := await self._read_on(files, unread):
-                return damage
+            with self._trying(files):
+                if damage := await self._read_on(files, unread):
+                    return damage
         ended_at = time.monotonic()
-        counts_s = size / REREAD_BYTES_PER_S if self._reads_age else math.inf
-        lane.counts_until |= dict.fromkeys(unread, ended_at + counts_s)
+        lane.counts_until |= dict.fromkeys(unread, ended_at + self._counts_s(files))
         return await self.look(files) if ended_at - asked_at > LOOK_AGAIN_AFTER_S else []
+
+    def _counts_s(self, files: Sequence[FileEntry]) -> float:
+        return sum(file.bytes for file in files) / REREAD_BYTES_PER_S if self._reads_age else math.inf
+
+    @contextmanager
+    def _trying(self, files: Sequence[FileEntry]) -> Iterator[None]:
+        """Drops the unfinished reads that are too old, and keeps this one for the next try."""
+        now, begun = time.monotonic(), self._begun
+        for sha256 in [
+            key for key, each in begun.items() if min(each.resumes_until, each.counts_until) <= now
+        ]:
+            del begun[sha256]
+        self._keep(files, math.inf)
+        try:
+            yield
+        finally:
+            self._keep(files, time.monotonic() + max(NEXT_TRY_S, self._counts_s(files)))
+
+    def _keep(self, files: Sequence[FileEntry], until: float) -> None:
+        for each in filter(None, (self._begun.get(file.sha256) for file in files)):
+            each.counts_until = until
 
     async def _read_on(self, files: Sequence[FileEntry], unread: set[str]) -> list[Damage]:
         now, begun = time.monotonic(), self._begun
-        for sha256 in [sha256 for sha256, each in begun.items() if each.resumes_until <= now]:
-            del begun[sha256]
         ours = {sha256: begun.setdefault(sha256, _Begun()) for sha256 in unread}
         before, until = (
             self.ranges_read(files),

@@ -36,6 +36,7 @@ BYTES_PER_WORKER = 128 * _MIB
 """Each hashing process gets at least this much, so that it is worth its start-up."""
 SPAN_BYTES = (4 * _MIB, 64 * _MIB)
 """The unit of work, of progress and of cancelling. The kernel reads ahead within one."""
+QUICK_SPAN_S = 1.0
 SCRUB_BYTES_PER_S = 200e6
 LOCK_WAIT_S = 1.0
 _FAULTS_OF_THE_FILE = (
@@ -158,7 +159,7 @@ class Pass:
         readings: dict[str, _Reading],
     ) -> None:
         with hasher() as hash_one:
-            for span in queue:
+            for span in _paced(queue) if self._from_disk else queue:
                 path, start, stop = span[:3]
                 if not self._take_turn(stop - start):
                     return
@@ -170,6 +171,19 @@ class Pass:
                 readings[path].learn(start, stop, result if isinstance(result, bytes) else None)
                 self.hashed.add(path)
                 self.done_bytes += stop - start
+
+
+def _paced(queue: Iterator[Span]) -> Iterator[Span]:
+    """Cuts spans to what takes about a second, so that a slow disk is not taken for one that hangs."""
+    most = BLOCK_BYTES
+    for path, start, end, chunk_bytes, from_disk in queue:
+        while True:
+            began_at, stop = time.monotonic(), min(start + most, end)
+            yield path, start, stop, chunk_bytes, from_disk
+            is_quick = time.monotonic() < began_at + QUICK_SPAN_S
+            most = min(4 * most, SPAN_BYTES[1]) if is_quick else max(most // 4, BLOCK_BYTES)
+            if (start := stop) == end:
+                break
 
 
 @contextmanager

@@ -28,7 +28,9 @@ _BESIDE_STARTS = ""
 """No version has this name, so no start's check takes the place of an inspection that has it in its key."""
 _MIN_TIMED_BYTES = 4 * 1024 * 1024
 _TAKING_STOCK = Reason(Code.DISK_ERROR, "the agent is still taking stock of its disk; try again")
-_STANDING_STILL = Reason(Code.DISK_ERROR, f"its disk has read nothing for {STANDSTILL_S:g} s", "slow_disk")
+_STANDING_STILL = Reason(
+    Code.DISK_ERROR, f"its disk has finished no read for {STANDSTILL_S:g} s", "slow_disk"
+)
 
 Versions = tuple[str, ...]
 """The versions of one pin, or a single version. They are inspected in one pass."""
