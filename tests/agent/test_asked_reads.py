@@ -4,6 +4,7 @@ from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import actions, events
 from weightline.records.reasons import Code
+from weightline.records.reports import Phase
 
 ASKED, BUSY = manifest_of("asked:1", a=300 * MB), manifest_of("busy:1", b=300 * MB)
 
@@ -40,3 +41,14 @@ def test_it_is_answered_once_the_disk_has_stood_still_for_a_minute_but_not_while
     scene.wait(10)
     scene.agent.tell(events.VerifyAsked(2, None))
     assert [each.refusal.cause for each in scene.agent.answers] == ["slow_disk"] * 2
+
+
+def test_a_start_does_not_wait_for_it():
+    scene = Scene(memory_bytes=1000 * MB)
+    scene.cache(ASKED)
+    scene.agent.tell(events.VerifyAsked(1, None))
+    start = scene.queue(ASKED)
+    scene.settle(lambda: scene.agent.read_chores()[1:])
+    assert (scene.phase(start), scene.agent.answers) == (Phase.PINNED, [])
+    scene.settle()
+    assert [each.checked for each in scene.agent.answers] == [("asked:1",)]

@@ -78,6 +78,17 @@ async def test_an_agent_in_new_mounts_adopts_its_own_servers(code, home, store):
                 assert not marked(processes.START_VARIABLE, start)
 
 
+@needs_root
+@pytest.mark.parametrize("own_pids", [False, True], ids=["it has moved", "a clone"])
+async def test_an_agent_with_a_copy_of_the_key_adopts_only_in_the_same_pid_namespace(home, own_pids):
+    for folder in (home, home / "disk"):
+        (folder / "credentials").mkdir()
+        (folder / "credentials/key.pem").write_text("the same key")
+    with contained_agent(REPOSITORY, home, f"mount --bind {home}/disk {home}", own_pids) as starts:
+        async with launcher(home, {}) as agent:
+            assert sorted(each.start.name for each in agent.events[0].adopted) == ([] if own_pids else starts)
+
+
 def test_a_server_of_another_store_with_the_same_path_is_no_survivor(tmp_path: Path) -> None:
     ours, theirs = tmp_path / "ours", tmp_path / "theirs"
     ours.mkdir()

@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from weightline.agent.launcher.hiding import place_of
 from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec, read_record
 from weightline.agent.launcher.launch_records import DAEMON, announced
 from weightline.common.threads import in_thread
+from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import layout
 from weightline.records.reasons import Code, WeightlineError
 
@@ -35,8 +37,13 @@ class Survivors(NamedTuple):
 
 
 def owner_of(credentials: str) -> str:
-    """Tells an agent from every other on its kernel, clones included, whatever becomes of its store."""
-    return place_of(os.path.realpath(credentials)) or credentials
+    """A digest of an agent's key, which a clone shares, and where that lies, which it does not."""
+    place = place_of(os.path.realpath(credentials)) or credentials
+    try:
+        key = Credentials(credentials).key.read_bytes()
+    except OSError:
+        key = os.fsencode(place)
+    return f"{sha256(key).hexdigest()[:16]} {place}"
 
 
 def survivors(root: Path, owner: str | None = None) -> Survivors:
@@ -139,7 +146,10 @@ def _is_neighbours(pid: int, root: Path, owner: str | None) -> bool:
         return False
     # It may still be this agent's, if another disk has been mounted where only the agent sees it.
     if its_owner := _environment(eldest, root).get(OWNER_VARIABLE):
-        return its_owner != owner
+        (its_key, _, its_place), (key, _, place) = its_owner.partition(" "), (owner or "").partition(" ")
+        if its_place == place or its_key != key:
+            return its_place != place
+    # With one key, path and PID namespace, the controllers too take two agents for one that has restarted.
     return len(_status(eldest, b"NSpid")) > len(_status("self", b"NSpid"))
 
 

@@ -263,7 +263,7 @@ class Verifier:
         if now >= self._rest_until and is_quiet:
             self._begin_next(expected, now)
         elif now >= max(self._rest_until, self._yield_until):
-            self._begin_asked(now, _BESIDE_STARTS)
+            self._begin_asked(now)
 
     def work(self) -> Iterator[CopyWork]:
         shown: dict[str, CopyWork] = {}
@@ -342,11 +342,11 @@ class Verifier:
             self._actions_due.add(AnswerVerify(verification.question, (), (), reason))
         self._verifications.clear()
 
-    def _begin_asked(self, now: float, *beside: str) -> bool:
+    def _begin_asked(self, now: float) -> bool:
         """Reads the next copy of a verification, unless one is being read."""
         pending = (self._store.listed(v) for asked in self._verifications for v in asked.pending)
         if (copy := next(filter(None, pending), None)) and not any(r.asked for r in self._running.values()):
-            self._cancel(key := (copy.version, *beside))
+            self._cancel(key := (copy.version, _BESIDE_STARTS))
             self._running[key] = self._order([copy], copy.files.values(), now, from_disk=True)
             self._running[key].asked = True
         return copy is not None
