@@ -11,6 +11,6 @@
 **Test.** `test_a_successor_that_was_refused_for_another_reason_breaks_no_budget` and the last test of `tests/kubernetes/test_budget_waits.py`.
 
 **Cost.** An agent or a controller of 0.5.0 does not pass that on, so until they are upgraded a budget and a repair wait for each other as they did in that release.
-A budget now also keeps Pods on a damaged copy whose successors cannot start for any other reason. They show `CopyDamaged`.
+The fix caused `budget_keeps_pods_on_rot_of_a_retired_version`, and missed `agent_restart_after_a_swap_breaks_the_budget`.
 
 **Scripts.** `budget_broken_for_a_successor_that_cannot_start`, also with `--small` and `--origin`.

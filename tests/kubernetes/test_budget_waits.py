@@ -17,9 +17,10 @@ from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.upkeep import Upkeep
 from weightline.kubernetes.objects import Budget, Pod
 from weightline.policy.agent import events
-from weightline.records.pods import KubernetesView, PodStarts
+from weightline.records.pods import COPY_DAMAGED, KubernetesView, PodStarts
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import Owner
+from weightline.records.reports import Phase
+from weightline.records.starts import Owner, Start, StartSpec, State
 
 
 class Site:
@@ -31,7 +32,7 @@ class Site:
             yield msgspec.convert({"spec": {"selector": {}} | form, "status": status}, Budget)
 
         self.clock, self.connection = Mock(), AsyncMock()
-        self.clock.monotonic.return_value = 0
+        self.clock.monotonic.return_value, self.wrong_bytes = 0, {}
         monkeypatch.setattr(evictions, "time", self.clock)
         kube, calls = self.connection.client, Mock()
         kube.list, kube.get.return_value.spec.replicas = listing, scale
@@ -51,6 +52,7 @@ class Site:
     async def deletes(self, at: float = 0, **awaiting_repair: str) -> bool:
         damaged, unsound = tuple(Owner("ns", name, name) for name in "ab"), dict.fromkeys("ab", ("m:1",))
         view = KubernetesView({}, {}, (), (), damaged, {}, unsound=unsound, awaiting_repair=awaiting_repair)
+        view = msgspec.structs.replace(view, wrong_bytes=self.wrong_bytes)
         for now in (at, at + evictions.CIRCLE_S):
             self.clock.monotonic.return_value = now
             await self.evictions.evict(view)
@@ -79,6 +81,15 @@ async def test_a_successor_that_was_refused_for_another_reason_breaks_no_budget(
     assert not await site.deletes()
     assert not await site.deletes(c="another-node")
     assert await site.deletes(c="m0")
+
+
+async def test_a_budget_does_not_keep_pods_on_wrong_bytes_for_a_successor_that_is_refused(monkeypatch):
+    site = Site(monkeypatch, {"maxUnavailable": 1}, 3, 2, 3)
+    site.add("c", "Pending")
+    site.wrong_bytes = {"m0": ("other:1",), "m1": ("m:1",)}
+    assert not await site.deletes()
+    site.wrong_bytes = {"m0": ("m:1",)}
+    assert await site.deletes()
 
 
 @pytest.mark.parametrize("other", [{"mounts": False}, {"deletionTimestamp": "soon"}])
@@ -131,3 +142,19 @@ def test_the_agent_reports_only_the_pods_that_wait_for_others_to_leave_a_damaged
     assert scene.report.awaiting_repair == ("new",)
     scene.agent.tell(events.VolumeReleased("new/0"))
     assert scene.report.awaiting_repair == ()
+    assert scene.report.wrong_bytes == (A.version,)
+
+
+def test_a_pod_whose_mount_is_on_another_disk_is_in_nobodys_way_after_a_restart() -> None:
+    scene = Scene()
+    scene.starts["old"] = start = Start(
+        "old", StartSpec(A.version, machine="m0"), State.RUNNING, 0, "m0", 1, owner=Owner("ns", "old", "old")
+    )
+    scene.agent.tell(events.PodsFound((events.PodPin(start, ("old/0",)),), frozenset()))
+    scene.settle()
+    scene.crash()
+    scene.settle()
+    ask(scene, "new", A)
+    name = commit_claim(scene)
+    assert (scene.report.awaiting_repair, scene.report.wrong_bytes) == ((), ())
+    assert (scene.phase(name), scene.holding("old").reason.cause) == (Phase.PINNED, COPY_DAMAGED)

@@ -128,7 +128,8 @@ class KubernetesView(View):
     `unsound` has, by the UID of each damaged Pod, those of its versions of which its node has no sound copy.
     `damaged_on` has the machine that reports each of them, `roomless` that of each Pod that waits for disk
     room, and `awaiting_repair` that of each Pod that waits for them to leave, all by UID.
-    `with_gpus` lists the UIDs of the Pods on nodes whose starts count GPUs.
+    `with_gpus` lists the UIDs of the Pods on nodes whose starts count GPUs. `wrong_bytes` has, by machine,
+    the versions whose copies are known to be wrong, and not merely missing from its store.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -144,3 +145,4 @@ class KubernetesView(View):
     damaged_on: dict[str, str | None] = {}
     awaiting_repair: dict[str, str] = {}
     with_gpus: tuple[str, ...] = ()
+    wrong_bytes: dict[str, tuple[str, ...]] = {}

@@ -96,6 +96,8 @@ class Report(Data, tag="report"):
     """The UIDs of the Pods that wait here, and whose last start failed for lack of disk room."""
     awaiting_repair: tuple[str, ...] = ()
     """The same for those whose last start failed because other Pods still use a damaged copy."""
+    wrong_bytes: tuple[str, ...] = ()
+    """The versions that its Pods use although their copies are known to differ from their manifests."""
 
 
 class Presence(StrEnum):

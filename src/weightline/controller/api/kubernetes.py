@@ -64,6 +64,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         damaged_on={owner.uid: starts[owner.uid].machine for owner in damaged},
         awaiting_repair={uid: report.machine for report in reports for uid in report.awaiting_repair},
         with_gpus=tuple(uid for uid, start in starts.items() if start.spec.gpus and not is_steered(start)),
+        wrong_bytes={report.machine: report.wrong_bytes for report in reports if report.wrong_bytes},
     )
 
 

@@ -165,15 +165,17 @@ class Evictions:
     async def _successors(self, repairs: set[Repair], view: KubernetesView) -> dict[str, set[Repair]]:
         """The Pods that have yet to mount a damaged version on its node, and can start nowhere else.
 
-        Only those that were turned down for the damage count. Nobody's leaving would help the others.
+        Nobody's leaving would help one that was refused for another reason. So that one counts only where
+        the bytes are known to be wrong, and no server is better than one that reads them.
         """
         needing: dict[str, set[Repair]] = {}
         for uid, pod in self._pods.items():
             if _phase(pod) == "Pending" and uid not in view.unsound and len(needing) < MAX_PODS_A_CALL:
-                machine = view.awaiting_repair.get(uid) if pod.spec.nodeName else self._refused_by(uid)
-                if pod.spec.nodeName and not self._is_on(uid, machine):
-                    continue
-                if awaited := repairs & {(machine, version) for version in _versions(pod)}:
+                machine = machine_name(pod.spec.nodeName) if pod.spec.nodeName else self._refused_by(uid)
+                versions = _versions(pod)
+                if pod.spec.nodeName and view.awaiting_repair.get(uid) != machine:
+                    versions &= set(view.wrong_bytes.get(machine or "", ()))
+                if awaited := repairs & {(machine, version) for version in versions}:
                     needing[uid] = awaited
         # If the copy is only missing, they can fetch it.
         return {uid: needing[uid] for uid in await self._without_a_start(list(needing))}

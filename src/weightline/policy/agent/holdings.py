@@ -21,6 +21,7 @@ from weightline.policy.agent.actions import (
 )
 from weightline.policy.agent.events import Booted, LaunchPrepared, ServerExited, ServerLaunched, ServerTrouble
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
+from weightline.policy.agent.layout import copy_path
 from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.pods import Pods
 from weightline.records.orders import Orders
@@ -60,6 +61,15 @@ class Holdings:
     def recorded(self) -> dict[str, None]:
         """The versions of earlier agents' pins, until the first orders say which of those still hold."""
         return {version: None for pin in self._pins_before for version in pin.spec.versions}
+
+    def pinned_among(self, folders: Collection[str]) -> dict[str, None]:
+        """The versions whose places in a store with these folders must stay as they are.
+
+        A server reads by path, but a Pod has the folder itself, which may be on a disk that was replaced.
+        """
+        servers = (hold for hold in self.holds.values() if hold.phase in PINNING and not hold.start.owner)
+        by_path, present = {v for hold in servers for v in hold.pin.versions}, set(folders)
+        return {v: None for v in self.pinned() if v in by_path or copy_path(v) in present} | self.recorded()
 
     def boot(self, booted: Booted, now: float) -> None:
         self._ended_before, self._pins_before = booted.ended, booted.pins

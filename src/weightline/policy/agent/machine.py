@@ -125,6 +125,7 @@ class AgentState:
             remains=self._remains,
             roomless=self.holdings.pods.roomless(),
             awaiting_repair=self.holdings.pods.awaiting_repair(),
+            wrong_bytes=self.holdings.pods.using(self.store.damage.versions),
         )
         if report != self._sent_report:
             self._sent_report = report
@@ -190,7 +191,7 @@ class AgentState:
             case events.Inspected() | events.InspectionFailed() if self._container_checks.owns(event.job):
                 self._container_checks.looked(event, self.store.listed, now)
             case events.DiskScanned():
-                self.store.surveyed(event, self.holdings.pinned() | self.holdings.recorded(), now)
+                self.store.surveyed(event, self.holdings.pinned_among(event.folders), now)
             case events.DiskDone():
                 self.store.damage.answered(event.job, now)
                 self.store.disk_done(event)

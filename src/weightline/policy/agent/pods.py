@@ -91,6 +91,10 @@ class Pods:
     def awaiting_repair(self) -> tuple[str, ...]:
         return tuple(uid for uid, reason in self._setbacks() if reason.cause == AWAITS_REPAIR)
 
+    def using(self, versions: Iterable[str]) -> tuple[str, ...]:
+        """Those of these versions that some Pod has been granted."""
+        return tuple(v for v in sorted(versions) if any(v in pod.spec.versions for pod in self.granted()))
+
     def is_granted(self, target: str) -> bool:
         return any(pod.granted and target not in pod.asking for pod in self._with_target(target))
 
