@@ -141,6 +141,13 @@ def test_a_share_is_neither_vetted_nor_looked_at_for_each_opening(monkeypatch):
     assert "/share/keys/key" in hiding.Names(paths, "/nowhere") and looked_at == ["/etc/key"]
 
 
+def test_a_link_that_goes_while_it_is_followed_ends_no_vetting(home, monkeypatch):
+    names, readlink = hiding.Names([link := f"{home}/link"], "/nowhere"), os.readlink
+    os.symlink("etc", link)
+    monkeypatch.setattr(os, "readlink", lambda path: (path == link and os.unlink(link)) or readlink(path))
+    assert link in names and f"{home}/other" not in names
+
+
 def test_once_roots_groups_are_used_up_a_server_runs_and_gets_no_replaced_file(home):
     change = "echo secret > draft; mv draft etc/key"
     assert output(home, "etc/key", change, "cat etc/key etc/public", groups="used up") == "open\n"

@@ -142,7 +142,11 @@ class Names:
 
     def __contains__(self, path: object) -> bool:
         known = {None, *self._fixed, *self._turned}
-        for target in (os.path.realpath(each) for each in self._followed if _leads_to(each) not in known):
+        for followed in (each for each in self._followed if _leads_to(each) not in known):
+            try:
+                target = os.path.realpath(followed)
+            except OSError:
+                continue  # A link has gone while it was being read.
             if target not in known:
                 self._turned = [*self._turned[-_MOST_TURNS:], target]
         return any(_within(str(path), name) for name in (*self._fixed, *self._turned))
