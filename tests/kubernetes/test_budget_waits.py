@@ -14,11 +14,12 @@ from tests.support.kubernetes import pod_spec
 from weightline.kubernetes.gate import evictions
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.settings import Settings
+from weightline.kubernetes.gate.steering import Steering
 from weightline.kubernetes.gate.upkeep import Upkeep
 from weightline.kubernetes.objects import Budget, Pod
 from weightline.policy.agent import events
 from weightline.records.pods import COPY_DAMAGED, KubernetesView, PodStarts
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Phase
 from weightline.records.starts import Owner, Start, StartSpec, State
 
@@ -38,7 +39,8 @@ class Site:
         kube.list, kube.get.return_value.spec.replicas = listing, scale
         kube.create.side_effect = ApiError(status=Status(code=429, message="its budget refuses"))
         calls.progress.return_value = PodStarts({}, {})
-        self.evictions = evictions.Evictions(self.connection, calls, lambda _: None)
+        self.steering = Steering(self.connection, calls, Cluster(), Settings)
+        self.evictions = evictions.Evictions(self.connection, calls, lambda _: None, self.steering.is_barred)
         for name in "ab":
             self.add(name, "Running", ready=True)
 
@@ -90,6 +92,20 @@ async def test_a_budget_does_not_keep_pods_on_wrong_bytes_for_a_successor_that_i
     assert not await site.deletes()
     site.wrong_bytes = {"m0": ("m:1",)}
     assert await site.deletes()
+
+
+@pytest.mark.parametrize("code", [Code.VERSION_RETIRED, Code.FORBIDDEN, Code.CATALOG_UNAVAILABLE])
+async def test_nor_for_a_gated_successor_that_may_run_nowhere(monkeypatch, code):
+    site = Site(monkeypatch, {"maxUnavailable": 1}, 3, 2, 3)
+    about = {"name": "c", "uid": "c", "namespace": "ns"}
+    gated = msgspec.convert({"metadata": about, "spec": pod_spec("m:1"), "status": {"phase": "Pending"}}, Pod)
+    for follower in (site.evictions, site.steering):
+        follower.set_pod(gated)
+    refused = Mock(state=State.REFUSED, machine=None, reason=Reason(code, "no"))
+    site.steering._take(list(site.steering._gated.values()), PodStarts({"c": refused}, {}))
+    assert not await site.deletes()
+    site.wrong_bytes = {"m0": ("m:1",)}
+    assert await site.deletes() == (code is not Code.CATALOG_UNAVAILABLE)
 
 
 @pytest.mark.parametrize("other", [{"mounts": False}, {"deletionTimestamp": "soon"}])

@@ -42,11 +42,16 @@ log = logging.getLogger(__name__)
 class Evictions:
     """Evicts within disruption budgets, unless a budget and the repair wait for each other.
 
-    `refused_by` gives, for the UID of a gated Pod, the machine that last turned it down for a damaged copy.
+    `refused_by` gives, for the UID of a gated Pod, the machine that last turned it down for a damaged copy,
+    and `is_barred` whether it may run on none.
     """
 
     def __init__(
-        self, connection: Connection, calls: KubernetesCalls, refused_by: Callable[[str], str | None]
+        self,
+        connection: Connection,
+        calls: KubernetesCalls,
+        refused_by: Callable[[str], str | None],
+        is_barred: Callable[[str], bool] = lambda _: False,
     ) -> None:
         self.notices: dict[Owner, Notice] = {}
         """For the Pods whose eviction was last refused."""
@@ -54,6 +59,7 @@ class Evictions:
         self._kube: AsyncClient = connection.client
         self._calls = calls
         self._refused_by = refused_by
+        self._is_barred = is_barred
         self._circling_since: dict[str, float] = {}
         self._roomless_since: dict[str, float] = {}
         self._pods: dict[str, Pod] = {}
@@ -169,13 +175,19 @@ class Evictions:
         the bytes are known to be wrong, and no server is better than one that reads them.
         """
         needing: dict[str, set[Repair]] = {}
+        wrong = {(machine, version) for machine, versions in view.wrong_bytes.items() for version in versions}
         for uid, pod in self._pods.items():
             if _phase(pod) == "Pending" and uid not in view.unsound and len(needing) < MAX_PODS_A_CALL:
                 machine = machine_name(pod.spec.nodeName) if pod.spec.nodeName else self._refused_by(uid)
                 versions = _versions(pod)
+                awaited = repairs & {(machine, version) for version in versions}
                 if pod.spec.nodeName and view.awaiting_repair.get(uid) != machine:
-                    versions &= set(view.wrong_bytes.get(machine or "", ()))
-                if awaited := repairs & {(machine, version) for version in versions}:
+                    awaited &= wrong
+                elif self._is_barred(uid):
+                    awaited = {
+                        (holder, version) for holder, version in repairs & wrong if version in versions
+                    }
+                if awaited:
                     needing[uid] = awaited
         # If the copy is only missing, they can fetch it.
         return {uid: needing[uid] for uid in await self._without_a_start(list(needing))}

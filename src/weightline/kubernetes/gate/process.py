@@ -43,7 +43,9 @@ class GateController:
         self._cluster = Cluster()
         self._steering = Steering(connection, self._calls, self._cluster, lambda: self._settings)
         self._cluster.on_gpus_freed = self._steering.free_gpus_of
-        self._evictions = Evictions(connection, self._calls, self._steering.refused_by)
+        self._evictions = Evictions(
+            connection, self._calls, self._steering.refused_by, self._steering.is_barred
+        )
         self._enrolment = Enrolment(kube, self._calls, self._cluster, self._settings.node_account)
 
     async def run(self) -> None:

@@ -37,6 +37,7 @@ PREFERRED_HOLDERS = 32
 URGENT_PATCHES = 48
 PROGRESS_PATCHES = 4
 """How many of each may be under way. They are apart so that a burst's progress holds up no Pod."""
+_BARRED = (Code.VERSION_RETIRED, Code.FORBIDDEN)
 
 log = logging.getLogger(__name__)
 
@@ -59,6 +60,8 @@ class _Gated:
     """Why the API server last refused to lift the gate. The condition shows this instead of the verdict."""
     refused_by: str | None = None
     """The machine that turned down its latest start to end, if that was for a damaged copy."""
+    barred: bool = False
+    """Whether its latest start was refused because no machine may run it."""
 
     @property
     def lifted(self) -> bool:
@@ -142,6 +145,9 @@ class Steering:
 
     def refused_by(self, uid: str) -> str | None:
         return self._gated[uid].refused_by if uid in self._gated else None
+
+    def is_barred(self, uid: str) -> bool:
+        return uid in self._gated and self._gated[uid].barred
 
     def notices(self) -> dict[Owner, Notice]:
         """What each gated Pod waits for."""
@@ -244,6 +250,7 @@ class Steering:
                 if start.state in ENDED_STATES:
                     failed = start.reason and start.reason.cause == AWAITS_REPAIR
                     gated.refused_by = start.machine if failed else None
+                gated.barred = start.reason is not None and start.reason.code in _BARRED
                 gated.verdict = verdicts.verdict_on(start, lead_s)
                 gated.holders = answer.holders.get(start.version, ())
                 if gated.verdict.machine:
