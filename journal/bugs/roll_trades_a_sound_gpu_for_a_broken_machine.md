@@ -8,8 +8,8 @@ A waiting deployment took the freed GPU. The first stayed at one replica of two,
 **Cause.** A roll claims the room that it frees only if it has none elsewhere, and the broken machine counts as room.
 
 **Tried and dropped.** Keeping the freed room for the good release until a new replica has served. All 18 variants of the test still failed. In the one that was traced, the rival took the broken
-machine during each drain, so the roll stopped one replica after another for room that was gone by then. A fix would have to reserve that room too, closing two machines to others for a whole load in
-sound rolls as well. It would still not cover a machine that ends servers after the roll has relied on them.
+machine during each drain, so the roll stopped one replica after another for room that was gone by then. That is [fixed now](roll_stops_replicas_for_room_that_it_never_gets.md), but the attempt was not repeated.
+It closes the freed machine to others for a whole load, in sound rolls as well. It would still not cover a machine that ends servers after the roll has relied on them.
 
 **Test.** `tests/policy/scheduler/test_room_on_broken_machines.py`, as an expected failure.
 

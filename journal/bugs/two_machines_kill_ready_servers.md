@@ -11,10 +11,10 @@ And a count that was raised during a trial got no replica for 20 s, the length o
 as short as before, the good release must be started at that moment in both cases. So a good release cannot be spared the rollback. But the rollback can be taken back.
 
 **Fix.** The good release makes up the count during any trial. If the servers had been ready, it also replaces the new release's other replicas, as in a drain.
-It is tried on each machine where they ended, one after another. If it outlasts them on one, the halt is final. If it ends on all, the roll goes on, and tries those machines last.
+It is tried on each machine where they ended, the quickest first. If it outlasts them on one, the halt is final. If it ends on all, the roll goes on, and tries those machines last.
 With one machine under suspicion no halt shows meanwhile. With several, `halted` shows as early as before, with the cause `on_trial`.
 
-**Measured.** 852 runs of the scheduler with scripted agents, before the last two corrections below: 1 to 8 replicas, three limits, servers that last 1, 8 or 50 s and load for 2 or 20 s.
+**Measured.** 852 runs of the scheduler with scripted agents, before and after: 1 to 8 replicas, three limits, servers that last 1, 8 or 50 s and load for 2 or 20 s.
 
 | Case | Runs | Before | After |
 |---|---|---|---|
@@ -26,6 +26,8 @@ On the real cluster, the first case now ends with the new release on two sound m
 
 **Tried and corrected.** Timing servers only within a leader's term made a trial too short after a failover, and endless with frequent ones, so trials also read the start's time stamp.
 Showing `halted` only at the verdict failed the script `small_deployment_never_rolls_back`, since the old release served with no word of a rollback.
+
+On 2 of 2,000 seeds of `--small-rolls`, the verdict then took over 100 s, because each trial took the longest life that had been seen. Each machine now has its own time, and the shortest goes first.
 
 **Still open.** With several broken machines the old release serves, and `halted` shows, until the trial ends; an expected failure shows that. The halt is still final if the good release had
 itself replaced another less than ten minutes before, since it may be bad too, or if the deployment had halted already. The trial of a halted deployment still holds a higher count up.

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.policy.scheduler.test_small_deployments import change, chat, deployed
+from tests.simulation.small_rolls import simulate_small_roll
 from tests.support.scheduling import Fleet
 from weightline.records import commands
 from weightline.records.machines import Duty
@@ -164,3 +165,26 @@ def test_a_moment_of_silence_does_not_make_the_halt_of_a_good_release_final():
         fleet.restore(machine)
     fleet.run(200)
     assert not chat(fleet).needs_operator and len(fleet.running("a:2")) == 2
+
+
+def test_a_release_that_has_been_cleared_is_no_crash_loop():
+    fleet, machines = rolled(5, 2, gpus=2)
+    end_servers(fleet, dict.fromkeys(machines[:2], 6))
+    fleet.run(120)
+    assert (len(fleet.running("a:2")), chat(fleet).reason) == (2, None)
+    fleet.breaks = lambda start: start.spec.version == "a:3"
+    change(fleet, version="a:3")
+    fleet.run(60)
+    assert (chat(fleet).halted, len(fleet.running("a:2"))) == (True, 2)
+
+
+def test_a_queued_replica_does_not_move_to_a_machine_that_took_the_blame():
+    fleet, machines = rolled(5, 2, gpus=2)
+    end_servers(fleet, dict.fromkeys(machines[:2], 6))
+    fleet.run(120)
+    assert set(fleet.scheduler._deployments.shunned_by(fleet.running()[0])) == set(machines[:2])
+
+
+@pytest.mark.parametrize("seed", [1618, 1813])
+def test_the_machine_that_can_give_a_verdict_soonest_is_tried_first(seed):
+    assert simulate_small_roll(seed)["halts"]

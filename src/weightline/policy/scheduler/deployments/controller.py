@@ -73,9 +73,11 @@ class Deployments:
         desired.refuse_if_needed(self._cache, version)
 
     def shunned_by(self, start: Start) -> list[str]:
-        """The replica of a trial must not move to a better machine, where it would show nothing."""
+        """A trial's replica would show nothing elsewhere, and no other should move to an unsound machine."""
         known = self._cache.state.deployments.get(start.deployment or "")
-        return list(self._cache.state.machines) if known and trial.is_on_trial(known, start) else []
+        if known is None:
+            return []
+        return list(self._cache.state.machines if trial.is_on_trial(known, start) else known.unsound)
 
     def touch_machine(self, machine: str) -> None:
         for start in self._cache.state.starts_on[machine].values():

@@ -66,6 +66,8 @@ class Rollout:
 
     def advance(self, deployment: Deployment) -> Deployment:
         """Makes one pass, and returns the deployment's record as it should now be."""
+        if self._deployment.trial and not deployment.trial and deployment.unsound:
+            self.failures.reason = None  # The machines have taken the blame.
         context, self._deployment = self._context, deployment
         census = self._census = Census(
             deployment, self.running_since, self._cache, context.liveness, context.health
@@ -330,6 +332,7 @@ class Rollout:
         if refusal is None and budget > 0 and not self._is_under_way() and census.serving_old:
             # Only `max_surge` is in the way, so stopping any replica lets a new one start elsewhere.
             self._stop(self._serving_old_by_spread(census.available - 1)[0], census.old)
+            self._room.reserve(self.target)
 
     def _clear_serving(self, budget: int) -> int:
         """Begins with those that crowd a machine or rack, and waits for them to get the new version."""

@@ -65,6 +65,12 @@ class Room:
         if start.machine and not is_claimed and gpus_of(start) >= (self._deployment.target.gpus or 0):
             self._claims.give_back(self._name, start.machine)
 
+    def reserve(self, spec: StartSpec) -> None:
+        """Claims the free room for which a replica was stopped. It is kept only if there is no other."""
+        spot = self._context.starts.find_spot(spec, deployment=self._name)
+        if not isinstance(spot, Reason):
+            self._claims.give_back(self._name, spot.machine)
+
     def collect(self) -> None:
         """Makes the room due that has come free since the last pass."""
         for machine, claim in self._claims.of(self._name).items():

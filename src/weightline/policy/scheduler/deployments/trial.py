@@ -7,6 +7,8 @@ If the servers had been ready, that takes as long as they lasted, and is done on
 So the good release takes over meanwhile, as in a rollback, and only the verdict waits.
 """
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
@@ -96,7 +98,7 @@ def conduct(
         return _acquitted(deployment)
     is_out = is_gone or has_moved or context.liveness.is_silent(trial.machine)
     if machine is None or machine.set_aside_until or is_out:
-        after = _at_next_machine(deployment, trial)
+        after = _at_next_machine(deployment, trial, {})
         return conduct(context, after, after.trial, running_since) if after.trial else after
     if not _can_afford(deployment, trial.lasts_s):
         return rolled_back(deployment)
@@ -129,21 +131,22 @@ def conduct(
     return deployment if waits else rolled_back(deployment)
 
 
-def _at_next_machine(deployment: Deployment, trial: Trial, longest_s: float = 0.0) -> Deployment:
+def _at_next_machine(deployment: Deployment, trial: Trial, trials_s: Mapping[str, float]) -> Deployment:
     """One broken machine must not bring back a release that also ends on sound ones."""
     rest = {name: count for name, count in deployment.failed_on.items() if name != trial.machine}
     if not (trial.lasts_s and rest):
         return _acquitted(deployment)
-    trial = replace(trial, machine=min(rest), replica=None, lasts_s=max(trial.lasts_s, longest_s))
+    lasts_s, machine = min((trials_s.get(name, trial.lasts_s), name) for name in rest)
+    trial = replace(trial, machine=machine, replica=None, lasts_s=lasts_s)
     return replace(deployment, failed_on=rest, trial=trial)
 
 
 def machine_failed(
-    context: Context, deployment: Deployment, trial: Trial, tried: Start, longest_s: float
+    context: Context, deployment: Deployment, trial: Trial, tried: Start, trials_s: Mapping[str, float]
 ) -> Deployment:
     """The deployment after the good release has failed there too. It may be failing everywhere.
 
-    `longest_s` is the longest trial that any of the release's failures has called for.
+    `trials_s` says how long it must run on each other machine, as far as this leader has seen.
     """
     if (
         tried.machine
@@ -161,7 +164,7 @@ def machine_failed(
         set_aside(context.cache, tried.machine)
     if trial.lasts_s and trial.machine not in deployment.unsound:
         deployment = replace(deployment, unsound=(*deployment.unsound, trial.machine)[-MACHINES_REMEMBERED:])
-    return _at_next_machine(deployment, trial, longest_s)
+    return _at_next_machine(deployment, trial, trials_s)
 
 
 def _has_only_failed(context: Context, deployment: Deployment, machine: str) -> bool:
