@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -13,6 +13,7 @@ from aetcd import rpc
 from tests.catalog.test_resumption import leave_a_quorum
 from tests.catalog.test_rotten_keys import is_compacted
 from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
+from weightline.etcd.client import UnavailableError
 from weightline.etcd.supervisor import member, wal
 from weightline.etcd.supervisor.upkeep import Limits
 
@@ -82,6 +83,18 @@ async def test_a_file_that_only_claims_entries_to_come_is_corrected(tmp_path: Pa
         await assert_one_catalog(replicas, {"last"})
 
 
+async def make_leader(replicas: Replicas, name: str) -> None:
+    heir = replicas.catalogs[name].replica
+    await until(lambda: all(state == "voting" for state in heir.states().values()))
+    request = rpc.MoveLeaderRequest(targetID=heir.describe().member_id)
+    async with asyncio.timeout(60):
+        while (leader := replicas.raft_leader()) != name:
+            with suppress(UnavailableError, KeyError):
+                etcd = replicas.catalogs[leader].connection()
+                await etcd.call(etcd.maintenance.MoveLeader, request)
+            await asyncio.sleep(0.2)
+
+
 async def compacted(replicas: Replicas) -> None:
     """Also past a snapshot, so that a member which joins is sent the leader's file."""
     revision = await replicas.write(note("old"))
@@ -135,3 +148,8 @@ async def test_a_leaders_file_that_no_learner_can_open_keeps_nobody_out(
         replicas.start(follower)
         await replicas.settled()
         assert await replicas.notes(follower) == {"old"}
+        if not leader_sees_it:
+            await make_leader(replicas, leader)
+            await replicas.kill(follower)
+            replicas.start(follower)
+            await replicas.settled()

@@ -75,8 +75,9 @@ class MemberSupervisor:
         self._resumed = resumed
         self._replaced_fences = replaced_fences
         self._checked_for: dict[str, str] = {}
-        """The run of each replica that it last invited after checking every value."""
-        self._has_handed_over = False
+        """The run of each replica that it last invited after checking every value, until that votes."""
+        self._gave_way_for: set[str] = set()
+        """The replicas for which it has handed over etcd's lead, and that have not voted since."""
         self.trusted = not self._unchecked
         """Whether its copy may be read. A record whose key is damaged would seem not to exist."""
         self.differs = False
@@ -235,11 +236,11 @@ class MemberSupervisor:
             return None
         if status.leader != own_id:
             rejoin.update(lead=None)
-        sight = (
-            status.leader,
-            status.raftTerm,
-            {n: news.gist for n, news in rejoin.recent(monotonic()).items()},
-        )
+        heard = rejoin.recent(monotonic())
+        for name in (name for name, news in heard.items() if news.phase == ReplicaPhase.VOTING):
+            self._gave_way_for.discard(name)
+            self._checked_for.pop(name, None)
+        sight = status.leader, status.raftTerm, {name: news.gist for name, news in heard.items()}
         if sight == self._sight and monotonic() < self._rest_until:
             return None
         self._sight, self._rest_until = sight, 0.0
@@ -322,17 +323,18 @@ class MemberSupervisor:
     async def _hand_over_if_suspect(self, heard: dict[str, ReplicaNews]) -> bool:
         """Some damage shows only to a member that opens the file, so another voter must give its copy.
 
-        It does so only once, since the cause may lie with the learner.
+        It does so only once until that learner votes, since the cause may lie with the learner.
         """
-        failed = any(
-            news.got_damage and self._checked_for.get(name, news.run_id) != news.run_id
+        failed = {
+            name
             for name, news in heard.items()
-        )
-        if not failed or self._has_handed_over or not (heir := self._heir(heard)):
+            if news.got_damage and self._checked_for.get(name, news.run_id) != news.run_id
+        }
+        if failed <= self._gave_way_for or not (heir := self._heir(heard)):
             return False
         log.warning("a learner failed on this replica's checked copy, so etcd's lead goes to %x", heir)
         await self._hand_over(heir)
-        self._has_handed_over = True
+        self._gave_way_for |= failed
         return True
 
     def _heir(self, heard: dict[str, ReplicaNews]) -> int:
