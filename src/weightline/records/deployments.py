@@ -115,6 +115,11 @@ class Deployment(Data, tag="deployment"):
         return self.halted or bool(reason and reason.cause in (UNPLACEABLE, ON_TRIAL))
 
     @property
+    def is_taken_over(self) -> bool:
+        """Whether the good release replaces all replicas until a trial ends."""
+        return self.trial is not None and self.trial.lasts_s > 0 and not self.halted
+
+    @property
     def is_suspended(self) -> bool:
         """Whether it shows as rolled back, unless its trial clears it."""
         return self.trial is not None and self.trial.suspends

@@ -1,10 +1,12 @@
 """While a trial shows whether machines or the release end ready servers, the good release takes over."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.policy.scheduler.test_small_deployments import change, chat, deployed
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.support.scheduling import Fleet
+from weightline.policy.scheduler.faulty import set_aside
 from weightline.records import commands
 from weightline.records.machines import Duty
 from weightline.records.starts import State
@@ -188,3 +190,61 @@ def test_a_queued_replica_does_not_move_to_a_machine_that_took_the_blame():
 @pytest.mark.parametrize("seed", [1618, 1813])
 def test_the_machine_that_can_give_a_verdict_soonest_is_tried_first(seed):
     assert simulate_small_roll(seed)["halts"]
+
+
+def suspended(machines: int, replicas: int, broken: bool) -> tuple[Fleet, list[str]]:
+    """Servers end after 30 s, and the good release has just come to serve."""
+    fleet, names = rolled(machines, replicas, gpus=1)
+    end_servers(fleet, dict.fromkeys(names[:replicas] if broken else (), 30), 1e9 if broken else 30)
+    while not chat(fleet).needs_operator:
+        fleet.run(0.25)
+    fleet.run(LOAD_S + 5)
+    return fleet, names
+
+
+@pytest.mark.parametrize("event", ["retire", "set aside"])
+def test_no_other_news_lifts_a_halt_that_has_been_shown(event):
+    fleet, machines = suspended(9, 2, broken=False)
+    if event == "retire":
+        fleet.submit(commands.RetireVersion("a:1", force=True))
+    for machine in machines[:2] if event == "set aside" else ():
+        set_aside(fleet.scheduler._cache, machine)
+    fleet.run(20)
+    assert chat(fleet).needs_operator and len(fleet.running("a:1")) == 2
+
+
+def test_a_trial_leaves_idle_gpus_to_others():
+    fleet, _ = suspended(4, 3, broken=False)
+    started = fleet.start("other:1")
+    assert chat(fleet).trial and not chat(fleet).room_due and started[0].state is not State.REFUSED
+
+
+def test_time_in_which_nobody_heard_from_the_replica_is_no_proof():
+    fleet, machines = suspended(6, 2, broken=True)
+    fleet.silence(*machines[:2])
+    fleet.run(60)
+    for machine in machines[:2]:
+        fleet.restore(machine)
+    fleet.commit()
+    assert not chat(fleet).halted
+
+
+def test_a_machines_latest_server_sets_the_length_of_its_trial():
+    fleet = deployed(5, 2, gpus=2, max_surge=2, drain_s=0)
+    machines = [start.machine for start in fleet.running()]
+    fleet.submit(commands.SetDuty(tuple(fleet.catalog.machines.keys() - machines), Duty.CORDONED))
+    change(fleet, version="a:2")
+    fleet.breaks = lambda start: start.spec.version == "a:2" and fleet.age_s(start) > 4
+    fleet.run(6)
+    fleet.breaks = lambda start: fleet.age_s(start) > 30 + 2 * machines.index(start.machine)
+    fleet.run(90)
+    assert not chat(fleet).halted
+
+
+@pytest.mark.xfail(strict=True, reason="old_leader_lifts_a_shown_halt: 0.5.0 drops the trial")
+def test_a_shown_halt_outlasts_a_leader_that_drops_new_fields():
+    fleet, _ = suspended(4, 2, broken=False)
+    fleet.catalog.apply(replace(chat(fleet), trial=None, rollback=None, failed_on={}))
+    fleet.fail_over()
+    fleet.run(25)
+    assert not fleet.running("a:2")

@@ -109,8 +109,7 @@ class Census:
     def is_doubted(self, start: Start) -> bool:
         """Whether it is of a release that may end at any time, and that a trial has yet to judge."""
         deployment = self._deployment
-        takes_over = deployment.trial is not None and deployment.trial.lasts_s > 0 and not deployment.halted
-        return takes_over and start.spec == deployment.target and not self.is_spared(start)
+        return deployment.is_taken_over and start.spec == deployment.target and not self.is_spared(start)
 
     def is_awaited(self, start: Start) -> bool:
         """Whether its machine is not silent, but has yet to report to this scheduler."""

@@ -63,8 +63,8 @@ class Failures:
         self.reason = deployment.reason if failing and not deployment.is_suspended else None
         """The latest failure, while it still matters."""
         self._crashed_s = cache.working_s
-        self._shortest_trial_s: dict[str, float] = {}
-        """By machine, of the servers that had been ready."""
+        self._trials_s: dict[str, float] = {}
+        """By machine, for its latest server that had been ready."""
         self._rounds_s: deque[float] = deque(maxlen=ROUNDS_TO_SAY_SO)
         """When the latest rounds of failures began."""
 
@@ -77,9 +77,7 @@ class Failures:
         if deployment.trial and trial.is_on_trial(deployment, start):
             if reason.code not in (*_SERVER_FAULTS, Code.DISK_ERROR):
                 return trial.rolled_back(deployment)
-            return trial.machine_failed(
-                self._context, deployment, deployment.trial, start, self._shortest_trial_s
-            )
+            return trial.machine_failed(self._context, deployment, deployment.trial, start, self._trials_s)
         others = cache.state.starts_of_deployment[deployment.name]
         healthy_since = {
             name: running_since[name]
@@ -111,7 +109,12 @@ class Failures:
         trial_s = _trial_s(start, trial.ran_s(self._context, start, running_since))
         machine, failed_on = start.machine or "", deployment.failed_on
         if trial_s:
-            self._shortest_trial_s[machine] = min(trial_s, self._shortest_trial_s.get(machine, trial_s))
+            self._trials_s[machine] = trial_s
+        for other in self._live(deployment, start.spec):
+            # A server that still runs may have outlasted the last one that ended on its machine.
+            if other.machine in self._trials_s and other.name not in (start.name, *deployment.stuck):
+                other_s = _trial_s(other, trial.ran_s(self._context, other, running_since))
+                self._trials_s[other.machine] = max(self._trials_s[other.machine], other_s)
         if machine in failed_on or len(failed_on) < trial.MACHINES_REMEMBERED:
             deployment = replace(deployment, failed_on=failed_on | {machine: failed_on.get(machine, 0) + 1})
         return self._judge(deployment, start, reason, max(HALT_AFTER_FAILURES, healthy / 4), trial_s)
@@ -121,7 +124,7 @@ class Failures:
         quiet = self._cache.working_s - self._crashed_s >= STEADY_AFTER_S
         crashes = 0 if quiet else deployment.crashes
         if not crashes:
-            self.of_target, self._shortest_trial_s = BackOff(), {}
+            self.of_target, self._trials_s = BackOff(), {}
         if not (crashes and self._shows_crash_loop):
             self.reason = None
         previous = deployment.previous if deployment.last_good == deployment.target else deployment.last_good
@@ -222,7 +225,7 @@ class Failures:
         if trial_s and len(deployment.failed_on) > 1:
             # Any one machine can show that the release is bad, so the quickest is tried first.
             # It must be much quicker, since this machine is sure to have room.
-            quicker = [(s, name) for name, s in self._shortest_trial_s.items() if s < trial_s / 2]
+            quicker = [(s, name) for name, s in self._trials_s.items() if s < trial_s / 2]
             quicker = [each for each in quicker if each[1] in deployment.failed_on]
             trial_s, machine = min(quicker, default=(trial_s, machine))
         return trial.begun(deployment, machine, trial_s)

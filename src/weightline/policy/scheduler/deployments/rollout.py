@@ -381,10 +381,12 @@ class Rollout:
         return [], 0
 
     def _claim_room(self, refusal: Reason | None) -> None:
-        specs = [self.target] if self._missing > 0 and _is_placeable(refusal) else []
+        # While the good release takes over, the deployment needs room only for that.
+        missing = 0 if self._deployment.is_taken_over else self._missing
+        specs = [self.target] if missing > 0 and _is_placeable(refusal) else []
         if self._lacking_stand_ins and (good := self._stand_in):
             specs.append(good)
-        self._room.claim(specs, max(self._missing, self._lacking_stand_ins), self._paused)
+        self._room.claim(specs, max(missing, self._lacking_stand_ins), self._paused)
 
     def _shorten_drains(self) -> None:
         """Shortens the drains of a scale-down once the count has risen again.

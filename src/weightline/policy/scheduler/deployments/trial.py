@@ -11,7 +11,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.deployments.census import is_out_of_reach
+from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, is_out_of_reach
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.faulty import STRIKES, set_aside
 from weightline.records.deployments import Deployment, Trial
@@ -80,14 +80,25 @@ def conduct(
 ) -> Deployment:
     """Takes the trial one step further."""
     good, state = deployment.fallback, context.cache.state
-    if good is None or context.cache.retirement(good):
-        return _acquitted(deployment)
     machine, replicas = state.machines.get(trial.machine), state.starts_of_deployment[deployment.name]
+    if good is None or context.cache.retirement(good):
+        # Like any halt, one that has been shown lasts while the retired release runs.
+        runs = any(start.spec == good and start.state is not State.STOPPING for start in replicas.values())
+        return deployment if trial.suspends and runs else _acquitted(deployment)
     tried = replicas.get(trial.replica or "")
     is_gone = machine is None or machine.dead or machine.duty is not Duty.ACTIVE
     has_moved = tried is not None and tried.machine != trial.machine
+    is_unheard = (
+        machine is None or context.liveness.is_silent(machine.name) or not context.cache.report_of(machine)
+    )
+    if tried and is_unheard and tried.name in running_since:
+        # It may have ended unseen, so it must be heard of for a moment before it counts as having lasted.
+        running_since[tried.name] = context.cache.working_s
     if trial.suspends:
         # A halt that has been shown is lifted only by evidence against every machine.
+        is_gone = is_gone or bool(
+            machine and machine.set_aside_until and machine.name not in deployment.unsound
+        )
         if is_gone or not deployment.replicas or context.cache.retirement(deployment.spec):
             return rolled_back(deployment)
         if context.liveness.is_silent(trial.machine):
@@ -107,7 +118,9 @@ def conduct(
         return start.state is State.RUNNING and ran_s(context, start, running_since) >= trial.lasts_s
 
     if tried:
-        return rolled_back(deployment) if has_lasted(tried) else deployment
+        heard_s = context.cache.working_s - running_since.get(tried.name, context.cache.working_s)
+        has_passed = has_lasted(tried) and heard_s >= min(trial.lasts_s, PROVEN_AFTER_S)
+        return rolled_back(deployment) if has_passed else deployment
     if machine.name not in context.liveness.usable:
         return deployment
     live = [start for start in replicas.values() if not is_out_of_reach(deployment, start, start.reason)]
