@@ -118,8 +118,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [accept_loss_of_all_disks_forgets_retirements](bugs/accept_loss_of_all_disks_forgets_retirements.md) | Accepting the loss of every disk forgot retirements and revocations |
 | [address_change_strands_a_deployment](bugs/address_change_strands_a_deployment.md) | A machine that lost its address kept getting replicas |
 | [adopted_pod_passes_for_sound_on_the_old_disk](bugs/adopted_pod_passes_for_sound_on_the_old_disk.md) | After a disk swap, a Pod on the old disk was adopted as sound |
+| [adoption_takes_back_a_deleted_pods_gpus](bugs/adoption_takes_back_a_deleted_pods_gpus.md) | A force-deleted Pod's start counted its GPUs again once it was adopted |
 | [agent_cut_off_in_a_rotation_stays_locked_out](bugs/agent_cut_off_in_a_rotation_stays_locked_out.md) | An agent that was cut off during a rotation stayed locked out |
-| [agent_kills_a_contained_agents_servers](bugs/agent_kills_a_contained_agents_servers.md) | An agent kills the servers of a contained agent whose store has the same path (open) |
+| [agent_kills_a_contained_agents_servers](bugs/agent_kills_a_contained_agents_servers.md) | An agent killed the servers of a contained agent whose store has the same path |
+| [agent_restart_after_a_swap_breaks_the_budget](bugs/agent_restart_after_a_swap_breaks_the_budget.md) | After a disk swap, an agent's restart got sound Pods deleted against their budget |
 | [agent_restart_forgets_damage](bugs/agent_restart_forgets_damage.md) | A Pod stayed on a damaged copy |
 | [allowance_change_lifts_refused_gates](bugs/allowance_change_lifts_refused_gates.md) | An unrelated change lifted refused Pods' gates |
 | [archived_file_counts_as_present](bugs/archived_file_counts_as_present.md) | An archived or denied object counted as present |
@@ -128,15 +130,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
 | [bad_release_becomes_the_last_good](bugs/bad_release_becomes_the_last_good.md) | A rollback could end on a release that was bad too |
 | [bad_release_loses_a_rolls_room](bugs/bad_release_loses_a_rolls_room.md) | A roll lost its room when its first new server failed |
+| [bad_release_returns_from_its_trial](bugs/bad_release_returns_from_its_trial.md) | A halted bad release came back after a moment of silence, a cordon or a count of 0 |
 | [bad_sector_at_origin_is_never_flagged](bugs/bad_sector_at_origin_is_never_flagged.md) | A bad sector at the own origin looked like an outage |
 | [boot_trim_deletes_cache_in_use](bugs/boot_trim_deletes_cache_in_use.md) | The trim at start-up deleted a cache in use |
+| [broken_machine_rolls_back_a_smaller_release](bugs/broken_machine_rolls_back_a_smaller_release.md) | One broken machine rolled back a release that needs fewer GPUs, with no trial |
 | [broken_machine_undoes_a_finished_roll](bugs/broken_machine_undoes_a_finished_roll.md) | A machine that broke after a roll got the good release rolled back |
+| [broken_off_proof_outlives_a_whole_one](bugs/broken_off_proof_outlives_a_whole_one.md) | A proof that had broken off counted for longer than a whole one |
+| [budget_broken_for_a_successor_that_cannot_start](bugs/budget_broken_for_a_successor_that_cannot_start.md) | Pods were deleted against their budget for a successor that could not start anyway |
 | [budget_broken_for_an_unrelated_pod](bugs/budget_broken_for_an_unrelated_pod.md) | The gate controller deleted Pods against their budget although nothing waited for a repair |
 | [budget_broken_while_a_successor_loads_elsewhere](bugs/budget_broken_while_a_successor_loads_elsewhere.md) | Budgets were broken without need or without use, and were not broken for Pods that had crashed |
+| [budget_keeps_pods_on_rot_of_a_retired_version](bugs/budget_keeps_pods_on_rot_of_a_retired_version.md) | A budget kept Pods on wrong bytes if their version was retired |
+| [busy_disk_starves_verify](bugs/busy_disk_starves_verify.md) | Starts could hold up `verify` and a holder's vouching without end |
 | [cache_for_a_runtime_without_one](bugs/cache_for_a_runtime_without_one.md) | `--with cache=` was accepted where no server would see it |
 | [catalog_leads](bugs/catalog_leads.md) | Four ways to hold up or mislead a controller |
 | [change_of_user_forgets_servers](bugs/change_of_user_forgets_servers.md) | An agent under another user forgot its servers |
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
+| [chmod_hides_an_unfinished_rsync](bugs/chmod_hides_an_unfinished_rsync.md) | After a `chmod`, an unfinished rsync was saved as a mix of two checkpoints |
+| [cleared_release_is_still_called_a_crash_loop](bugs/cleared_release_is_still_called_a_crash_loop.md) | A release that its trial had cleared was still called a crash loop |
 | [cloud_debian_gets_old_etcd](bugs/cloud_debian_gets_old_etcd.md) | Debian with a list of mirrors got etcd 3.4 |
 | [comment_in_origin_token_file](bugs/comment_in_origin_token_file.md) | Each word of a comment in `origin-read.token` was a token |
 | [conda_python_loses_etcd_keepalive](bugs/conda_python_loses_etcd_keepalive.md) | On conda's Python the keepalive thread died |
@@ -147,6 +157,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [console-5](bugs/console-5.md) | The console kept its map after a sign-out |
 | [console-6](bugs/console-6.md) | The console's counts disagreed with its lists |
 | [container_outlives_killed_keeper](bugs/container_outlives_killed_keeper.md) | A container outlived its pin |
+| [container_relies_on_a_slow_check](bugs/container_relies_on_a_slow_check.md) | A container that relied on a slow check got no check of its own |
 | [container_restarts_unchecked](bugs/container_restarts_unchecked.md) | A Pod's container started on a copy that had not been checked since its mount |
 | [controller_cannot_start_on_a_full_disk](bugs/controller_cannot_start_on_a_full_disk.md) | A controller could not start on a full disk |
 | [controller_lost_in_a_rotation_cannot_be_replaced](bugs/controller_lost_in_a_rotation_cannot_be_replaced.md) | A controller that was lost between two steps of a rotation could not be replaced |
@@ -164,11 +175,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [damaged_copy_returns_after_restart](bugs/damaged_copy_returns_after_restart.md) | A damaged copy was listed again after a restart |
 | [damaged_deletion_mark_is_trusted](bugs/damaged_deletion_mark_is_trusted.md) | A damaged mark of a deletion brought the record back |
 | [damaged_replica_keeps_its_traffic](bugs/damaged_replica_keeps_its_traffic.md) | A replica on a damaged copy kept its traffic |
+| [dead_driver_holds_nothing_back](bugs/dead_driver_holds_nothing_back.md) | A container restarted unchecked while the CSI driver was down |
 | [dead_mount_stalls_every_launch](bugs/dead_mount_stalls_every_launch.md) | A dead mount inside a hidden folder stalled every launch |
+| [dead_trial_replica_counts_as_lasting](bugs/dead_trial_replica_counts_as_lasting.md) | A trial's replica that had ended unseen counted as having lasted |
 | [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
 | [deep_cache_folder_kills_the_agent](bugs/deep_cache_folder_kills_the_agent.md) | Deep folders in a cache crashed the agent |
 | [deep_version_stalls_every_controller](bugs/deep_version_stalls_every_controller.md) | Versions with very deep paths froze every controller |
 | [deleted_deployment_returns_after_restore](bugs/deleted_deployment_returns_after_restore.md) | A deployment that was deleted after a restore came back |
+| [deleted_file_reads_as_empty_to_a_root_server](bugs/deleted_file_reads_as_empty_to_a_root_server.md) | A root server read a deleted file in a frozen folder as empty |
 | [deleted_node_keeps_its_key](bugs/deleted_node_keeps_its_key.md) | A deleted Node whose agent still ran kept its key |
 | [deleted_pod_stays_terminating](bugs/deleted_pod_stays_terminating.md) | A waiting Pod stayed `Terminating` after the kubelet had restarted |
 | [deleted_pods_gpus_count_as_taken](bugs/deleted_pods_gpus_count_as_taken.md) | A gated Pod was told that no node had room, although Kubernetes had freed the GPUs |
@@ -201,19 +215,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [fewer_replicas_close_the_catalog_at_the_next_update](bugs/fewer_replicas_close_the_catalog_at_the_next_update.md) | The chart took fewer controllers, and the next update closed the catalog |
 | [finished_hub_download_is_refused](bugs/finished_hub_download_is_refused.md) | A small model from a repository of several sizes was refused as unfinished |
 | [first_enrolment_as_root](bugs/first_enrolment_as_root.md) | A first run as root left an agent that its unit could not start |
+| [flood_expires_keys](bugs/flood_expires_keys.md) | A flood made keys expire within their day |
 | [flood_poses_as_many_programs](bugs/flood_poses_as_many_programs.md) | A flood with a new `User-Agent` for each call crowded out other programs |
 | [foreign_blobs_folder_deleted](bugs/foreign_blobs_folder_deleted.md) | Another program's `blobs/` was deleted |
 | [forget_and_eviction_rely_on_each_other](bugs/forget_and_eviction_rely_on_each_other.md) | `forget` and an eviction relied on each other's copy |
 | [forget_misses_a_copy_that_arrives_late](bugs/forget_misses_a_copy_that_arrives_late.md) | `forget` took a copy that had arrived during its check |
 | [forget_overlooks_a_damaged_last_copy](bugs/forget_overlooks_a_damaged_last_copy.md) | `forget` and eviction overlooked what remained of a damaged copy |
 | [forget_trusts_a_word_from_before_an_uncordon](bugs/forget_trusts_a_word_from_before_an_uncordon.md) | `forget` relied on a holder's word from before an `uncordon` |
+| [forgets_drain_lands_late](bugs/forgets_drain_lands_late.md) | The drain of a `forget` could land after its key was used up |
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |
+| [founding_after_a_flood_takes_minutes](bugs/founding_after_a_flood_takes_minutes.md) | After a flood, founding the catalog anew took minutes |
 | [fraction_is_rounded_to_zero](bugs/fraction_is_rounded_to_zero.md) | `--replicas 0.5` stopped every replica |
 | [frozen_folder_keeps_deleted_files](bugs/frozen_folder_keeps_deleted_files.md) | A frozen folder kept the blocks of deleted files |
 | [full_disk_counts_as_empty](bugs/full_disk_counts_as_empty.md) | A full disk was taken for an empty one |
 | [gaps_in_folders_of_parts_and_links](bugs/gaps_in_folders_of_parts_and_links.md) | Parts in rsync's own folder, and deletions through a link, were overlooked |
 | [gate_deaf_after_api_server_power_cut](bugs/gate_deaf_after_api_server_power_cut.md) | The gate controllers were deaf for ten minutes after a power cut at the API server |
+| [gate_write_lands_late](bugs/gate_write_lands_late.md) | A write that the gate controller had given up could undo a later one |
 | [gateway_404_flags_files_in_place](bugs/gateway_404_flags_files_in_place.md) | A gateway's 404 made an object in place count as lost |
 | [given_up_forget_lands_late](bugs/given_up_forget_lands_late.md) | A forget that had timed out still landed, and a slow clock refused another |
 | [gpu_renamed_is_given_twice](bugs/gpu_renamed_is_given_twice.md) | One GPU went to two servers under two names |
@@ -235,6 +253,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [keepalive_under_seccomp](bugs/keepalive_under_seccomp.md) | The chart's seccomp profile kept a controller from shortening etcd's keepalive |
 | [key_gets_410_within_minutes](bugs/key_gets_410_within_minutes.md) | Another client's refused starts made a key expire |
 | [keys_keep_whole_deployments](bugs/keys_keep_whole_deployments.md) | The key of each deployment write kept the whole deployment |
+| [killed_driver_bars_a_pod_after_a_rollback](bugs/killed_driver_bars_a_pod_after_a_rollback.md) | A Pod that a killed driver was holding stays barred after a rollback to 0.5.0 |
 | [known_clone_takes_idle_machines_name](bugs/known_clone_takes_idle_machines_name.md) | A clone that had been named took over while the original restarted |
 | [large_fleet_call_applies_twice](bugs/large_fleet_call_applies_twice.md) | A large fleet call could apply twice beside 0.5.0 |
 | [large_manifests_break_all_links](bugs/large_manifests_break_all_links.md) | Legal requests made a message of over 64 MiB |
@@ -243,13 +262,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [last_copy_is_never_rescued](bugs/last_copy_is_never_rescued.md) | Rescues and kept copies found no room among shared files |
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
+| [leaders_rot_crashes_every_learner](bugs/leaders_rot_crashes_every_learner.md) | A leader's file that no learner could open kept a controller out |
 | [leaving_controller_never_votes_again](bugs/leaving_controller_never_votes_again.md) | A controller that restarted while it was being replaced never voted again |
 | [library_half_loaded](bugs/library_half_loaded.md) | Two threads' first use of a bucket could fail |
+| [link_into_the_models_folder_saves_old_weights](bugs/link_into_the_models_folder_saves_old_weights.md) | An image's earlier weights were saved if a layer replaced them through a link |
 | [links_to_a_shared_file_starve_its_check](bugs/links_to_a_shared_file_starve_its_check.md) | Arriving versions voided a start's read |
 | [loading_old_replica_blocks_its_fix](bugs/loading_old_replica_blocks_its_fix.md) | An old replica that hung while loading kept out the release that should mend it |
 | [lone_replica_not_replaced_in_a_roll](bugs/lone_replica_not_replaced_in_a_roll.md) | A replica that was lost in a roll was not replaced |
 | [long_trial_holds_up_a_higher_count](bugs/long_trial_holds_up_a_higher_count.md) | A long trial held up a higher count |
 | [lost_controller_disks_cannot_be_started](bugs/lost_controller_disks_cannot_be_started.md) | The manual's recovery from lost disks did not fit its own layout |
+| [lost_revocation_of_a_reused_name](bugs/lost_revocation_of_a_reused_name.md) | A lost revocation was not repeated once the name had its next key |
 | [machine_enrolled_since_backup_cannot_be_revoked](bugs/machine_enrolled_since_backup_cannot_be_revoked.md) | After a restore, a machine that had enrolled since the backup could not be revoked |
 | [machine_that_was_off_never_finds_moved_controllers](bugs/machine_that_was_off_never_finds_moved_controllers.md) | A machine that was off while every controller moved never found them |
 | [machines_silent_after_restore](bugs/machines_silent_after_restore.md) | After a restore one controller called well machines silent |
@@ -258,9 +280,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [max_unavailable_empties_one_machine](bugs/max_unavailable_empties_one_machine.md) | A roll that may dip still emptied one machine first |
 | [mistyped_with_is_ignored](bugs/mistyped_with_is_ignored.md) | A mistyped `--with` name rolled a deployment and changed nothing |
 | [modelcar_layers_saved_as_tar](bugs/modelcar_layers_saved_as_tar.md) | Images were not read as a container runtime reads them |
+| [moved_directory_leaves_servers_behind](bugs/moved_directory_leaves_servers_behind.md) | An agent whose directory was moved disowned its servers |
 | [name_server_down_without_namespaces](bugs/name_server_down_without_namespaces.md) | Without namespaces, a dead name server kept the catalog closed |
 | [new_checks_refuse_sound_models](bugs/new_checks_refuse_sound_models.md) | New checks refused sound models, and one crashed |
+| [new_cluster_calls_a_saved_version_retired](bugs/new_cluster_calls_a_saved_version_retired.md) | Before its restore, a new cluster called a serving version retired |
 | [new_cluster_calls_running_starts_ended](bugs/new_cluster_calls_running_starts_ended.md) | In a new cluster, running starts were said to have ended |
+| [new_cluster_from_an_old_backup_drops_a_keep](bugs/new_cluster_from_an_old_backup_drops_a_keep.md) | A new cluster that restored a backup of 0.3.0 dropped `warm --keep` |
 | [new_cluster_from_an_old_backup_forgets_retirements](bugs/new_cluster_from_an_old_backup_forgets_retirements.md) | A backup of 0.3.0 brought retired versions back in a new cluster |
 | [new_cluster_has_no_endpoints](bugs/new_cluster_has_no_endpoints.md) | After a restore into a new cluster, routers were told that no replica ran |
 | [new_cluster_lists_no_endpoints_once_replicas_have_moved](bugs/new_cluster_lists_no_endpoints_once_replicas_have_moved.md) | In a new cluster, the endpoints were still empty if replicas had moved since the backup |
@@ -269,11 +294,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [new_leader_fails_a_moving_start](bugs/new_leader_fails_a_moving_start.md) | A new leader failed a start that was making progress |
 | [new_leader_stops_a_loading_replacement](bugs/new_leader_stops_a_loading_replacement.md) | A new leader stopped the loading replacement of a silent replica |
 | [new_store_path_locks_nodes_out](bugs/new_store_path_locks_nodes_out.md) | A node was locked out after a new store path, a reinstall or the loss of its key |
+| [node_cannot_enrol_again](bugs/node_cannot_enrol_again.md) | A node with an emptied configuration, or an expired certificate and a revoked key, never came back |
 | [node_has_anothers_pod_evicted](bugs/node_has_anothers_pod_evicted.md) | One node could have a Pod on another node evicted |
+| [node_that_was_off_never_finds_moved_controllers](bugs/node_that_was_off_never_finds_moved_controllers.md) | A Kubernetes node that was off while the controllers moved never found them |
 | [object_put_back_stays_unseen](bugs/object_put_back_stays_unseen.md) | A file that was put back stayed lost until a restart |
 | [odd_budget_stops_every_gate](bugs/odd_budget_stops_every_gate.md) | One odd disruption budget crashed the gate controllers, and one odd character made them list all Pods |
 | [old_agent_keeps_a_new_nodes_name](bugs/old_agent_keeps_a_new_nodes_name.md) | A new Node of an old name never enrolled while the old agent answered |
 | [old_commits_weights_are_saved](bugs/old_commits_weights_are_saved.md) | A folder was saved with the weights of an earlier commit |
+| [old_leader_lifts_a_shown_halt](bugs/old_leader_lifts_a_shown_halt.md) | During an upgrade, a leader of 0.5.0 lifts a halt that is on trial |
+| [old_release_cannot_finish_a_staged_commit](bugs/old_release_cannot_finish_a_staged_commit.md) | Beside 0.3.0, nobody leads if the only upgraded controller dies inside a large commit |
 | [old_secret_is_read_as_its_mount_is_detached](bugs/old_secret_is_read_as_its_mount_is_detached.md) | A server read the old secret as its mount was taken away |
 | [one_bad_machine_rolls_back_a_good_release](bugs/one_bad_machine_rolls_back_a_good_release.md) | One broken machine got a good release rolled back |
 | [one_broken_gpu_rolls_back_a_good_release](bugs/one_broken_gpu_rolls_back_a_good_release.md) | One broken GPU, or two broken machines, got a good release rolled back |
@@ -281,21 +310,30 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [one_crash_forgets_the_good_release](bugs/one_crash_forgets_the_good_release.md) | One crash made a deployment forget its last good release |
 | [one_empty_listing_purges_versions](bugs/one_empty_listing_purges_versions.md) | A gateway's page made a restore drop or purge saved versions |
 | [one_eviction_reads_many_copies_at_the_origin](bugs/one_eviction_reads_many_copies_at_the_origin.md) | One eviction read many versions at the origin |
+| [one_flipped_bit_shuts_out_the_only_holder](bugs/one_flipped_bit_shuts_out_the_only_holder.md) | One flipped bit shut out the only holder of what the origin had lost |
 | [one_odd_pod_stops_every_gate](bugs/one_odd_pod_stops_every_gate.md) | One tenant's odd Pod stopped every gate |
+| [one_outage_fails_a_start_whose_proof_advances](bugs/one_outage_fails_a_start_whose_proof_advances.md) | One short outage failed a start whose proof was advancing |
 | [one_pod_request_wedges_the_leader](bugs/one_pod_request_wedges_the_leader.md) | A commit that could never succeed was retried for ever |
 | [one_rotten_disk_spreads](bugs/one_rotten_disk_spreads.md) | One flipped bit was copied to every controller |
 | [one_slow_agent_stops_all_starts](bugs/one_slow_agent_stops_all_starts.md) | One machine that did not report held up every start |
 | [open_catalog_advises_accept_loss](bugs/open_catalog_advises_accept_loss.md) | `status` advised `accept-loss` while the catalog was open |
+| [open_hosts_file_ends_the_hold](bugs/open_hosts_file_ends_the_hold.md) | A container that kept /etc/hosts open ended the hold for its Pod |
 | [oras_python_folder_saved_as_archive](bugs/oras_python_folder_saved_as_archive.md) | A folder from ORAS's Python SDK was saved as one gzip file |
 | [origin_confirms_parts_after_failed_sync](bugs/origin_confirms_parts_after_failed_sync.md) | The own origin confirmed an upload that had missed its disk |
 | [origin_on_an_unmounted_disk_confirms_publishes](bugs/origin_on_an_unmounted_disk_confirms_publishes.md) | The own origin served an empty folder in place of its disk |
 | [origin_rot_then_last_copy_evicted](bugs/origin_rot_then_last_copy_evicted.md) | Rot at the origin cost the last good copy |
+| [other_scheme_misses_the_origins_options](bugs/other_scheme_misses_the_origins_options.md) | A source in the origin's bucket got none of its options under another scheme |
+| [outage_counts_towards_a_circle](bugs/outage_counts_towards_a_circle.md) | The controllers' absence counted as time that a budget and a repair had waited for each other |
 | [outgoing_connection_takes_servers_port](bugs/outgoing_connection_takes_servers_port.md) | An outgoing connection took a server's port |
+| [own_hosts_file_gets_no_check](bugs/own_hosts_file_gets_no_check.md) | A container with its own /etc/hosts was never checked again |
+| [paddle_checkpoint_is_refused](bugs/paddle_checkpoint_is_refused.md) | A sound PaddlePaddle checkpoint was refused |
 | [param_runs_as_code_behind_a_shell_wrapper](bugs/param_runs_as_code_behind_a_shell_wrapper.md) | A param ran as code behind a shell wrapper |
 | [param_runs_as_code_in_a_script](bugs/param_runs_as_code_in_a_script.md) | A param ran as code |
 | [passing_404_is_remembered_as_damage](bugs/passing_404_is_remembered_as_damage.md) | A passing 404 was remembered as wrong bytes |
 | [pause_fails_fetch_as_too_slow](bugs/pause_fails_fetch_as_too_slow.md) | A machine's own pause failed its fetch |
+| [pieces_are_not_added_up](bugs/pieces_are_not_added_up.md) | Sets of files that no loader could use were saved |
 | [pip_upgrade_fails_starts](bugs/pip_upgrade_fails_starts.md) | Starts failed between `pip install` and an old agent's restart |
+| [placed_start_has_no_reason](bugs/placed_start_has_no_reason.md) | A placed start showed no reason for over 10 s |
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
@@ -311,9 +349,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
 | [rejoining_after_a_flood_is_slow](bugs/rejoining_after_a_flood_is_slow.md) | After many refused starts, a controller took most of a minute to rejoin |
 | [repair_fails_on_damaged_name_record](bugs/repair_fails_on_damaged_name_record.md) | A repair failed on the name's damaged record |
+| [repaired_version_still_blocks_eviction](bugs/repaired_version_still_blocks_eviction.md) | Starts were refused for 30 s for a loss that had been repaired |
 | [repeated_revocation_hits_the_next_key](bugs/repeated_revocation_hits_the_next_key.md) | Repeating a lost revocation could revoke the machine's next key |
 | [repeated_stop_hits_newer_starts](bugs/repeated_stop_hits_newer_starts.md) | A repeated stop hit newer starts after the clock was set back |
 | [replace_of_unknown_controller_succeeds](bugs/replace_of_unknown_controller_succeeds.md) | `catalog replace` with a mistyped name reported success |
+| [replaced_agent_returns_after_a_restore](bugs/replaced_agent_returns_after_a_restore.md) | After a restore, a host that had been replaced took its name back |
 | [replacement_forgets_settings](bugs/replacement_forgets_settings.md) | A new controller got the settings of `init` |
 | [resident_copy_on_rotten_disk](bugs/resident_copy_on_rotten_disk.md) | Rot beneath sound pages reached a server |
 | [restart_during_a_stop_falsifies_the_reason](bugs/restart_during_a_stop_falsifies_the_reason.md) | A restart during a stop falsified the reason |
@@ -336,10 +376,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rival_takes_a_rolls_room](bugs/rival_takes_a_rolls_room.md) | A waiting deployment could still take a roll's room |
 | [roll_leaves_all_replicas_on_one_machine](bugs/roll_leaves_all_replicas_on_one_machine.md) | A roll left all serving replicas on one machine |
 | [roll_relies_on_a_hung_server](bugs/roll_relies_on_a_hung_server.md) | A roll relied on a server that hung as soon as it was ready |
+| [roll_stops_replicas_for_room_that_it_never_gets](bugs/roll_stops_replicas_for_room_that_it_never_gets.md) | A roll kept stopping healthy replicas for room that others then took |
+| [roll_trades_a_sound_gpu_for_a_broken_machine](bugs/roll_trades_a_sound_gpu_for_a_broken_machine.md) | A roll gives up a sound GPU for room on a broken machine |
 | [roomless_pod_holds_its_gpus](bugs/roomless_pod_holds_its_gpus.md) | A Pod on a node with no disk room held its GPUs without limit |
 | [rot_in_lasting_retires_a_live_version](bugs/rot_in_lasting_retires_a_live_version.md) | A flipped bit in `lasting.json` retired a live version |
 | [rotating_a_secret_kills_its_servers](bugs/rotating_a_secret_kills_its_servers.md) | Replacing a hidden file killed running servers |
 | [rotation_leaves_the_origin_write_token](bugs/rotation_leaves_the_origin_write_token.md) | The documented rotation left out the origin's write token |
+| [rotten_applied_index_splits_the_catalog](bugs/rotten_applied_index_splits_the_catalog.md) | One flipped bit in etcd's count of applied entries split the catalog |
 | [rotten_key_names_another_record](bugs/rotten_key_names_another_record.md) | A damaged key became that of another record |
 | [rotten_revision_keeps_catalog_closed](bugs/rotten_revision_keeps_catalog_closed.md) | A damaged revision number kept the catalog closed |
 | [runtimes_are_not_read_again](bugs/runtimes_are_not_read_again.md) | A failed read of the runtimes file was never repeated |
@@ -347,25 +390,35 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [safetensors_save_in_progress_is_saved](bugs/safetensors_save_in_progress_is_saved.md) | A checkpoint that was still being written was saved as a mix of two |
 | [save_ignores_unknown_fields](bugs/save_ignores_unknown_fields.md) | A mistyped field saved a version with the wrong GPU count |
 | [scale_wait_hangs_on_failing_servers](bugs/scale_wait_hangs_on_failing_servers.md) | `scale --wait` and `drain --wait` could wait for ever |
+| [scaling_in_a_new_cluster_empties_the_endpoints](bugs/scaling_in_a_new_cluster_empties_the_endpoints.md) | In a new cluster, setting a count emptied a deployment's endpoints |
 | [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
+| [second_clone_takes_idle_machines_name](bugs/second_clone_takes_idle_machines_name.md) | A machine remembered only its last clone's address |
 | [secret_behind_a_turned_link_is_readable](bugs/secret_behind_a_turned_link_is_readable.md) | A secret behind a link that was turned stayed readable |
+| [secret_that_becomes_a_link_is_readable](bugs/secret_that_becomes_a_link_is_readable.md) | A hidden file that was replaced by a link could be read under root |
 | [server_keeps_deleted_shared_memory](bugs/server_keeps_deleted_shared_memory.md) | A server kept deleted shared memory allocated |
 | [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
 | [server_reads_the_next_join_token](bugs/server_reads_the_next_join_token.md) | Running servers could read a join token in the agent's folder |
 | [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |
+| [settled_before_last_good](bugs/settled_before_last_good.md) | A wait returned before its release was the one to go back to |
+| [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
 | [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
 | [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
+| [slow_bucket_holds_up_every_verify](bugs/slow_bucket_holds_up_every_verify.md) | A slow bucket held up `verify` of every other version |
 | [slow_check_never_meets_the_kubelet](bugs/slow_check_never_meets_the_kubelet.md) | A check of just over two minutes missed every call of the kubelet |
+| [slow_clock_finishes_part_of_a_call](bugs/slow_clock_finishes_part_of_a_call.md) | A client with a slow clock finished only part of a large call |
 | [slow_freeing_passes_the_cap](bugs/slow_freeing_passes_the_cap.md) | The disk cap was passed, or counted wrongly |
 | [slow_origin_gives_no_byte](bugs/slow_origin_gives_no_byte.md) | A slow origin gave no byte |
 | [slow_origin_never_proves_a_copy](bugs/slow_origin_never_proves_a_copy.md) | The origin's proof never ended below 1.1 MB/s |
+| [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
 | [sound_images_are_refused](bugs/sound_images_are_refused.md) | An image was refused if its model's files were links to another folder |
 | [source_is_read_from_the_origins_account](bugs/source_is_read_from_the_origins_account.md) | A source was read from the origin's account |
 | [source_that_keeps_breaking_never_fails](bugs/source_that_keeps_breaking_never_fails.md) | A source that kept breaking never counted as too slow |
+| [source_token_goes_with_the_origins_keys](bugs/source_token_goes_with_the_origins_keys.md) | A source's session token was sent with the origin's keys |
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
 | [split_ggufs_complete_each_other](bugs/split_ggufs_complete_each_other.md) | A part of one split GGUF stood in for that of another |
 | [stale_part_refuses_a_snapshot](bugs/stale_part_refuses_a_snapshot.md) | A leftover part refused a sound download |
+| [stalled_leader_blames_the_fleet](bugs/stalled_leader_blames_the_fleet.md) | A controller that got no core for seconds called every machine silent |
 | [stand_in_passes_max_surge](bugs/stand_in_passes_max_surge.md) | Stopping a roll's new replicas brought the old release back, beyond `max_surge` |
 | [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
 | [start_fails_beside_a_sound_holder](bugs/start_fails_beside_a_sound_holder.md) | Starts failed with `origin_changed` beside a sound holder |
@@ -373,6 +426,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [start_times_out_while_holders_read](bugs/start_times_out_while_holders_read.md) | A start timed out while holders read the copy that it had to evict |
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
 | [starved_controller_offers_dead_servers](bugs/starved_controller_offers_dead_servers.md) | A starved controller offered a dead machine's servers |
+| [stateful_set_hides_a_budgets_circle](bugs/stateful_set_hides_a_budgets_circle.md) | A StatefulSet's missing Pod kept its other Pods on a damaged copy |
 | [stop_after_delete_cuts_drain](bugs/stop_after_delete_cuts_drain.md) | A stop after `scale --delete` cut the drain short |
 | [stopped_pod_has_no_reason](bugs/stopped_pod_has_no_reason.md) | A Pod's start stayed `stopping` with no reason |
 | [store_keeps_disk_full_without_controllers](bugs/store_keeps_disk_full_without_controllers.md) | An agent that restarted without controllers let its disk fill |
@@ -384,32 +438,51 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stuck_start_across_a_restore](bugs/stuck_start_across_a_restore.md) | The checker took a restored start for a stuck one |
 | [stuck_worker_is_never_replaced](bugs/stuck_worker_is_never_replaced.md) | A replica with a stuck worker was never replaced |
 | [successor_cannot_be_replaced](bugs/successor_cannot_be_replaced.md) | A mistyped or dead successor could not be corrected |
+| [swapped_folder_shows_until_covered](bugs/swapped_folder_shows_until_covered.md) | A folder that took a hidden name showed until it was covered |
+| [taint_lifted_on_the_old_hosts_word](bugs/taint_lifted_on_the_old_hosts_word.md) | A new host's taint was removed because the old host's agent answered |
 | [threads_publishing_in_place_crash](bugs/threads_publishing_in_place_crash.md) | Threads that shared a client crashed, and so did `wait` after `forget` |
 | [three_broken_machines_roll_back](bugs/three_broken_machines_roll_back.md) | Broken machines still got a good release rolled back |
 | [timed_out_scale_undoes_later_one](bugs/timed_out_scale_undoes_later_one.md) | A call that had timed out undid a later, acknowledged one |
 | [token_is_logged_with_a_bad_header](bugs/token_is_logged_with_a_bad_header.md) | A token with a Windows line end was logged |
 | [token_under_a_wrong_key_keeps_its_role](bugs/token_under_a_wrong_key_keeps_its_role.md) | A token that was moved to a key such as `old-admin` kept its role |
 | [tracker_raises_after_outage](bugs/tracker_raises_after_outage.md) | `tracker.wait` raised the error of an outage that had ended |
+| [trial_holds_idle_gpus](bugs/trial_holds_idle_gpus.md) | A trial kept idle GPUs from everybody else |
+| [trial_is_cut_to_the_shortest_life](bugs/trial_is_cut_to_the_shortest_life.md) | A trial lasted only as long as a machine's shortest-lived server |
 | [trial_replica_is_stopped_for_ever](bugs/trial_replica_is_stopped_for_ever.md) | A trial's replica counted as one that serves |
 | [trial_sets_a_healthy_machine_aside](bugs/trial_sets_a_healthy_machine_aside.md) | A trial could set a healthy machine aside |
+| [trickle_near_the_end_holds_a_fetch](bugs/trickle_near_the_end_holds_a_fetch.md) | A peer that trickled just before the end held a fetch for two minutes |
+| [turned_link_kills_the_server](bugs/turned_link_kills_the_server.md) | A hidden link that was deleted and made again could get a root server killed |
+| [two_budgets_keep_a_pod_that_cannot_start](bugs/two_budgets_keep_a_pod_that_cannot_start.md) | Two budgets kept a Pod that could never start |
+| [two_hosts_swap_a_nodes_key](bugs/two_hosts_swap_a_nodes_key.md) | Two hosts under one Node's name took its key from each other for ever |
+| [two_machines_kill_ready_servers](bugs/two_machines_kill_ready_servers.md) | Machines that ended ready servers got a good release rolled back for good |
+| [two_rolls_evict_each_other](bugs/two_rolls_evict_each_other.md) | Two rolls evicted each other's copies without end |
 | [two_warms_evict_each_other](bugs/two_warms_evict_each_other.md) | Two `warm` requests that could not be met evicted each other without end |
 | [typo_in_hide_kills_the_agent](bugs/typo_in_hide_kills_the_agent.md) | A typing mistake in `hide` crashed every agent |
+| [umoci_layer_is_refused](bugs/umoci_layer_is_refused.md) | A layer from `umoci insert` was refused |
 | [uncached_version_hides_shared_damage](bugs/uncached_version_hides_shared_damage.md) | Damage did not reach every version, and a `warm` hid it |
 | [undumpable_helper_lets_stranger_pass](bugs/undumpable_helper_lets_stranger_pass.md) | An unreadable helper let a stranger pass for the server |
+| [unfinished_copy_of_an_engine_is_saved](bugs/unfinished_copy_of_an_engine_is_saved.md) | An unfinished copy was saved if its format was not one that `publish` reads |
 | [unfinished_hub_download_is_saved](bugs/unfinished_hub_download_is_saved.md) | A folder that Hugging Face's downloader was still filling was saved |
 | [unfinished_rclone_copy_is_saved](bugs/unfinished_rclone_copy_is_saved.md) | A copy that rclone had not finished was saved |
 | [unit_cannot_read_the_boards_uuid](bugs/unit_cannot_read_the_boards_uuid.md) | Under the unit, a machine with bonded cards was refused after a reboot |
 | [unread_replies_hold_memory](bugs/unread_replies_hold_memory.md) | Callers that did not read a long list filled a controller's memory |
 | [unrenamable_copy_is_deleted_unconfirmed](bugs/unrenamable_copy_is_deleted_unconfirmed.md) | A damaged copy whose folder could not be renamed was deleted |
 | [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
+| [unused_with_is_refused](bugs/unused_with_is_refused.md) | A `--with` that 0.5.0 took was refused |
 | [update_guard_reads_a_frozen_budget_after_a_reinstall](bugs/update_guard_reads_a_frozen_budget_after_a_reinstall.md) | After a reinstall or a rollback, the guard of updates judged by a frozen budget |
 | [upgrade_hands_out_refused_origin_token](bugs/upgrade_hands_out_refused_origin_token.md) | In an upgrade an agent got a token that the old origin refuses |
 | [upgrade_moves_etcd_too_early](bugs/upgrade_moves_etcd_too_early.md) | In an upgrade one controller moved to etcd 3.5 alone |
 | [upgrade_takes_a_second_controller](bugs/upgrade_takes_a_second_controller.md) | `helm upgrade` took a second controller while one was down |
 | [url_source_mixes_checkpoints](bugs/url_source_mixes_checkpoints.md) | A source that changed during a publish was saved as a mix |
 | [used_bytes_pass_the_cap_in_pods_fault_run](bugs/used_bytes_pass_the_cap_in_pods_fault_run.md) | A machine reported more used bytes than its cap |
+| [verify_calls_a_slow_disk_hung](bugs/verify_calls_a_slow_disk_hung.md) | `verify` took a slow disk for one that hangs |
+| [verify_hangs_after_an_agents_restart](bugs/verify_hangs_after_an_agents_restart.md) | `verify` hung if its agent came back to the same controller |
+| [verify_holds_up_a_warm_start](bugs/verify_holds_up_a_warm_start.md) | A warm start waited for the whole of a `verify` of its copy |
 | [verify_misses_rot_under_mapping_server](bugs/verify_misses_rot_under_mapping_server.md) | `verify` called a copy sound without reading its disk |
+| [verify_never_ends_on_a_hung_disk](bugs/verify_never_ends_on_a_hung_disk.md) | One machine's hung disk kept `verify` from ending |
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
+| [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
 | [wait_succeeds_for_another_release](bugs/wait_succeeds_for_another_release.md) | A deployment write's reply showed another writer's state |
+| [waiting_start_counts_as_under_way](bugs/waiting_start_counts_as_under_way.md) | A comparison in the gate controller's evictions was always true |
 | [well_origin_is_called_unavailable](bugs/well_origin_is_called_unavailable.md) | A start was told `origin_unavailable` during a long look at a well origin |
 | [withdrawn_join_token_works_again](bugs/withdrawn_join_token_works_again.md) | A withdrawn token came back after a slip, or outlived a failed read |
