@@ -156,6 +156,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [console-4](bugs/console-4.md) | A link to one machine's starts showed others' too |
 | [console-5](bugs/console-5.md) | The console kept its map after a sign-out |
 | [console-6](bugs/console-6.md) | The console's counts disagreed with its lists |
+| [console_calls_the_good_release_outgoing](bugs/console_calls_the_good_release_outgoing.md) | The console said that it was replacing the good release while a halt was on trial |
 | [container_outlives_killed_keeper](bugs/container_outlives_killed_keeper.md) | A container outlived its pin |
 | [container_relies_on_a_slow_check](bugs/container_relies_on_a_slow_check.md) | A container that relied on a slow check got no check of its own |
 | [container_restarts_unchecked](bugs/container_restarts_unchecked.md) | A Pod's container started on a copy that had not been checked since its mount |
@@ -480,6 +481,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [verify_holds_up_a_warm_start](bugs/verify_holds_up_a_warm_start.md) | A warm start waited for the whole of a `verify` of its copy |
 | [verify_misses_rot_under_mapping_server](bugs/verify_misses_rot_under_mapping_server.md) | `verify` called a copy sound without reading its disk |
 | [verify_never_ends_on_a_hung_disk](bugs/verify_never_ends_on_a_hung_disk.md) | One machine's hung disk kept `verify` from ending |
+| [verify_omits_a_bucket_that_failed](bugs/verify_omits_a_bucket_that_failed.md) | `verify` did not mention a bucket that failed, if it found damage elsewhere |
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
 | [wait_succeeds_for_another_release](bugs/wait_succeeds_for_another_release.md) | A deployment write's reply showed another writer's state |

@@ -65,7 +65,7 @@ async def test_overlapping_verifications_share_a_pass_that_began_after_their_cal
     passes[0].set_result([])
     await until(lambda: len(passes) == 2)
     passes[1].set_result(found := [Damage("weights", "")])
-    assert await asyncio.gather(first, *later) == [({"m:1": []}, 0)] + [({"m:1": found}, 0)] * 10
+    assert await asyncio.gather(first, *later) == [({"m:1": []}, None, 0)] + [({"m:1": found}, None, 0)] * 10
 
 
 def report(cache: SchedulerCache, message: str) -> None:

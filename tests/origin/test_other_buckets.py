@@ -8,11 +8,13 @@ from unittest.mock import AsyncMock
 import pytest
 
 from tests.support.fake_agent import manifest_of
+from weightline.controller.api.versions import _verify_origin
 from weightline.controller.leader.audit import Audit
 from weightline.origin.proof import Prover
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Damage, Version
+from weightline.records.views import VerifyBody
 
 FAR, NEAR = (manifest_of(f"{name}:1", **{name: 10**9}) for name in ("far", "near"))
 
@@ -48,9 +50,8 @@ async def test_verify_checks_the_other_versions_and_does_not_pass(damage):
         return damage
 
     catalog, examiner = SimpleNamespace(state=cache.state, format=1), SimpleNamespace(damage_in=damage_in)
-    verifying = Audit(catalog, examiner, None, lambda: True, time.time, {}, AsyncMock()).verify(None, ())
-    if damage:
-        assert await verifying == ({"near:1": damage}, 0)
-    else:
-        with pytest.raises(WeightlineError, match="503"):
-            await verifying
+    audit = Audit(catalog, examiner, None, lambda: True, time.time, {}, AsyncMock())
+    (item,) = (await _verify_origin(SimpleNamespace(core=SimpleNamespace(audit=audit)), VerifyBody())).items
+    assert item.damaged == ("near:1",) * len(damage)
+    assert item.reason.code == (Code.ORIGIN_CHANGED if damage else Code.ORIGIN_UNAVAILABLE)
+    assert "not checked: it answered 503" in item.reason.message

@@ -2,6 +2,7 @@
 
 import heapq
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import starmap
 
@@ -228,9 +229,7 @@ class _Survey:
 
     def deployment(self, deployment: Deployment) -> DeploymentRow:
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
-        outgoing = Counter(start.spec.version for start in starts if start.state is State.RUNNING)
-        del outgoing[deployment.target.version]
-        return DeploymentRow(self._api.render.deployment(deployment), dict(outgoing))
+        return DeploymentRow(self._api.render.deployment(deployment), outgoing_versions(deployment, starts))
 
     async def recent_bursts(self) -> list[Burst]:
         index, pacer = self._api.starts, self._api.pacer
@@ -304,3 +303,11 @@ class _Survey:
             starts=[render.start(start) for start in self._state.starts_on.get(name, {}).values()],
             versions=[copy.version for copy in render.copies(name, None)],
         )
+
+
+def outgoing_versions(deployment: Deployment, starts: Iterable[Start]) -> dict[str, int]:
+    """While a halt is on trial, the good release has taken over, although the target has not changed yet."""
+    staying = deployment.last_good if deployment.is_suspended and deployment.last_good else deployment.target
+    outgoing = Counter(start.spec.version for start in starts if start.state is State.RUNNING)
+    del outgoing[staying.version]
+    return dict(outgoing)

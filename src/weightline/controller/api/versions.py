@@ -211,7 +211,7 @@ async def _verify_origin(api: Api, body: views.VerifyBody) -> Page[views.Verifie
     The result has one item if something is wrong there, and otherwise none.
     """
     try:
-        findings, unread = await api.core.audit.verify(body.version, body.machines)
+        findings, trouble, unread = await api.core.audit.verify(body.version, body.machines)
     except WeightlineError as error:
         reason = Reason(error.reason.code, f"the origin was not checked: {error}")
         return Page([views.Verified(views.ORIGIN, (), (), reason)])
@@ -221,7 +221,9 @@ async def _verify_origin(api: Api, body: views.VerifyBody) -> Page[views.Verifie
     )
     items = []
     if damaged := tuple(sorted(name for name, damage in findings.items() if damage)):
-        reason = Reason(Code.ORIGIN_CHANGED, api.core.audit.describe(damaged[0], findings[damaged[0]]))
+        message = api.core.audit.describe(damaged[0], findings[damaged[0]])
+        unchecked = f"; other versions were not checked: {trouble}" if trouble else ""
+        reason = Reason(Code.ORIGIN_CHANGED, message + unchecked)
         items.append(views.Verified(views.ORIGIN, tuple(sorted(findings)), damaged, reason))
     return Page(items, notice=notice if unread else UNSET)
 

@@ -42,7 +42,8 @@ VERIFY_GIVES_UP = 16
 """If so many versions have failed and none has been checked, the origin itself is taken to be away."""
 MOST_NOTICES = 5
 
-_Findings = tuple[dict[str, list[Damage]], int]
+_Findings = tuple[dict[str, list[Damage]], WeightlineError | None, int]
+"""The damage by version, why some versions were not checked, and how many had only their sizes checked."""
 """The damage in each version, and how many versions were too large to be read as well."""
 
 log = logging.getLogger(__name__)
@@ -224,9 +225,11 @@ class Audit:
                 to_read[name] = sizes
             else:
                 unread += 1
-        return await self._examine_all(to_read), unread
+        return *await self._examine_all(to_read), unread
 
-    async def _examine_all(self, to_read: Mapping[str, Collection[str]]) -> dict[str, list[Damage]]:
+    async def _examine_all(
+        self, to_read: Mapping[str, Collection[str]]
+    ) -> tuple[dict[str, list[Damage]], WeightlineError | None]:
         """One version's bucket stops no other's check. It raises that trouble unless it has found damage."""
         found: dict[str, list[Damage]] = {}
         troubles: list[WeightlineError] = []
@@ -242,7 +245,7 @@ class Audit:
         await in_parallel(examine, to_read, VERIFY_AT_ONCE)
         if troubles and not any(found.values()):
             raise troubles[0]
-        return found
+        return found, next(iter(troubles), None)
 
     async def look_into(self, hashes: Collection[str]) -> set[str]:
         """Reads files that somebody has found wanting, and returns those that could not be read."""
