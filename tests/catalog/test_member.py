@@ -1,12 +1,16 @@
+import math
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 from aetcd import rpc
+from msgspec.structs import replace
 
 from tests.support.catalog_model import Model
-from weightline.etcd.gossip import Lead, ReplicaPhase
+from weightline.etcd.client import UnavailableError
+from weightline.etcd.gossip import Lead, ReplicaNews, ReplicaPhase
 from weightline.etcd.supervisor.member import MemberSupervisor
 from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.etcd.supervisor.roster import EtcdMember, peer_url
@@ -44,3 +48,29 @@ async def test_a_silent_learner_is_removed_unless_it_has_become_a_voter(promotio
     member.header = Mock(voters_needed=4)
     await member.lead()
     assert etcd.removed == removed
+
+
+@pytest.mark.parametrize(("is_noticed", "tried"), [(True, [3]), (False, [2, 3])])
+async def test_the_lead_is_not_offered_to_a_paused_member_again_and_again(is_noticed, tried):
+    """Each offer holds up every write for an election timeout."""
+    rejoin, offers = Rejoin("c0", Model(0, 5).membership, False, lambda: "run_id"), []
+    rejoin.stretch = math.inf
+    rejoin.update(phase=ReplicaPhase.VOTING, member_id=1, lead=Lead((1, 2, 3, 4), None))
+    for id in (2, 3, 4):
+        led = id != 2 or not is_noticed
+        rejoin.hear(f"c{id - 1}", replace(rejoin.own, member_id=id, lead=None, led=led), 0.0)
+    failed = ReplicaNews(ReplicaPhase.STOPPED, "later run", rejoin.own.membership, got_damage=True)
+    rejoin.hear("c4", failed, 0.0)
+
+    async def move_leader(_: object, request: rpc.MoveLeaderRequest) -> None:
+        offers.append(request.targetID)
+        if request.targetID == 2:
+            raise UnavailableError("no answer in time")
+        rejoin.update(lead=None)
+
+    member = MemberSupervisor(Mock(call=move_leader), rejoin, Mock(), Path())
+    member.header, member._checked_for = Mock(), {"c4": "earlier run"}
+    for _ in range(5):
+        with suppress(UnavailableError):
+            await member.lead()
+    assert offers == tried

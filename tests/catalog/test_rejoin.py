@@ -51,6 +51,27 @@ def test_nor_is_one_lost_while_disks_also_fill_and_hang(size: int) -> None:
     assert stood_in, "no replica ever founded with the end of a full disk's log"
 
 
+@pytest.mark.parametrize(("noticed_after", "offers"), [(2, 1), (0, 3)])
+def test_the_lead_can_be_handed_over_beside_two_paused_members(noticed_after: int, offers: int) -> None:
+    for seed in range(SEEDS):
+        model = Model(seed, 5)
+        for _ in range(30):
+            model.run(10, faults=True)
+            model.hand_over()
+        model.heal()
+        model.run(300, faults=False)
+        followers = [node.etcd for node in model.nodes if node.etcd and not node.etcd.leads]
+        for node in model.nodes:
+            node.etcd.failed_offers.clear()
+        for etcd in model.rng.sample(followers, 2):
+            etcd.frozen = True
+        model.run(noticed_after, faults=False)
+        assert any(model.hand_over() for _ in range(offers)), f"seed {seed}"
+        before = len(model.acknowledged)
+        model.run(5, faults=False)
+        assert len(model.acknowledged) > before, f"seed {seed}"
+
+
 class Stopped:
     """Three stopped supervisors that hear each other at once."""
 

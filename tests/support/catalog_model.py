@@ -46,6 +46,9 @@ class Etcd:
     committed: bool = False
     opened: bool = False
     invitation: Invitation | None = None
+    frozen: bool = False
+    """It is paused by itself, and its supervisor goes on gossiping."""
+    failed_offers: Counter[int] = field(default_factory=Counter)
 
     def as_stored(self) -> "Etcd":
         return Etcd(self.id, self.log, self.term, self.quorum)
@@ -138,6 +141,19 @@ class Model:
         if node.rejoin and node.rejoin.own.unusable and not node.etcd:
             node.rejoin.stopped()
 
+    def hand_over(self) -> bool:
+        """A leader offers its lead to another voter. Returns whether that took it."""
+        for node in self.nodes:
+            if (etcd := node.etcd) and node.rejoin and etcd.leads and not (node.paused or etcd.frozen):
+                id = roster.next_leader(etcd.id, node.rejoin.recent(self.now), etcd.failed_offers)
+                etcd.failed_offers[id] += 1
+                for other in self._peers(node, etcd):
+                    if (heir := other.etcd) and heir.id == id and heir.term <= etcd.term:
+                        heir.log, heir.term, etcd.leads = etcd.log, etcd.term, False
+                        self._raft(other, faults=False)
+                        return heir.leads
+        return False
+
     def is_whole(self) -> bool:
         ids = {node.etcd.id for node in self.nodes if node.etcd}
         return all(node.etcd and node.etcd.voters == ids for node in self.nodes)
@@ -212,12 +228,12 @@ class Model:
             for other in self.nodes
             if other.etcd
             and other.etcd.id in seats
-            and not other.paused
+            and not (other.paused or other.etcd.frozen)
             and (other is node or not {(node.name, other.name), (other.name, node.name)} & self.cuts)
         ]
 
     def _raft(self, node: Node, faults: bool) -> None:
-        if not (etcd := node.etcd) or etcd.id not in etcd.voters:
+        if not (etcd := node.etcd) or etcd.id not in etcd.voters or etcd.frozen:
             return
         peers = [other.etcd for other in self._peers(node, etcd) if other.etcd]
         quorum = len(etcd.voters) // 2 + 1
@@ -251,7 +267,9 @@ class Model:
             self.acknowledged = writes
 
     def _supervise(self, node: Node, rejoin: Rejoin) -> None:
-        if node.etcd and node.etcd.log and node.etcd.serves:
+        if node.etcd and node.etcd.frozen:
+            rejoin.update(lead=None, led=False)
+        elif node.etcd and node.etcd.log and node.etcd.serves:
             self._look(node, rejoin, node.etcd)
         # The clock stands still, so that nothing rests on it.
         match action := rejoin.step(self.now, 0.0):
@@ -307,7 +325,7 @@ class Model:
             return rejoin.update(phase=ReplicaPhase.CAUGHT_UP)
         rejoin.seats = last.seats
         lead = Lead(tuple(seat.id for seat in last.seats), etcd.invitation)
-        rejoin.update(phase=ReplicaPhase.VOTING, lead=lead if etcd.leads else None)
+        rejoin.update(phase=ReplicaPhase.VOTING, lead=lead if etcd.leads else None, led=etcd.opened)
         # etcd lists a voter only once its promotion is committed.
         if len(etcd.voters) >= self.needed and last.seats in self.committed_seats:
             etcd.opened, etcd.quorum, node.may_bootstrap = True, self.needed // 2 + 1, False

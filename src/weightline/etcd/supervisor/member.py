@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -78,6 +79,8 @@ class MemberSupervisor:
         """The run of each replica that it last invited after checking every value, until that votes."""
         self._gave_way_for: set[str] = set()
         """The replicas for which it has handed over etcd's lead, and that have not voted since."""
+        self._failed_offers: Counter[int] = Counter()
+        """By member, how often it has not taken etcd's lead since the last handover."""
         self.trusted = not self._unchecked
         """Whether its copy may be read. A record whose key is damaged would seem not to exist."""
         self.differs = False
@@ -338,11 +341,12 @@ class MemberSupervisor:
         return True
 
     def _heir(self, heard: dict[str, ReplicaNews]) -> int:
-        voters = (news.member_id for news in heard.values() if news.phase == ReplicaPhase.VOTING)
-        return next((id for id in voters if id != self._rejoin.own.member_id), 0)
+        return roster.next_leader(self._rejoin.own.member_id, heard, self._failed_offers)
 
     async def _hand_over(self, heir: int) -> None:
+        self._failed_offers[heir] += 1
         await self.etcd.call(self.etcd.maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=heir))
+        self._failed_offers.clear()
 
     async def _list_seats(self) -> list[EtcdMember]:
         return _seats(await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest()))

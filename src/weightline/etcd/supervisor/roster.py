@@ -97,6 +97,17 @@ def next_change(
     return None
 
 
+def next_leader(own_id: int, heard: Mapping[str, ReplicaNews], offers: Mapping[int, int]) -> int:
+    """The voter to hand etcd's lead to, or 0. `offers` counts, by member, the handovers that came to nothing.
+
+    A supervisor goes on saying that it votes while its member is paused or cut off. An offer to that member
+    holds up every write for an election timeout.
+    """
+    voters = [n for n in heard.values() if n.phase == ReplicaPhase.VOTING and n.member_id != own_id]
+    voters.sort(key=lambda news: (offers.get(news.member_id, 0), not news.led, news.lag_s))
+    return voters[0].member_id if voters else 0
+
+
 def _run_ids(heard: Mapping[str, ReplicaNews]) -> dict[str, str]:
     """The stopped replicas' run ids: those that have failed come last, and otherwise the order is random."""
     stopped = sorted(
