@@ -36,6 +36,7 @@ PyTorch's checkpoints are often .tar, and `split` ends the first piece's name wi
 """
 _INDEX = re.compile(r"\.index(\.\w+)?\.json$")
 """Diffusers puts a variant's name, such as fp16, before .json."""
+_KERAS_INDEX = ".weights.json"
 _BLOB = re.compile(r"(^|/)sha256[-:][0-9a-f]{64}$")
 """Ollama keeps GGUF files under such names."""
 _POINTER_SIZES = range(100, 300)
@@ -50,7 +51,8 @@ _AT_ONCE = 16
 
 
 class _Index(msgspec.Struct):
-    weight_map: dict[str, str] = {}
+    weight_map: dict[str, str | list[str]] = {}
+    """Keras lists the files of each layer."""
 
 
 async def inspect(
@@ -77,7 +79,7 @@ async def inspect(
     _check_external_data(contents, sizes)
     completeness = Completeness(sizes, left_out)
     for file in files:
-        if _INDEX.search(file.path) and file.bytes <= MAX_HEADER_BYTES:
+        if (_INDEX.search(file.path) or file.path.endswith(_KERAS_INDEX)) and file.bytes <= MAX_HEADER_BYTES:
             (text,) = await source.read_whole([file])
             gaps += completeness.of_index(file.path, _shards_in(file.path, bytes(text), contents))
     gaps += completeness.of_downloads(awaits)
@@ -173,8 +175,13 @@ def _shards_in(path: str, text: bytes, contents: Mapping[str, Contents]) -> set[
         if b'"weight_map"' in text or _INDEX.sub("", path).endswith(WEIGHTS):
             raise bad_file(path, "is a damaged shard index; download it again") from None
         return set()
-    shards = {name: beside(path, name) for name in set(index.weight_map.values())}
-    for tensor, name in index.weight_map.items():
+    places = [
+        (tensor, name)
+        for tensor, names in index.weight_map.items()
+        for name in ([names] if isinstance(names, str) else names)
+    ]
+    shards = {name: beside(path, name) for name in {name for _, name in places}}
+    for tensor, name in places:
         present = contents[shards[name]].tensors if shards[name] in contents else None
         if present is not None and tensor not in present:
             raise bad_file(path, f"puts {shown(tensor)} in {shown(name)}, which has no such tensor")

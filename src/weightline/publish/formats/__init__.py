@@ -50,8 +50,10 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
         return gguf.read(file)
     if distributed.METADATA.search(path) and distributed.BEGINNING.match(head):
         return distributed.read(file)
-    if head.startswith(archives.ZIP_MAGIC):
-        (archives.check_zips if name.endswith(".distcp") else archives.check_zip)(file)
+    if head.startswith(archives.ZIP_MAGIC) and name.endswith(".distcp"):
+        archives.check_zips(file)
+    elif head.startswith(archives.ZIP_MAGIC):
+        archives.check_zip(file, is_keras=name.endswith(".keras"))
     elif head.startswith(archives.TORCH_MAGICS):
         archives.check_legacy_torch(file)
     elif head.startswith(archives.HDF5_MAGIC):

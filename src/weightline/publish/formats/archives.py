@@ -2,11 +2,14 @@
 
 import io
 import pickle
+import struct
 import zipfile
+from contextlib import suppress
 from typing import Any
 
 from weightline.publish.formats.base import BrokenFile, Reader
 from weightline.publish.formats.pickles import Placeholder, Skimmer
+from weightline.records.names import shown
 
 ZIP_MAGIC = b"PK\x03\x04"
 TORCH_MAGICS = tuple(pickle.dumps(0x1950A86A20F9469CFC6C, protocol) for protocol in range(2, 6))
@@ -14,6 +17,14 @@ TORCH_MAGIC = TORCH_MAGICS[0]
 HDF5_MAGIC = b"\x89HDF\r\n\x1a\n"
 
 _ZIP_END_MAGIC, _ZIP_END_BYTES = b"PK\x05\x06", 22
+_LOCAL_HEADER = struct.Struct("<26x2H")
+"""The lengths of the name and of the extra field, which stand between it and the member's bytes."""
+_TORCH_TRIMMINGS = {"version", "byteorder", ".data/serialization_id"}
+"""What PyTorch adds when it closes an archive."""
+_MAX_PICKLE_BYTES = 64 * 1024 * 1024
+_KERAS_WEIGHTS = "model.weights.h5"
+_HDF5_OPEN_FLAGS = (1, 5)
+"""Open for writing, without and with readers. Early releases left 3 in sound files."""
 _LEAST_USER_BLOCK_BYTES = 512
 _ELEMENT_BYTES = {
     "Half": 2, "BFloat16": 2, "Short": 2, "Float": 4, "Int": 4, "QInt32": 4,
@@ -22,9 +33,11 @@ _ELEMENT_BYTES = {
 """By the name of a PyTorch storage. Any other has at least one byte for each element."""
 
 
-def check_zip(file: Reader) -> None:
+def check_zip(file: Reader, is_keras: bool = False) -> None:
+    """PyTorch and Keras write the directory even after an exception, so their members are checked too."""
     try:
         with zipfile.ZipFile(file) as archive:
+            members = {member.filename: member for member in archive.infolist()}
             first = min((member.header_offset for member in archive.infolist()), default=0)
     except (zipfile.BadZipFile, ValueError):
         raise BrokenFile("is cut short: it is a zip archive, and lacks the directory at its end") from None
@@ -33,6 +46,49 @@ def check_zip(file: Reader) -> None:
     # zipfile shifts every offset by as much as the directory is out of place.
     if first != 0:
         raise BrokenFile("is a zip archive with bytes missing from, or added to, its middle")
+    (_check_keras if is_keras else _check_torch)(file, members)
+
+
+def _check_torch(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
+    """`torch.save` writes `data.pkl` first, and then each storage that it names, all in one folder."""
+    folder, _, name = next(iter(members), "").partition("/")
+    present = {path.removeprefix(f"{folder}/") for path in members}
+    if name and "version" in present and present <= _TORCH_TRIMMINGS:
+        raise _interrupted("data.pkl")
+    storages: dict[object, int] = {}
+    content = _stored(file, members[f"{folder}/{name}"]) if name == "data.pkl" else None
+    if content and content.size <= _MAX_PICKLE_BYTES:
+        with suppress(BrokenFile):
+            _StorageSkimmer(content, storages).skim()
+    for key in storages:
+        if f"data/{key}" not in present:
+            raise _interrupted(f"data/{key}")
+
+
+def _check_keras(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
+    if "config.json" in members and not any(name.endswith((".h5", ".npz")) for name in members):
+        raise _interrupted(_KERAS_WEIGHTS)
+    if _KERAS_WEIGHTS in members and (weights := _stored(file, members[_KERAS_WEIGHTS])):
+        check_hdf5(weights)
+
+
+def _interrupted(member: str) -> BrokenFile:
+    return BrokenFile(f"is cut short: its save was interrupted, and it lacks {shown(member)}")
+
+
+def _stored(file: Reader, member: zipfile.ZipInfo) -> Reader | None:
+    """A member's bytes, unless they are compressed. zipfile would insist on a CRC, which PyTorch may omit."""
+    if member.compress_type != zipfile.ZIP_STORED:
+        return None
+    file.seek(member.header_offset)
+    before = sum(_LOCAL_HEADER.unpack(file.take(_LOCAL_HEADER.size)))
+    offset = file.tell() + before
+
+    def fetch(start: int, end: int) -> bytes:
+        file.seek(offset + start)
+        return file.take(end - start)
+
+    return Reader(member.file_size, b"", fetch)
 
 
 def check_zips(file: Reader) -> None:
@@ -61,13 +117,18 @@ def find_hdf5(file: Reader) -> int | None:
 
 
 def check_hdf5(file: Reader, start: int = 0) -> None:
-    """Checks an HDF5 file's length against the third address in its superblock, which is that of its end."""
+    """Checks an HDF5 file's length against the third address in its superblock, which is that of its end.
+
+    A writer that is killed leaves an earlier end there, and its mark that the file is open.
+    """
     file.seek(start)
-    head = file.take(16)
+    head = file.take(24)
     if (version := head[8]) <= 3:
         address_bytes = head[13 if version < 2 else 9]
         file.seek(start + (24, 28, 12, 12)[version] + 2 * address_bytes)
-        file.check_reaches(int.from_bytes(file.take(address_bytes), "little"))
+        file.check_reaches(end := int.from_bytes(file.take(address_bytes), "little"))
+        if head[20 if version < 2 else 11] in _HDF5_OPEN_FLAGS and file.size > start + end:
+            raise BrokenFile("is cut short: its save was interrupted, and it is still marked as open")
 
 
 class _StorageSkimmer(Skimmer):
