@@ -12,5 +12,6 @@
 
 **Second fix.** A disk whose freeing slowed down only after the head start still passed the cap. The bytes that are freed are now counted against those that fetches write, and a write that would overtake the freeing does it itself first.
 The last two tests of `tests/agent/test_reclaiming.py` and `test_a_fetch_takes_its_blocks_before_it_writes_them` in `tests/transfer/test_blocks.py` show that.
+Each was seen to fail with its part of the fix undone. The last one at first passed when the blocks were taken only after the write, so it now checks the order.
 
 **Cost.** A listing every 10 s. A fetch waits for a disk that frees slowly.

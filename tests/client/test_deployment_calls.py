@@ -99,8 +99,11 @@ def test_a_conditional_change_is_refused_once_the_deployment_has_changed(cluster
         assert http("PATCH", path, wrong).refusal == (400, "bad_request")
 
 
-def test_a_restart_of_its_agent_does_not_put_a_hung_server_back_in_traffic(cluster, client, folder):
+def test_a_restart_of_its_agent_does_not_put_a_hung_server_back_in_traffic(cluster, client, folder, request):
     client.wait_for_deployment(client.scale("d", "m:1", 1, runtime="web"), PATIENCE_S)
+    # A restart that takes over 15 s would otherwise get the replica replaced.
+    client.manage("cordon", machines := [machine.name for machine in client.machines()])
+    request.addfinalizer(lambda: client.manage("uncordon", machines))
     (start,) = client.endpoints("d")
     os.mkfifo(folder / "pipe")  # The server's open of it never returns.
     (folder / "pipe").replace(folder / "health")
