@@ -25,9 +25,30 @@ The server then read nothing in 500 swaps of each of three kinds, against over 6
 | Freezing the parent | This was the fix that was undone. Servers could no longer rename in their home, or add to it. For a swapped parent it would take `/etc` and `/` |
 | Landlock | It can only allow what is there, so a server could not read what it later writes beside `~/.aws` |
 | Refusing the start | The manual's own `hide = ["~/.aws"]` lies in a writable folder, and every secret has a parent that can be swapped. So every start would be refused |
-| Stopping each `open` with seccomp | It could be sound, but was not tried. The keeper would have to resolve each path as the server does, for each architecture's calls, and signals would interrupt openings |
+| Stopping each `open` with seccomp | It leaks, or breaks ordinary programs. See below |
 
 The expected failure in `tests/agent/test_replaced_secrets.py` shows that case. Under root, a file system that is mounted on the way after the launch is not marked either.
+Linux tells of a mount only once it is there, so no mark can come first, and keeping later mounts from the server would end automounts.
+
+**The attempt with seccomp.** A prototype of 70 lines ran as an ordinary user, and stopped `open`, `openat` and `openat2` with a user notification. It made no covers, so the first column is the moment before one.
+A server polled through 500 swaps that came 5 ms apart. Each figure is from one run on a busy host.
+
+| | No filter | The keeper checks the path, and lets the call go on | The keeper opens the file, checks it, and hands it over |
+|---|---|---|---|
+| Secrets read, folder made anew | 473 | 246 | 0 |
+| Secrets read, folder moved aside | 500 | 66 | 19, with no memory of refused files |
+| An opening through io_uring | Reads it | Reads it | Reads it |
+| An opening and its closing | 3 µs | 104 µs | 194 µs |
+| Openings of a plain file that failed with EINTR, for 200 signals | 0 | 3 | 1 |
+| A second filter with a listener | Works | EBUSY | EBUSY |
+| A FIFO | Works | Works | Needs a thread for each opening |
+| `/dev/stdin` and `<(command)` | Work | Work | Lead to the keeper's descriptors |
+| A wrapper with mounts of its own | Works | Works | Gets the keeper's files |
+| The server's umask | Holds | Holds | Is the keeper's |
+
+The first way cannot be made sound, since the kernel resolves the path again after the answer. The second would need the kernel's whole path lookup in the keeper, and io_uring would have to be refused.
+Even then, `WAIT_KILLABLE_RECV`, which the prototype used, shields a call only once the keeper has received it. So any handler without `SA_RESTART`, which is every handler that Python installs, makes openings fail now and then in libraries that never expect it.
+A container runtime that has a listener already would leave the keeper none. A paused or dead keeper was not measured. Nothing was landed.
 
 **Two suspicions that needed no change.**
 

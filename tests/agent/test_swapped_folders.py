@@ -87,11 +87,6 @@ def test_the_server_cannot_open_it_but_sees_what_is_new_beside_it(home, hidden, 
     assert output(home, hidden, change, "cat top/keys/key top/later") == "open\n"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="secret_that_becomes_a_link_is_readable: a target on another mount shows until its cover",
-)
 def test_a_file_that_becomes_a_link_to_another_file_system_cannot_be_opened(home):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
         change = f"echo secret > {other}/key; ln -sf {other}/key etc/key"
@@ -139,6 +134,16 @@ def test_a_share_is_neither_vetted_nor_looked_at_for_each_opening(monkeypatch):
     assert marked == {"/", "/etc", "/etc/key"}
     monkeypatch.setattr(hiding, "_leads_to", looked_at.append)
     assert "/share/keys/key" in hiding.Names(paths, "/nowhere") and looked_at == ["/etc/key"]
+
+
+def test_other_mounts_are_vetted_unless_a_look_at_them_could_hang(monkeypatch):
+    kinds = {"/": "ext4", "/run": "tmpfs", "/dev": "devtmpfs", "/share": "nfs4", "/share/disk": "xfs"}
+    kinds |= {"/shared": "xfs", "/container": "overlay", "/spared/copy": "ext4"}
+    lines = [f"{n} 0 8:{n} / {point} rw - {kind} x rw" for n, (point, kind) in enumerate(kinds.items())]
+    monkeypatch.setattr(mounting, "mounts", lambda: list(map(mounting.Mount, lines)))
+    marked = []
+    hiding.forestall([], "/spared", SimpleNamespace(extend_to=marked.append), 0)
+    assert sorted(marked) == ["/", "/run", "/shared"]
 
 
 def test_a_link_that_goes_while_it_is_followed_ends_no_vetting(home, monkeypatch):

@@ -87,6 +87,10 @@ def forestall(paths: list[str], spared: str, vetting: Vetting | None, private_by
         _vet(
             [target for target in targets if _within(target, folder)], vetting
         )  # Its entries are new mounts.
+    if vetting:
+        # A hidden name may become a link to any of them.
+        for point in _local_points(spared):
+            vetting.extend_to(point)
 
 
 def drop_deleted(machine: int) -> None:
@@ -221,12 +225,23 @@ def _vet(targets: list[str], vetting: Vetting | None) -> set[str]:
     return vetted
 
 
+def _local_points(spared: str) -> set[str]:
+    """The mounts that can be reached without asking a share. An overlay's layers may lie on one."""
+    table = mounting.mounts()
+    others = {mount.point for mount in table if not mount.kind.startswith(_LOCAL_KINDS)} | {spared}
+    points = {mount.point for mount in table if mount.kind != "overlay"} - _NEVER_FROZEN
+    return {point for point in points if others.isdisjoint(_steps_to(point))}
+
+
+def _steps_to(path: str) -> set[str]:
+    return {path[:end] or "/" for end, each in enumerate(f"{path}/") if each == "/"}
+
+
 def _way_to(path: str, table: list[Mount]) -> dict[str, bool]:
     """This and the folders above it, and whether each lies on a local file system."""
-    way = {path[:end] or "/" for end, each in enumerate(f"{path}/") if each == "/"} - _NEVER_FROZEN
     return {
         step: (mount := _mount_of(step, table)) is not None and mount.kind.startswith(_LOCAL_KINDS)
-        for step in way
+        for step in _steps_to(path) - _NEVER_FROZEN
     }
 
 
