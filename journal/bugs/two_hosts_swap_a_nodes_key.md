@@ -10,7 +10,7 @@
 
 **Test.** `tests/kubernetes/test_enrolment.py`.
 
-**Cost.** One patch of the Node for each enrolment. A Node that enrolled under 0.5.0 has no label, so its key can change hands once more.
+**Cost.** One patch of the Node for each enrolment. A Node that enrolled under 0.5.0 has no label, so its key could change hands once more (`unlabelled_node_loses_its_name`).
 The second host still gets the name whenever the first is silent or has yet to connect, since that looks like a lost key.
 
 **Scripts.** None.

@@ -11,6 +11,7 @@ from lightkube.resources.certificates_v1 import CertificateSigningRequest
 from weightline.kubernetes.gate import enrolment
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.objects import Node
+from weightline.kubernetes.pods import ENROLLED_LABEL
 from weightline.net.pki.authority import create_key, signing_request
 from weightline.records.reasons import Code, WeightlineError
 
@@ -62,5 +63,7 @@ async def test_only_the_first_host_of_a_node_replaces_one_that_answers(
     kube.patch.side_effect = patch
     set_node("old")
     assert [await enrols("old"), await enrols("old")] == [True, False]
-    set_node("new")
+    set_node("old", labels={})
+    assert not await enrols("old"), "a Node that enrolled under 0.5.0 has no label"
+    set_node("new", labels={ENROLLED_LABEL: "old"})
     assert [await enrols("old"), await enrols("new"), await enrols("new")] == [False, True, False]

@@ -1,6 +1,6 @@
 """The gate controller's comparison of the catalog with the cluster. The test plays both."""
 
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import msgspec
 import pytest
@@ -12,6 +12,7 @@ from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.objects import Node, Pod
 from weightline.kubernetes.pods import ENROLLED_LABEL, MACHINE_LABEL, NOT_READY_TAINT
 from weightline.records.pods import KubernetesView
+from weightline.records.starts import Owner
 
 
 class Site:
@@ -30,6 +31,8 @@ class Site:
         spec = {"taints": [{"key": NOT_READY_TAINT, "effect": "NoSchedule"}]}
         self.cluster.set_node(msgspec.convert({"metadata": about, "spec": spec}, Node))
         calls.read.return_value = KubernetesView({}, {"n": None}, (), (), (), {}, with_gpus=("gone", "bound"))
+        calls.progress = lambda uids: Mock(starts={uid: Mock(owner=Owner("", "", uid)) for uid in uids})
+        self.kube.list = MagicMock()
         self.upkeep = upkeep.Upkeep(
             self.kube, calls, self.cluster, self.steering, AsyncMock(), Settings, lambda _: asking
         )

@@ -19,13 +19,17 @@ GATE = "weightline/copy"
 MACHINE_LABEL = "weightline/machine"
 """The kubelet puts it on a Node once the driver has registered there. Its value is the machine's name."""
 ENROLLED_LABEL = "weightline/enrolled"
-"""The gate controller puts it on a Node whose host has enrolled. Its value is the UID that the host knew."""
+"""The gate controller puts it on a Node whose name is enrolled. Its value is the UID that the host knew."""
 NOT_READY_TAINT = "weightline/not-ready"
 """A node pool can give it to new Nodes. The gate controller removes it once they can mount."""
 
 
 def owner_of(pod: Pod) -> Owner:
     return Owner(pod.metadata.namespace or "", pod.metadata.name or "", pod.metadata.uid or "")
+
+
+def has_ended(pod: Pod) -> bool:
+    return pod.status is not None and pod.status.phase in ("Succeeded", "Failed")
 
 
 def sources_of(pod: Pod) -> dict[str, CSIVolumeSource]:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from weightline.kubernetes import objects
 from weightline.kubernetes.gate.constraints import Constraints, NodeFacts
 from weightline.kubernetes.node import machine_name
-from weightline.kubernetes.pods import count_gpus, gpus_of, owner_of, sources_of
+from weightline.kubernetes.pods import count_gpus, gpus_of, has_ended, owner_of, sources_of
 from weightline.records.machines import Node
 from weightline.records.pods import PodGroup
 
@@ -114,7 +114,7 @@ class Cluster:
 
     def set_pod(self, pod: objects.Pod) -> None:
         uid, phase = owner_of(pod).uid, pod.status.phase if pod.status else None
-        if not pod.spec.nodeName or phase in ("Succeeded", "Failed"):
+        if not pod.spec.nodeName or has_ended(pod):
             return self.remove_pod(uid)
         if uid not in self._bound and (gpus := gpus_of(pod)):
             ours = bool(sources_of(pod))

@@ -122,7 +122,8 @@ class Enrolment:
                 return f"there is no Node {node}"
             # The old host's token names the old Node. Of two hosts under one Node, the first keeps the name.
             (uid,) = (request.spec.extra or {}).get(NODE_UID) or [""]
-            is_first = uid == facts.uid != facts.labels.get(ENROLLED_LABEL)
+            # Only the label shows that the name is enrolled for an older Node.
+            is_first = uid == facts.uid != facts.labels.get(ENROLLED_LABEL, uid)
             await asyncio.to_thread(self._take_name, name, pem, is_first and self._has_waited(request))
             await self._mark_as_enrolled(node, uid)
         except WeightlineError as error:
@@ -136,7 +137,7 @@ class Enrolment:
         try:
             await self._kube.patch(objects.Node, node, patch, patch_type=PatchType.MERGE)
         except HTTPError as error:
-            log.warning("cannot label Node %s, so a second host could take its name: %s", node, error)
+            log.warning("cannot label Node %s as enrolled: %s", node, error)
 
     def _has_waited(self, request: Request) -> bool:
         assert request.metadata and request.metadata.uid

@@ -22,7 +22,7 @@ from weightline.kubernetes.gate.circles import Repair, StatefulSet, is_healthy, 
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.node import machine_name
 from weightline.kubernetes.objects import Budget, Pod
-from weightline.kubernetes.pods import VERSION, gpus_of, owner_of, sources_of
+from weightline.kubernetes.pods import VERSION, gpus_of, has_ended, owner_of, sources_of
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
 from weightline.records.reasons import Code
 from weightline.records.starts import Owner
@@ -71,7 +71,7 @@ class Evictions:
         uid = owner_of(pod).uid
         _, since = self._unhealthy.get(uid, (pod, time.monotonic()))
         self.remove_pod(uid)
-        live = not pod.metadata.deletionTimestamp and _phase(pod) not in ("Succeeded", "Failed")
+        live = not pod.metadata.deletionTimestamp and not has_ended(pod)
         if live and sources_of(pod):
             self._pods[uid] = pod
         # Any other owner makes the successor at once.

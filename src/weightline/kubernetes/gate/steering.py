@@ -20,7 +20,7 @@ from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.verdicts import Verdict
 from weightline.kubernetes.objects import Pod
-from weightline.kubernetes.pods import GATE, owner_of, spec_of
+from weightline.kubernetes.pods import GATE, has_ended, owner_of, spec_of
 from weightline.records.pods import AWAITS_REPAIR, MAX_PODS_A_CALL, PodRequest, PodStarts
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, Owner, State
@@ -335,7 +335,7 @@ def _progress_is_due(gated: _Gated) -> bool:
 def _cannot_start(pod: Pod) -> bool:
     """Whether the Pod has ended, or the Kubernetes scheduler found no node for it."""
     return pod.status is not None and (
-        pod.status.phase in ("Succeeded", "Failed")
+        has_ended(pod)
         or any(
             (each.type, each.reason) == ("PodScheduled", "Unschedulable")
             for each in pod.status.conditions or ()

@@ -18,10 +18,11 @@ from weightline.kubernetes.gate.constraints import NodeFacts
 from weightline.kubernetes.gate.evictions import Evictions
 from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.steering import Steering
-from weightline.kubernetes.pods import ENROLLED_LABEL, MACHINE_LABEL, NOT_READY_TAINT
+from weightline.kubernetes.pods import ENROLLED_LABEL, MACHINE_LABEL, NOT_READY_TAINT, has_ended, owner_of
 from weightline.records.machines import Node
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
 from weightline.records.reasons import WeightlineError
+from weightline.records.starts import Owner
 
 PERIOD_S = 1.0
 FORGET_AFTER_S = 5.0
@@ -34,7 +35,8 @@ GROUPS_A_CALL = 16
 SAME_MACHINE_AFTER_S = 10.0
 """A machine that still answers this long after its Node was replaced has only registered again."""
 FREE_GPUS_AFTER_S = 10.0
-"""How long a start must count GPUs that Kubernetes does not. News of a Pod's binding comes sooner."""
+"""How long a start must count the GPUs of an unseen Pod before the API server is asked about it."""
+PODS_ASKED_A_PASS = 32
 
 log = logging.getLogger(__name__)
 
@@ -126,19 +128,45 @@ class Upkeep:
         self._steering.release_unexpected(view.unclaimed)
         self._cluster.drop_idle_groups(self._steering.groups)
         await self._find_startless_pods()
+        await self._mark_replaced_nodes(view)
         await self._forget_orphans(view.unregistered)
-        self._free_gpus(view.with_gpus)
+        await self._free_gpus(view.with_gpus)
         await self._remove_taints(view)
         await self._evictions.evict(view)
 
-    def _free_gpus(self, uids: Sequence[str]) -> None:
+    async def _free_gpus(self, uids: Sequence[str]) -> None:
         """An adoption or a restore brings back the GPUs of a start whose Pod has gone."""
         now, before = time.monotonic(), self._podless_since
         podless = (uid for uid in uids if not self._cluster.counts_gpus_of(uid))
         self._podless_since = {uid: before.get(uid, now) for uid in podless}
-        for uid, since in self._podless_since.items():
-            if now - since >= FREE_GPUS_AFTER_S:
-                self._steering.free_gpus_of(uid)
+        due = [uid for uid, since in self._podless_since.items() if now - since >= FREE_GPUS_AFTER_S]
+        if due := due[:PODS_ASKED_A_PASS]:
+            self._podless_since |= dict.fromkeys(due, now)
+            starts = (await asyncio.to_thread(self._calls.progress, uids=due)).starts.values()
+            freeing = (self._free_gpus_if_gone(start.owner) for start in starts if start.owner)
+            await asyncio.gather(*(_logging_failure("look for a Pod", each) for each in freeing))
+
+    async def _free_gpus_if_gone(self, owner: Owner) -> None:
+        """The watch may only be behind, so it asks the API server."""
+        named = self._kube.list(objects.Pod, namespace=owner.namespace, fields={"metadata.name": owner.name})
+        if not [pod async for pod in named if owner_of(pod) == owner and not has_ended(pod)]:
+            self._steering.free_gpus_of(owner.uid)
+
+    async def _mark_replaced_nodes(self, view: KubernetesView) -> None:
+        """Notes on a new Node that its name is enrolled for an older one, which the catalog soon forgets."""
+        marking = [
+            self._mark_as_replacing(node, described.uid)
+            for name, described in view.nodes.items()
+            if (node := self._cluster.nodes.get(name)) and ENROLLED_LABEL not in node.labels
+            if described and described.uid not in ("", node.uid)
+        ]
+        await asyncio.gather(*(_logging_failure("label a new Node", each) for each in marking))
+
+    async def _mark_as_replacing(self, node: NodeFacts, old_uid: str) -> None:
+        """It fails if the Node's own host has enrolled meanwhile."""
+        path = f"/metadata/labels/{ENROLLED_LABEL.replace('/', '~1')}"
+        patch = [{"op": "test", "path": path, "value": None}, {"op": "add", "path": path, "value": old_uid}]
+        await self._kube.patch(objects.Node, node.name, patch, patch_type=PatchType.JSON)
 
     async def _remove_taints(self, view: KubernetesView) -> None:
         """If a Node has not enrolled, the agent that answers may be an older host's. A new one soon asks."""
