@@ -14,7 +14,7 @@ from tests.faults.checks.answers import LIMIT_S
 from tests.faults.checks.history import DEAD_AFTER_S, SETTLING_S
 from tests.faults.load import Load
 from tests.faults.local import ROOMY, Local
-from tests.faults.scenario import all_controllers_vote
+from tests.faults.scenario import all_controllers_vote, expecting
 
 SNAP_FOLDER = "catalog/copy-*/member/snap"
 IN_EVERY_MANIFEST = b"more/shard-1.bin"
@@ -25,8 +25,9 @@ async def rot_catalog(local: Local, load: Load, rng: Random) -> None:
     """Bits flip in the file of etcd's leader. Then all restart in turn, and it goes last."""
     caller = load.caller
     # etcd sends a new member its file, and not its log, only once it has taken a snapshot.
-    while not any(local.disks[rotten := local.etcd_leader()].glob(f"{SNAP_FOLDER}/*.snap")):
-        await caller.call(caller.anyone(), "POST", "/v1/fleet/uncordon", {"machines": ["nobody"]})
+    async with expecting(caller.recorder, "etcd's leader takes a snapshot"):
+        while not any(local.disks[rotten := local.etcd_leader()].glob(f"{SNAP_FOLDER}/*.snap")):
+            await caller.call(caller.anyone(), "POST", "/v1/fleet/uncordon", {"machines": ["nobody"]})
     others = [name for name in local.controllers if name != rotten]
     with caller.recorder.fault("rot_catalog", rotten):
         for database in local.disks[rotten].glob(f"{SNAP_FOLDER}/db"):

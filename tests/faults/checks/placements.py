@@ -171,11 +171,26 @@ def stream_broken(history: History) -> Iterator[Violation]:
         latest[now.start["id"]] = now
     if history.of["census"]:
         unbroken_from = history.of["stream_began"][-1]["at"]
-        for start, sightings in history.certain.items():
+        for sightings in history.certain.values():
             streamed = {one.state for one in sightings if one.sent < 0}
-            missed = [one for one in sightings if one.state not in streamed]
-            if missed and history.known_from(start) > unbroken_from + SETTLING_S:
-                yield Violation("stream_broken", f"no event told of {missed[0]}")
+            for one in sightings:
+                if one.state not in streamed and _came_after(history, one, unbroken_from):
+                    yield Violation("stream_broken", f"no event told of {one}")
+                    break
+
+
+def _came_after(history: History, shown: Sighting, moment: float) -> bool:
+    """Whether the start reached this state after the moment."""
+    start = shown.start["id"]
+    sightings = history.sightings[start]
+    if history.asked_at.get(start, 0) > moment:
+        return True
+    if any(one.sent > moment and one.stage < shown.stage for one in sightings):
+        return True
+    # A replica that nobody saw alive may first be listed long after its end.
+    was_over = all(one.stage == ENDED and one.start["ended_at"] < moment for one in sightings)
+    ran_on = any(one["at"] > moment for one in history.launches.get(start, []) + history.reads.get(start, []))
+    return history.known_from(start) > moment + SETTLING_S and (ran_on or not was_over)
 
 
 def stop_ignored(history: History) -> Iterator[Violation]:
