@@ -12,6 +12,9 @@ whose check has failed or is unfinished whenever a driver crashes, which is wors
 those in the driver's own Pod lose their parent folder too, and the store is not the driver's to write. Setting the link only for the instant of each attempt would narrow the window,
 but nothing shows when the kubelet has failed on it, so a slow kubelet would start its container unchecked.
 
+A later look found no new way, and no code was tried. If no driver follows, a barrier that ended by itself would start a container whose check has not passed,
+which is the bug `dead_driver_holds_nothing_back`. Of the two, this one costs only time.
+
 **Test.** `test_a_barrier_that_a_killed_driver_had_closed_ends_without_a_successor`, an expected failure.
 
 **Scripts.** None.

@@ -14,6 +14,12 @@ and has the copies checked for any container but the one that it has just let go
 **Cost.** One listing a second for each Pod, and a check after each such container's start.
 
 **Still open.** It can read damaged bytes until the check has ended and the Pod is evicted (`test_no_container_with_its_own_etc_hosts_restarts_on_damaged_bytes`, an expected failure).
-The termination file has a random name, so it cannot be leased, and the kubelet only logs a failure to make it. Refusing such Pods would stop some that ran under 0.5.0, on sound copies.
+The termination file has a random name, so it cannot be leased, and the kubelet only logs a failure to make it.
+
+**Tried and dropped.** `spec_of` refused a Pod in which one container mounts both a copy and `/etc/hosts`, and named `hostAliases`. That took six lines and worked on a real kubelet.
+But a Deployment that ran under 0.5.0 could then make no new Pod after the upgrade, on sound copies, and programs that follow that release's manual must keep working.
+
+**Rejected on paper.** The kubelet's `makeMounts` opens no other file for writing. The runtime opens the container's log, but only once the container exists, so a hold that ran out would start it.
+The volume's path could lead nowhere between starts, but then every restart would fail once, and a rollback would bar the Pod for good.
 
 **Scripts.** None.

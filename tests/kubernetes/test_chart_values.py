@@ -5,13 +5,14 @@ from pathlib import Path
 
 import pytest
 import yaml
+from lightkube.utils.quantity import parse_quantity
 
 from tests.support.installed_chart import CHART, helm_program
 from weightline.kubernetes.gate import settings
 
 
-def render(folder: Path, values: str) -> subprocess.CompletedProcess[str]:
-    (folder / "values.yaml").write_text(f"image: x\ncontrollers: [c]\n{values}\n")
+def render(folder: Path, values: str, controllers: str = "c") -> subprocess.CompletedProcess[str]:
+    (folder / "values.yaml").write_text(f"image: x\ncontrollers: [{controllers}]\n{values}\n")
     command = [helm_program(), "template", CHART, f"--values={folder / 'values.yaml'}"]
     return subprocess.run(command, env={"HOME": str(folder)}, capture_output=True, text=True)
 
@@ -48,3 +49,12 @@ def test_a_list_that_was_emptied_allows_nothing(tmp_path: Path, values: str, all
 def test_a_wrong_value_fails_the_command_by_name(tmp_path: Path, values: str, named: str) -> None:
     result = render(tmp_path, values)
     assert result.returncode and named in result.stderr
+
+
+def test_a_controller_has_room_to_found_a_large_catalog_and_no_limit(tmp_path: Path) -> None:
+    """One that is killed there meets the same history at each restart. 3.4 GB is the most that was seen."""
+    objects = yaml.safe_load_all(render(tmp_path, "controller: {replicas: 5}", controllers="").stdout)
+    (spec,) = (each["spec"]["template"]["spec"] for each in objects if each and each["kind"] == "StatefulSet")
+    resources = spec["containers"][0]["resources"]
+    assert "limits" not in resources
+    assert parse_quantity(resources["requests"]["memory"]) > 3.4e9

@@ -20,8 +20,9 @@ controller:
   # The catalog needs a disk with fast syncs. Default: the cluster's default class.
   storageClass: ""
   storage: 32Gi
+  # Set no memory limit. Reopening a large catalog can take several times the usual memory.
   resources:
-    requests: {cpu: "1", memory: 2Gi}
+    requests: {cpu: "1", memory: 4Gi}
   # No two controllers share a value of this label. Empty lets them share a node, for a trial.
   spreadOver: kubernetes.io/hostname
   selector: {}
