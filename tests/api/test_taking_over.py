@@ -1,15 +1,22 @@
 """Whether a new cluster may restore a lost one's backup."""
 
+import asyncio
+import math
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from tests.support.catalog import until
+from tests.support.catalog_model import Model
 from weightline.controller.api import catalog
 from weightline.controller.recovery import Recovery
+from weightline.etcd import lasting
 from weightline.etcd.backup import BackupInfo
 from weightline.etcd.lasting import Kept, Lasting
+from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.records.reasons import Code, WeightlineError
 
 
@@ -18,7 +25,7 @@ async def test_an_origin_that_is_away_does_not_make_the_backup_another_clusters(
     monkeypatch.setattr("weightline.controller.recovery.whole_sizes", away)
     monkeypatch.setattr(catalog, "versions_in", lambda _: ())
     origin = Mock(claims_beyond=away)
-    recovery = Recovery(Mock(), Mock(), origin, Mock())
+    recovery = Recovery(Mock(), Mock(**{"replica.rejoin.audible.return_value": {}}), origin, Mock())
     recovery._lasting = Lasting("new")
     api = SimpleNamespace(state=Mock(versions={}), core=SimpleNamespace(origin=origin, recovery=recovery))
     with pytest.raises(WeightlineError, match="cannot use the origin"):
@@ -30,3 +37,30 @@ async def test_a_backup_that_names_no_cluster_gets_the_facts_of_every_list():
     listed = Lasting("", one, frozenset({("m0", "key")}), one, kept={"b:1": Kept(5.0, 2)})
     recovery._facts_of_every_cluster = AsyncMock(return_value=listed)
     assert await recovery.take_over(Lasting(), 1, is_named=False) == replace(listed, keys_since=2)
+
+
+def beside(*others: tuple[str, int], tmp_path: Path) -> Recovery:
+    """A controller of the cluster "ours" that hears others with these ids and `keys_since`. No origin."""
+    rejoin = Rejoin("c0", Model(0, 3).membership, False, str)
+    rejoin.stretch = math.inf
+    for number, (cluster, since) in enumerate(others, 1):
+        rejoin.hear(f"c{number}", replace(rejoin.own, cluster=cluster, keys_since=since), 0.0)
+    config = Mock(etcd_credentials=tmp_path)
+    recovery = Recovery(config, Mock(replica=Mock(rejoin=rejoin), loaded=False), Mock(), Mock())
+    lasting.remember(config, Lasting("ours"))
+    recovery._lasting = Lasting("ours")
+    return recovery
+
+
+async def test_any_controller_knows_of_a_takeover_without_the_origin(monkeypatch, tmp_path):
+    """Otherwise a second restore of the lost cluster's backup brings its machines' old keys back."""
+    away = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "cannot use the origin"))
+    monkeypatch.setattr("weightline.controller.recovery.whole_sizes", away)
+    recovery = beside(("ours", 7), ("another", 9), tmp_path=tmp_path)
+    assert (await recovery.known_facts("ours")).keys_since == 7
+    monkeypatch.setattr(recovery, "_keep_at_origin", AsyncMock())
+    monkeypatch.setattr(recovery, "_recover_while_leading", AsyncMock())
+    running = asyncio.create_task(recovery.run())
+    await until(lambda: lasting.recall(recovery._config).keys_since == 7)
+    running.cancel()
+    assert recovery._catalog.replica.rejoin.own.keys_since == 7

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -146,7 +147,7 @@ async def test_a_recovery_does_not_miss_the_list_of_retirements(origin, gateway,
     writer = origin.writer()
     await leave_witness(writer.bucket)
     await writer.bucket.put("v1/catalogs/ours/c0/1.json", b'{"cluster": "ours", "retired": ["m:1"]}')
-    recovery = Recovery(None, None, writer, None)
+    recovery = Recovery(None, Mock(**{"replica.rejoin.audible.return_value": {}}), writer, None)
     assert (await recovery.known_facts("ours", need_origin=True)).retired == {"m:1"}
     gateway.append(
         listings_from(0, float("inf")) if fault == "listing" else lambda sent: ".json" in sent.path and fault

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Iterator
 from contextlib import nullcontext, suppress
 from functools import reduce
+from time import monotonic
 
 import msgspec
 
@@ -54,12 +55,13 @@ class Recovery:
 
     async def run(self) -> None:
         self._lasting = await asyncio.to_thread(lasting.recall, self._config)
-        self._catalog.replica.rejoin.update(cluster=self._lasting.cluster)
+        self._tell_others()
         await asyncio.gather(
             self._keep_on_disk(),
             self._keep_at_origin(),
             self._recover_while_leading(),
             self._repeat_own_facts(),
+            self._learn_from_others(),
         )
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
@@ -87,13 +89,15 @@ class Recovery:
         return [f"the versions that only the origin remembers are still to be saved again{cause}"]
 
     async def known_facts(self, cluster: str, *, need_origin: bool = False) -> Lasting | None:
-        """What this controller and the origin know of that cluster, or None if neither has heard of it.
+        """What the controllers and the origin know of that cluster, or None if none has heard of it.
 
         An empty id stands for this cluster. Unless it is needed, an origin that is away adds nothing.
         """
         own = self._lasting
         known = own if cluster in ("", own.cluster) else None
         if cluster := cluster or own.cluster:
+            if (heard := self._heard_of(cluster)).keys_since:
+                known = (known or Lasting()).merged(heard)
             with nullcontext() if need_origin else suppress(WeightlineError):
                 for listed in (await whole_sizes(self._origin.bucket, f"{_FOLDER}/{cluster}")).items():
                     known = (known or Lasting()).merged(await self._download(*listed))
@@ -166,6 +170,24 @@ class Recovery:
         for listed in (await whole_sizes(self._origin.bucket, _FOLDER)).items():
             facts = facts.merged(msgspec.structs.replace(await self._download(*listed), cluster=""))
         return facts
+
+    def _tell_others(self) -> None:
+        own = self._lasting
+        self._catalog.replica.rejoin.update(cluster=own.cluster, keys_since=own.keys_since)
+
+    def _heard_of(self, cluster: str) -> Lasting:
+        """What the controllers say of a takeover under that id."""
+        heard = self._catalog.replica.rejoin.audible(monotonic()).values()
+        since = max((news.keys_since for news in heard if news.cluster == cluster), default=0)
+        return Lasting(cluster, keys_since=since)
+
+    async def _learn_from_others(self) -> None:
+        while True:
+            await asyncio.sleep(RETRY_S)
+            heard = self._heard_of(self._lasting.cluster)
+            # What is unsaved may be about to change the cluster's id.
+            if heard.keys_since > self._lasting.keys_since and not self._unsaved:
+                self.remember(heard)
 
     async def _repeat_own_facts(self) -> None:
         """Restores the facts that this controller has on its disk.
@@ -240,7 +262,7 @@ class Recovery:
                 some, self._unsaved = self._unsaved[:_MERGED_AT_ONCE], self._unsaved[_MERGED_AT_ONCE:]
                 self._lasting = self._lasting.merged(reduce(Lasting.merged, some))
             if self._lasting != before:
-                self._catalog.replica.rejoin.update(cluster=self._lasting.cluster)
+                self._tell_others()
                 self._to_upload.set()
                 await asyncio.to_thread(lasting.remember, self._config, self._lasting)
                 await asyncio.sleep(_SAVE_EVERY_S)
