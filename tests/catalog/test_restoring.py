@@ -159,6 +159,38 @@ def test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers(
         assert servers() == before and len(before) >= 2
 
 
+def test_a_new_cluster_names_the_machines_that_enrolled_since_the_backup() -> None:
+    with real_cluster(controllers=1) as real:
+
+        def restore() -> None:
+            generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
+            real.run("catalog", "restore", real.root / "backup", "--discard", generation)
+
+        def named() -> list[str]:
+            return [each.split(" enrolled after")[0] for each in client.cluster().notices if "enrol" in each]
+
+        real.run("catalog", "backup", real.root / "backup")
+        for name in ("back", "gone"):
+            real.join(name)
+        real.await_ready("back", "gone")
+        search = ["grep", "-rqsE", "back.*gone|gone.*back", real.root / "origin/data"]
+        eventually(lambda: subprocess.run(search).returncode == 0)
+        set_up_afresh(real)
+        restore()
+        with real.client() as client:
+            eventually(lambda: named() == ["back, gone"])
+            enrol_again(real, "back")
+            eventually(lambda: named() == ["gone"])
+            restore()
+            eventually(lambda: named() == ["gone"])
+            real.run("forget", "gone")
+            eventually(lambda: named() == [])
+            eventually(lambda: '["gone",' in next((real.root / "c0").rglob("lasting.json")).read_text())
+            restore()
+            real.await_ready("back")
+            assert named() == []
+
+
 def test_routers_are_not_told_that_replicas_are_gone_while_their_machines_must_enrol_again() -> None:
     with real_cluster(controllers=1) as real:
         real.join("gpu1")

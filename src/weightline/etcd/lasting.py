@@ -70,6 +70,8 @@ class Lasting(Data):
     """By credential. A key that the catalog has lost still works, and could not be revoked."""
     kept: dict[str, Kept] = {}
     serials: dict[str, Serial] = {}
+    lost_keys: dict[str, str] = {}
+    """By credential, the machines of a lost cluster that have neither enrolled again nor been forgotten."""
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
@@ -81,6 +83,9 @@ class Lasting(Data):
             for key, each in newer.enrolled.items()
             if each.generation >= self.enrolled.get(key, each).generation
         }
+        lost = self.lost_keys | newer.lost_keys
+        lost |= {key: each.name for key, each in enrolled.items() if each.generation < since}
+        back = {each.name for each in enrolled.values() if each.generation >= since} if lost else set()
         retired = self.retired | newer.retired
         return Lasting(
             newer.cluster or self.cluster,
@@ -91,6 +96,7 @@ class Lasting(Data):
             {key: e for key, e in enrolled.items() if e.generation >= since and (e.name, key) not in revoked},
             {name: each for name, each in _latest(self.kept, newer.kept).items() if name not in retired},
             _latest(self.serials, newer.serials),
+            {key: name for key, name in lost.items() if name not in back and (name, key) not in revoked},
         )
 
 
@@ -101,6 +107,7 @@ def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Da
 def facts_in(cluster: str, records: Iterable[object], generation: int = 0) -> Lasting:
     enrolled: dict[str, Enrolled] = {}
     kept: dict[str, Kept] = {}
+    lost: dict[str, str] = {}
     retired, purged, revoked = set[str](), set[str](), set[tuple[str, str]]()
     for record in records:
         if type(record) is Version and record.retired:
@@ -113,7 +120,11 @@ def facts_in(cluster: str, records: Iterable[object], generation: int = 0) -> La
             revoked.update((record.name, credential) for credential in record.revoked)
             if record.credential:
                 enrolled[record.credential] = Enrolled(record.name, record.for_pods, generation)
-    return Lasting(cluster, frozenset(retired), frozenset(revoked), frozenset(purged), 0, enrolled, kept)
+            elif record.is_locked_out:
+                lost[record.lost_key] = record.name
+    return Lasting(
+        cluster, frozenset(retired), frozenset(revoked), frozenset(purged), 0, enrolled, kept, lost_keys=lost
+    )
 
 
 def recall(config: ControllerConfig) -> Lasting:

@@ -130,3 +130,9 @@ class Enrolment(Data, tag="enrolment"):
     """These two are kept from a Machine record that was removed, until the name is registered again."""
     for_pods: bool = False
     """The gate controller enrolled it, so it may register only as a Kubernetes node."""
+    lost_key: str = ""
+    """The key with which it enrolled in a lost cluster after that cluster's backup, until it enrols here."""
+
+    @property
+    def is_locked_out(self) -> bool:
+        return bool(self.lost_key) and self.lost_key not in self.revoked

@@ -68,7 +68,7 @@ async def found(
         changes = await _reconcile(etcd, lasting.merged(Lasting(header.cluster)))
         await _write(etcd, map(codec.write_of, changes))
         if restoration and restoration.of_lost_cluster:
-            await _write(etcd, map(codec.write_of, await _release_names(etcd)))
+            await _write(etcd, map(codec.write_of, await _release_names(etcd, lasting)))
         writes += map(codec.write_of, await _call_off_drains(etcd))
         # No scheduler holds this fence, so none goes on from what it remembers.
         if stored := await etcd.get(codec.FENCE_KEY):
@@ -142,9 +142,17 @@ async def _call_off_drains(etcd: Etcd) -> list[Change]:
     ]
 
 
-async def _release_names(etcd: Etcd) -> list[Change]:
-    """Frees the machines' names for new keys. A machine that has no key is never declared dead."""
-    return [replace(each, credential=None) async for each in _records(etcd, Enrolment)]
+async def _release_names(etcd: Etcd, lasting: Lasting) -> list[Change]:
+    """Frees the machines' names for new keys, and notes those that enrolled since the backup.
+
+    A machine that has no key is never declared dead.
+    """
+    enrolments = {each.name: each async for each in _records(etcd, Enrolment)}
+    for key, name in lasting.lost_keys.items():
+        known = enrolments.get(name)
+        if known is None or (known.revoked and not known.credential):
+            enrolments[name] = replace(known or Enrolment(name, None), lost_key=key)
+    return [replace(each, credential=None) for each in enrolments.values()]
 
 
 async def _records(etcd: Etcd, kind: Any) -> AsyncIterator[Any]:

@@ -54,6 +54,8 @@ class Liveness:
         """Longest dead first. A controller that restarts begins to count again."""
         self._keyless: set[str] = set()
         """Machines of a lost cluster that have yet to enrol in this one. Their silence says nothing."""
+        self._locked_out: set[str] = set()
+        """Others of that cluster, of which its backup has no record."""
         cache.listen(Machine, self._changed)
         cache.listen(Enrolment, self._enrolment_changed)
         cache.listen(Start, self._start_changed)
@@ -100,6 +102,11 @@ class Liveness:
             notices.append(
                 f"{_some_of(self._keyless)} must enrol again, since the catalog was restored into a new "
                 "cluster; until then their servers count as running, so `declare-dead` any that is gone"
+            )
+        if self._locked_out:
+            notices.append(
+                f"{_some_of(self._locked_out)} enrolled after the backup that was restored into this new "
+                "cluster, and must enrol again before their servers are listed; `forget` any that is gone"
             )
         return notices
 
@@ -189,6 +196,8 @@ class Liveness:
             self._cache.write(replace(machine, dead=False, dead_revision=0, lost=()))
 
     def _enrolment_changed(self, old: Enrolment | None, new: Enrolment | None) -> None:
+        if either := new or old:
+            _set_member(self._locked_out, either.name, new is not None and new.is_locked_out)
         if new and new.name in self._cache.state.machines:
             if new.name in self._keyless:
                 self._silent_since.pop(new.name, None)

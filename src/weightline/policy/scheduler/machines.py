@@ -23,7 +23,7 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
             "and enrol it again with a join token",
         )
     if known.credential is None:
-        cache.write(replace(known, credential=command.credential, for_pods=command.for_pods))
+        cache.write(replace(known, credential=command.credential, for_pods=command.for_pods, lost_key=""))
     elif known.credential != command.credential:
         raise WeightlineError(
             Code.NAME_IN_USE,
@@ -54,6 +54,8 @@ def forget(cache: SchedulerCache, command: ForgetMachines) -> None:
         remove(cache, name)
         if (enrolment := state.enrolments.get(name)) and enrolment.credential:
             cache.write(_revoke(enrolment, enrolment.credential, cache.now))
+        elif enrolment and enrolment.is_locked_out:
+            cache.write(_revoke(enrolment, enrolment.lost_key, cache.now))
 
 
 def _revoke(enrolment: Enrolment, credential: str, now: float) -> Enrolment:
