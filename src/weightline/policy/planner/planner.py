@@ -11,6 +11,7 @@ from weightline.policy.planner.caching.budget import Budget
 from weightline.policy.planner.caching.bursts import BurstPrefetcher
 from weightline.policy.planner.caching.demand import Histories
 from weightline.policy.planner.caching.requests import Requests
+from weightline.policy.planner.caching.salvage import Salvage
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.copies import CopyIndex
@@ -65,7 +66,7 @@ class Planner:
         self._warmer = warmer = Warmer(index, values, budget)
         self._bursts = BurstPrefetcher(warmer, settings.without)
         self._background = BackgroundWarmer(warmer, settings)
-        self._requests = Requests(warmer, working_s)
+        self._requests = Requests(warmer, Salvage(warmer, state.inventories), working_s)
         self._placer = Placer(index, chooser(index, values))
         self._holding_back = HoldingBack(state, fleet, working_s)
         self._advisor = Advisor(index, values)
@@ -80,6 +81,8 @@ class Planner:
             self.start_changed(old if isinstance(old, Start) else None, record if new else None, now)
         elif isinstance(record, Inventory):
             index.set_inventory(host := self._fleet.host(record.name), record.versions if new else (), now)
+            if record.remains:
+                index.dirty_versions |= {v: None for v in self._requests.in_force if v.name in record.remains}
             if new is None:
                 self._forget_if_gone(host, now)
         elif isinstance(record, Machine):

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from itertools import chain, islice
 
 from weightline.policy.planner.caching.demand import HOUR_S
+from weightline.policy.planner.caching.salvage import Salvage
 from weightline.policy.planner.caching.value import NONE_SPARED, Spared
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.entities import Purpose, VersionState
@@ -28,8 +29,8 @@ class _Ask:
 class Requests:
     """Fetches and protects the copies that operators, rolls and a damaged origin call for."""
 
-    def __init__(self, warmer: Warmer, working_s: Callable[[], float]) -> None:
-        self._warmer = warmer
+    def __init__(self, warmer: Warmer, salvage: Salvage, working_s: Callable[[], float]) -> None:
+        self._warmer, self._salvage = warmer, salvage
         self._index, self._values, self._fleet = warmer.index, warmer.values, warmer.index.fleet
         self._working_s = working_s
         self._asks: dict[VersionState, _Ask] = {}
@@ -120,6 +121,8 @@ class Requests:
     def _steer_count(self, version: VersionState, now: float) -> bool:
         fleet, (keep, asked, last) = self._fleet, self._counts(version)
         self._protect(version)
+        if self._salvage.steer(version, now):
+            return True
         held = (version.holders & fleet.staying).bit_count()
         if (version in self._values.asked) != bool(asked and held <= asked):
             self._values.asked ^= {version}

@@ -1,0 +1,39 @@
+"""Makes a copy again from the files that a machine has left of a version that the origin has lost."""
+
+from collections.abc import Mapping
+
+from weightline.policy.planner.caching.warmer import Warmer
+from weightline.policy.planner.index.entities import Purpose, VersionState
+from weightline.policy.planner.index.masks import members, without
+from weightline.records.machines import Inventory
+
+
+class Salvage:
+    """A fetch keeps the right files that it finds in place, so it may succeed there and nowhere else."""
+
+    def __init__(self, warmer: Warmer, inventories: Mapping[str, Inventory]) -> None:
+        self._warmer, self._inventories = warmer, inventories
+        self._in_vain: dict[VersionState, set[tuple[str, int]]] = {}
+        """Machines and their incarnations. A try reads all that is left, so a failed one is not repeated."""
+
+    def steer(self, version: VersionState, now: float) -> bool:
+        """Returns whether it is under way, or waits for a machine."""
+        warmer, index, record = self._warmer, self._warmer.index, version.record
+        fleet = index.fleet
+        if not (record and record.origin_broken and version.startable) or version.holders & fleet.alive:
+            self._in_vain.pop(version, None)
+            return False
+        in_vain, untried = self._in_vain.setdefault(version, set()), 0
+        heard = without(fleet.alive, fleet.silent)
+        for name, inventory in self._inventories.items():
+            if version.name in inventory.remains:
+                machine = fleet.mask((name,))
+                if warmer.stalled.get(version, 0) & machine:
+                    warmer.stalled[version] ^= machine
+                    in_vain.update([(name, inventory.incarnation)] if machine & heard else [])
+                if (name, inventory.incarnation) not in in_vain:
+                    untried |= machine & heard
+        for host in (fleet.hosts[i] for i in members(warmer.lacking(version, untried))):
+            victims = warmer.values.evictable(host, now, forced=True)
+            index.begin_fetch(host, version, Purpose.OPERATOR, now).victims = tuple(victims)
+        return bool(untried)
