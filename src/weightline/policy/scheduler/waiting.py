@@ -53,13 +53,16 @@ class Waiting:
 
     def rejected(self, start: Start, machine: str, reason: Reason) -> None:
         wait = self._queued[start.name]
-        wait.rejected_by.append(machine)
         origin_changed = reason.code is Code.ORIGIN_CHANGED
         if origin_changed:
             versions.suspect_among(self._cache, start.spec.versions, reason)
         if start.claimed:
             self._cache.end(start, State.FAILED, reason)
             return
+        if origin_changed and (silence := self._silent_holder(start)):
+            self._starts.unassign(start, silence)
+            return
+        wait.rejected_by.append(machine)
         spot = self._starts.find_spot(start.spec, wait.rejected_by, start.deployment)
         is_held = all(self._cache.state.holders[version] for version in start.spec.versions)
         hopeless = isinstance(spot, Assignment) and origin_changed and spot.fetch and not is_held
@@ -68,12 +71,24 @@ class Waiting:
         else:
             self._starts.attempt(start, spot, f"{machine} answered {reason.code}")
 
+    def _silent_holder(self, start: Start) -> Reason | None:
+        """Says so if only silent machines have a version that the origin has lost. They may yet return."""
+        state = self._cache.state
+        for name in start.spec.versions:
+            lost = (version := state.versions.get(name)) and version.origin_broken
+            if lost and (holders := state.live_holders(name)) and all(map(self._liveness.is_silent, holders)):
+                message = f"the origin has lost a file of {name}, and its holder {min(holders)} is silent"
+                return Reason(Code.MACHINE_SILENT, message, "last_copy")
+        return None
+
     def move_if_stranded(self, start: Start) -> None:
         machine = self._cache.state.machines.get(start.machine or "")
         if start.claimed:
             if machine is None or machine.dead:
                 reason = Reason(Code.MACHINE_DEAD, f"machine {start.machine} was declared dead")
                 self._cache.end(start, State.FAILED, reason)
+        elif machine is None and (silence := self._silent_holder(start)):
+            self._starts.unassign(start, silence)
         elif machine is None:
             self._move(start, "it had no machine", give_up_machine=True)
         elif machine.dead or machine.duty is Duty.DRAINING:

@@ -1,0 +1,53 @@
+"""A start of a version that the origin has lost waits for a holder that may come back."""
+
+import pytest
+
+from tests.support.scheduling import Fleet, holding
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase
+from weightline.records.starts import Start, State
+
+
+def run_without_origin(fleet: Fleet, start: Start, seconds: int) -> Start:
+    """Every machine that the start is sent to finds nothing to fetch from."""
+    for _ in range(seconds):
+        start = fleet.latest(start)
+        if start.state is State.QUEUED and start.machine:
+            fleet.report(start.machine, holding(start, Phase.REJECTED, Reason(Code.ORIGIN_CHANGED, "lost")))
+            fleet.commit()
+        fleet.run(1)
+    return fleet.latest(start)
+
+
+def waiting_for_holder() -> tuple[Fleet, Start, str]:
+    fleet = Fleet(3)
+    fleet.publish("a:1")
+    (first,) = fleet.start("a:1")
+    fleet.run(2)
+    assert first.machine
+    fleet.silence(first.machine)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.run(1)
+    (start,) = fleet.start("a:1")
+    return fleet, run_without_origin(fleet, start, 6), first.machine
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_it_waits_for_a_silent_holder_and_then_runs(fails_over):
+    fleet, start, holder = waiting_for_holder()
+    if fails_over:
+        fleet.fail_over()
+        start = run_without_origin(fleet, start, 6)
+    assert (start.state, start.attempt) == (State.QUEUED, 1)
+    assert start.reason.code is Code.MACHINE_SILENT and holder in start.reason.message
+    fleet.stuck.clear()
+    fleet.restore(holder)
+    fleet.run(5)
+    assert fleet.latest(start).state is State.RUNNING
+
+
+def test_it_fails_once_that_holder_is_dead():
+    fleet, start, holder = waiting_for_holder()
+    assert start.state is State.QUEUED
+    start = run_without_origin(fleet, start, int(fleet.settings.dead_after_s) + 10)
+    assert fleet.catalog.machines[holder].dead and start.state is State.FAILED
