@@ -61,9 +61,10 @@ async def inspect(
     left_out: Collection[str],
     allow_incomplete: bool = False,
     awaits: Callable[[str, str, bool], bool] = lambda *_: False,
+    traces: Sequence[tuple[str, str]] = (),
 ) -> None:
-    """`awaits` is `Selection.awaits`."""
-    gaps = await source.unfinished(files)
+    """`awaits` is `Selection.awaits`. `traces` are what hidden files show to be unfinished."""
+    gaps = [*traces, *await source.unfinished(files)]
     if not allow_incomplete:
         _refuse(gaps)
     suspects = [file for file in files if source.local or _is_worth_a_request(file)]

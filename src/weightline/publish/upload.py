@@ -14,7 +14,7 @@ from weightline.origin.tasks import in_parallel
 from weightline.publish.formats import WEIGHTS
 from weightline.publish.inspection import inspect
 from weightline.publish.selection import Selection, way_to
-from weightline.publish.sources import open_source
+from weightline.publish.sources import copied_downloads, open_source
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
 from weightline.publish.storing import PART_BYTES, Storing
 from weightline.records.base import Data
@@ -77,6 +77,7 @@ async def upload(
                 visible - {file.path for file in files},
                 allow_incomplete,
                 selection.awaits,
+                () if opened.local else await copied_downloads.unfinished(opened, listed, selection),
             )
         if in_place:
             # Fails early on a source that has no links.

@@ -4,7 +4,6 @@ import asyncio
 import mmap
 import os
 import posixpath
-import re
 import stat
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -14,24 +13,16 @@ from pathlib import Path
 from blake3 import blake3
 
 from weightline.common.chunks import Buffer
-from weightline.publish.completeness import IF_LEFT_OVER
-from weightline.publish.formats import WEIGHTS, is_named_like_a_model
+from weightline.publish.formats import WEIGHTS
 from weightline.publish.selection import Selection
 from weightline.publish.sources import hub_downloads
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
+from weightline.publish.sources.hidden_parts import FOLDER_OF_PARTS, hidden_parts
 from weightline.publish.sources.writers import Writers
 from weightline.records.reasons import Code, WeightlineError
 
 _BOOKKEEPING = ("/.git", "/.cache/huggingface")
 """Never part of a model. A clone's .git holds every weight again, and may hold a token."""
-_HIDDEN_PART = re.compile(
-    r"\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.(?!(?i:sha\d{3}|md5sum|blake3|backup))([A-Za-z\d]{6})"
-)
-"""How AzCopy and rsync call a file until it is whole."""
-_NAMELESS_PART = re.compile(r"\.tmp[A-Za-z\d]{6}")
-"""How the safetensors library does."""
-_FOLDER_OF_PARTS = re.compile(r"(.*/|)(\._____temp|\.([\w-]*[-_])?partial([-_][\w-]*)?|\.parts?|\.~tmp~)/")
-"""Where ModelScope keeps parts, and rsync with a usual `--partial-dir` or with `--delay-updates`."""
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 _STAMP_STEP_S = 2.0
 """A write that follows another within this long may leave the time stamps as they are."""
@@ -79,33 +70,12 @@ class Folder(Source):
         return ((os.path.relpath(path, root), problem) for path, problem in found)
 
     def _hidden_parts(self) -> Iterator[tuple[str, str]]:
-        """A part counts even if its file is there, since no date shows which checkpoint that is of."""
-        wholes = {}
-        matches = filter(None, (_FOLDER_OF_PARTS.match(file.path) for file in self._listed))
-        for parts, above in {match[0]: match[1] for match in matches}.items():
-            for path in Path(self._root, parts).rglob("*"):
-                inner = path.relative_to(Path(self._root, parts))
-                if os.path.isfile(path):
-                    wholes[f"{parts}{inner}"] = f"{above}{inner}"
-        for file in self._listed:
-            folder, name = posixpath.split(file.path)
-            if not name.startswith(".") or self._selection.dismisses(file.path):
-                continue
-            if found := _HIDDEN_PART.fullmatch(name):
-                # Six small letters are more likely a word, as in .env.sample.
-                if found[1] or is_named_like_a_model(found[2]) or re.search("[A-Z]", found[3][1:]):
-                    wholes[file.path] = posixpath.join(folder, found[1] or found[2])
-            elif _NAMELESS_PART.fullmatch(name) and any(
-                posixpath.dirname(path) == folder and self._selection.wants(path)
-                for path in (
-                    posixpath.join(folder, "model.safetensors"),
-                    *(other.path for other in self._listed),
-                )
-            ):
-                yield file.path, f"shows that a save is unfinished{IF_LEFT_OVER}"
-        for part, whole in sorted(wholes.items()):
-            if self._selection.wants(whole) and not self._selection.dismisses(part):
-                yield part, f"shows that a download is unfinished{IF_LEFT_OVER}"
+        paths = dict.fromkeys(file.path for file in self._listed)
+        # Hidden folders are not listed.
+        for parts in {match[0] for match in filter(None, map(FOLDER_OF_PARTS.match, paths))}:
+            inside = filter(os.path.isfile, Path(self._root, parts).rglob("*"))
+            paths |= dict.fromkeys(str(path.relative_to(self._root)) for path in inside)
+        return hidden_parts(paths, self._selection)
 
     def _open_for_writing(self, files: Sequence[SourceFile]) -> Iterable[tuple[str, str]]:
         # rsync writes to a hidden name, such as .model.safetensors.Xy12Ab.

@@ -64,7 +64,7 @@ def unfinished(
             if (notes := folder / ".cache/huggingface").is_dir():
                 yield from _in_local_folder(folder, notes / "download", root, is_wanted)
                 yield from _of_other_commits(folder, notes, is_wanted)
-                for tree in sorted(notes.glob("trees/*.json"), key=lambda tree: tree.stat().st_mtime)[-1:]:
+                for tree in _trees(notes)[-1:]:
                     yield from _without_weights(folder, _listing(tree), is_wanted)
             elif folder.parent.name == "snapshots" and folder.parent.parent.name.startswith("models--"):
                 yield from _in_snapshot(folder, folder.parent.parent, is_wanted)
@@ -94,16 +94,26 @@ def _in_snapshot(folder: Path, model: Path, is_wanted: Callable[[Path], bool]) -
     yield from _without_weights(folder, listing, is_wanted)
 
 
-def _of_other_commits(
-    folder: Path, notes: Path, is_wanted: Callable[[Path], bool]
-) -> Iterator[tuple[str, str]]:
-    """An update leaves files of the old commit if it fails, or if the new commit has dropped them."""
-    finished = {
+def _downloads(notes: Path) -> dict[str, _Finished]:
+    return {
         str(name.relative_to(notes / "download")): last
         for name in (note.with_suffix("") for note in (notes / "download").rglob("*.metadata"))
         if (last := _last_download(name))
     }
-    if not finished:
+
+
+def _trees(notes: Path) -> list[Path]:
+    """Oldest first. Where their dates do not tell, the downloads of their commits do."""
+    used_at = {last.commit: last.at for last in sorted(_downloads(notes).values())}
+    trees = notes.glob("trees/*.json")
+    return sorted(trees, key=lambda tree: (tree.stat().st_mtime, used_at.get(tree.stem, 0.0), tree))
+
+
+def _of_other_commits(
+    folder: Path, notes: Path, is_wanted: Callable[[Path], bool]
+) -> Iterator[tuple[str, str]]:
+    """An update leaves files of the old commit if it fails, or if the new commit has dropped them."""
+    if not (finished := _downloads(notes)):
         return
     commit = max(finished.values()).commit
     listing = _listing(notes / f"trees/{commit}.json")

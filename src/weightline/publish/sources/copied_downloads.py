@@ -1,0 +1,60 @@
+"""The traces of an unfinished download in a folder that was copied to a remote source."""
+
+import re
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from pathlib import Path, PurePosixPath
+from types import SimpleNamespace
+from typing import cast
+
+from weightline.publish.selection import Selection
+from weightline.publish.sources import hub_downloads
+from weightline.publish.sources.base import Source, SourceFile
+from weightline.publish.sources.hidden_parts import hidden_parts
+
+_NOTE = re.compile(r"(^|/)(\.cache/huggingface|models--[^/]+)/(download/.+\.metadata|trees/[^/]+\.json)$")
+"""The hub's downloader says in these what it has fetched, and what there is."""
+_MAX_NOTE_BYTES = 16 * 1024 * 1024
+
+
+async def unfinished(
+    source: Source, listed: Sequence[SourceFile], selection: Selection
+) -> list[tuple[str, str]]:
+    """Paths and what they show, by the rules for a local folder."""
+    files = [file for file in listed if not file.problem]
+    notes = [file for file in files if _NOTE.search(file.path) and file.bytes <= _MAX_NOTE_BYTES]
+    texts = {note.path: bytes(text) for note, text in zip(notes, await source.read_whole(notes), strict=True)}
+    paths = [file.path for file in files]
+    has_notes = any(".cache/huggingface/" in path or "models--" in path for path in paths)
+    found = hub_downloads.unfinished(_root_of(paths, texts), paths, selection.wants) if has_notes else ()
+    return [*((path.removeprefix("/"), problem) for path, problem in found), *hidden_parts(paths, selection)]
+
+
+def _root_of(paths: Collection[str], texts: Mapping[str, bytes]) -> Path:
+    """A listing as a folder, for `hub_downloads` to look around in. Nothing is on this machine's disk."""
+
+    class Listed(PurePosixPath):
+        def exists(self) -> bool:
+            return self in files or self.is_dir()
+
+        def is_dir(self) -> bool:
+            return self in folders
+
+        def rglob(self, pattern: str) -> Iterator["Listed"]:
+            return (file for file in files if file.match(pattern) and file.is_relative_to(self))
+
+        def glob(self, pattern: str) -> Iterator["Listed"]:
+            return (file for file in self.rglob(pattern) if file.parent == (self / pattern).parent)
+
+        def read_bytes(self) -> bytes:
+            return texts.get(str(self).removeprefix("/"), b"")
+
+        def read_text(self) -> str:
+            return self.read_bytes().decode()
+
+        def stat(self) -> SimpleNamespace:
+            """A copy's dates say nothing."""
+            return SimpleNamespace(st_mtime=0.0)
+
+    files = {Listed("/", path) for path in paths}
+    folders = {folder for file in files for folder in file.parents}
+    return cast(Path, Listed("/"))

@@ -1,0 +1,61 @@
+"""An unfinished download is as unfinished after its folder was copied into an image or a bucket."""
+
+import json
+
+import pytest
+
+from tests.publish.test_folders import safetensors
+from tests.publish.test_images import images  # noqa: F401
+from tests.publish.test_registry import published
+from weightline.publish.sources.hub_downloads import _short_hash
+from weightline.records.reasons import WeightlineError
+
+NOTES = ".cache/huggingface/download"
+PART = f"{NOTES}/{_short_hash('model.safetensors.metadata')}.etag.incomplete"
+BEGUN = {f"{NOTES}/model.safetensors.lock": b""}
+
+
+def tree(commit: str, weights: str) -> dict[str, bytes]:
+    files = {weights: {"size": 100, "lfs_sha256": "etag"}}
+    return {f".cache/huggingface/trees/{commit}.json": json.dumps({"files": files}).encode()}
+
+
+def finished(etag: str) -> dict[str, bytes]:
+    note = f"a\n{etag}\n1.0\n".encode()
+    return BEGUN | {"model.safetensors": safetensors("a"), f"{NOTES}/model.safetensors.metadata": note}
+
+
+def model(files: dict[str, bytes], folder: str = "") -> dict[str, bytes]:
+    return {f"models/{folder}{path}": content for path, content in ({"config.json": b"{}"} | files).items()}
+
+
+@pytest.mark.parametrize("folder", ["", "chat/"])
+@pytest.mark.parametrize(
+    "files",
+    [
+        BEGUN | {PART: b"half"},
+        BEGUN,
+        finished("earlier") | {PART: b"half"},
+        tree("a", "model.safetensors"),
+        {".model.safetensors.Xy12Ab": b"half"},
+        {".tmpXy12Ab": b"half"},
+        {"._____temp/model.safetensors": b"half"},
+    ],
+    ids=["killed", "failed", "updating", "not begun", "rsync", "safetensors", "ModelScope"],
+)
+async def test_its_traces_are_seen_in_an_image(origin, images, files, folder):  # noqa: F811
+    url = images.of(model(files, folder))
+    with pytest.raises(WeightlineError, match="--allow-incomplete"):
+        await published(origin, url)
+    assert f"{folder}config.json" in await published(origin, url, allow_incomplete=True)
+
+
+async def test_a_finished_download_passes_beside_what_earlier_ones_left(origin, images):  # noqa: F811
+    earlier = {PART: b"half"} | tree("z", "pytorch_model.bin")
+    url = images.of(model(finished("etag") | tree("a", "model.safetensors") | earlier))
+    assert set(await published(origin, url)) == {"config.json", "model.safetensors"}
+
+
+async def test_an_unfinished_file_can_be_excluded(origin, images):  # noqa: F811
+    url = images.of(model(BEGUN | {PART: b"half"}))
+    assert set(await published(origin, url, exclude=["*.safetensors"])) == {"config.json"}
