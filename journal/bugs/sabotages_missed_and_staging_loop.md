@@ -23,3 +23,6 @@ A missed sabotage now keeps its record and logs.
 
 **Left open.** One run of `--seed 5102 --seconds 150 --hosts` with eight machines, beside up to six other clusters on ten cores, reported `silent_start` for three starts, at 10.4 s.
 Their machine was paused while the leader changed and another controller was killed, and it was called silent only after 11.1 s. The cause was not found, and no test shows it.
+
+**A later miss.** `copy-check` was missed in one run. The load happened to purge a version, so etcd's leader read one of its own rotten values, stopped, and gave way to a sound copy.
+That is a second safeguard doing its work. The sabotage now switches that off too, for a replica that is already trusted, and was then caught.

@@ -80,6 +80,12 @@ SAFEGUARDS = {
         {"no_convergence"},
         ("--stubborn",),
         seconds=20,
+        # Or else the leader stops as soon as the load makes it read one of its rotten values.
+        elsewhere={
+            "etcd/supervisor/replica.py": {
+                "if member.etcd.damaged:": "if member.etcd.damaged and not member.trusted:"
+            }
+        },
     ),
     "full-disk": Sabotage(
         "etcd/supervisor/surveyor.py",
