@@ -8,6 +8,17 @@
 
 **Fix.** Calls with a name that has not been seen before count as one program's. A flood that repeats many names still passes for as many programs. No fix is possible for that: its calls are the very ones that so many modest programs would send. Tokens of their own tell programs apart.
 
+**Tried and dropped.** A flood ignores `Retry-After`, so a prototype counted all names that called again within a second of a refusal as one program. It ran on the real limiter in a simulation, one run each, with 100 places, calls of 0.2 s and a flood of 5,000 a second. The table has the share of a modest program's calls that were admitted, without and with it.
+
+| Flood | 1 call a second | 10 calls a second |
+|---|---|---|
+| 100 names | 25%, 100% | 11%, 8% |
+| 1,000 names | 0%, 100% | 5%, 4% |
+| 20,000 names | 0%, 0% | 7%, 7% |
+| One name, beside 15 other flooding sources | 100%, 100% | 76%, 1% |
+
+It helps only a slow caller beside few names. With more names each one keeps to `Retry-After`. And a modest program with several calls a second is taken for part of the flood after one refusal, which the last row shows to be worse than before.
+
 **Test.** `tests/api/test_posing.py`, and an expected failure for the rest in `tests/controller/test_known_limits.py`.
 
 **Cost.** A controller remembers up to 65,536 hashes of names. Beside such a flood, a program's first call can get 429.
