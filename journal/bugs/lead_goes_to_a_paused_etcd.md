@@ -6,7 +6,7 @@
 
 **Cause.** The leader took the first replica that called itself a voter. A supervisor says so for 30 s after its etcd has stopped answering.
 
-**Fix.** `next_leader` in `roster.py` ranks the voters by the offers that they have let lapse, then by whether their member answers and knows a leader, then by their lag.
+**Fix.** `next_leader` in `roster.py` ranks the voters by the offers that they have had in vain, then by whether their member answers and knows a leader, then by their lag.
 
 **Tried and dropped.** Going by lag alone, on paper. After one lapsed offer every replica lags, since their writes were dropped too.
 

@@ -50,17 +50,22 @@ async def test_a_silent_learner_is_removed_unless_it_has_become_a_voter(promotio
     assert etcd.removed == removed
 
 
-@pytest.mark.parametrize(("is_noticed", "tried"), [(True, [3]), (False, [2, 3])])
-async def test_the_lead_is_not_offered_to_a_paused_member_again_and_again(is_noticed, tried):
-    """Each offer holds up every write for an election timeout."""
-    rejoin, offers = Rejoin("c0", Model(0, 5).membership, False, lambda: "run_id"), []
+def beside_a_failing_learner(silent: int = 0) -> Rejoin:
+    """The leader of members 2 to 4, of which `silent` says that its etcd does not answer."""
+    rejoin = Rejoin("c0", Model(0, 5).membership, False, lambda: "run_id")
     rejoin.stretch = math.inf
     rejoin.update(phase=ReplicaPhase.VOTING, member_id=1, lead=Lead((1, 2, 3, 4), None))
     for id in (2, 3, 4):
-        led = id != 2 or not is_noticed
-        rejoin.hear(f"c{id - 1}", replace(rejoin.own, member_id=id, lead=None, led=led), 0.0)
+        rejoin.hear(f"c{id - 1}", replace(rejoin.own, member_id=id, lead=None, led=id != silent), 0.0)
     failed = ReplicaNews(ReplicaPhase.STOPPED, "later run", rejoin.own.membership, got_damage=True)
     rejoin.hear("c4", failed, 0.0)
+    return rejoin
+
+
+@pytest.mark.parametrize(("is_noticed", "tried"), [(True, [3]), (False, [2, 3])])
+async def test_the_lead_is_not_offered_to_a_paused_member_again_and_again(is_noticed, tried):
+    """Each offer holds up every write for an election timeout."""
+    rejoin, offers = beside_a_failing_learner(silent=2 * is_noticed), []
 
     async def move_leader(_: object, request: rpc.MoveLeaderRequest) -> None:
         offers.append(request.targetID)
@@ -74,3 +79,18 @@ async def test_the_lead_is_not_offered_to_a_paused_member_again_and_again(is_not
         with suppress(UnavailableError):
             await member.lead()
     assert offers == tried
+
+
+async def test_a_leader_gives_way_again_if_the_lead_returns_while_the_learner_still_fails(monkeypatch):
+    """Ever more seldom, since the cause may be the learner's, and to each voter in turn."""
+    monkeypatch.setattr("weightline.etcd.supervisor.member.monotonic", lambda: now)
+    rejoin, offers = beside_a_failing_learner(), []
+
+    async def move_leader(_: object, request: rpc.MoveLeaderRequest) -> None:
+        offers.append((now, request.targetID))
+
+    member = MemberSupervisor(Mock(call=move_leader), rejoin, Mock(), Path())
+    member.header, member._checked_for = Mock(), {"c4": "earlier run"}
+    for now in range(100):  # noqa: B007
+        await member._hand_over_if_suspect(rejoin.recent(0.0))
+    assert offers == [(0, 2), (10, 3), (30, 4), (70, 2)]

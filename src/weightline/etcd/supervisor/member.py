@@ -34,6 +34,8 @@ _COMPARE_S = 1.0
 _HISTORY_S = 2.0
 _QUICKLY_COMPACTED_BYTES = 2 * 1024**3
 _TELL_AFTER_S = 10.0
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 10.0, 300.0
+"""Between two handovers of etcd's lead for the same learner."""
 _REST_S = 0.5
 """While nothing changes, the catalog's header and etcd's members are read only this often."""
 log = logging.getLogger(__name__)
@@ -77,10 +79,10 @@ class MemberSupervisor:
         self._replaced_fences = replaced_fences
         self._checked_for: dict[str, str] = {}
         """The run of each replica that it last invited after checking every value, until that votes."""
-        self._gave_way_for: set[str] = set()
-        """The replicas for which it has handed over etcd's lead, and that have not voted since."""
-        self._failed_offers: Counter[int] = Counter()
-        """By member, how often it has not taken etcd's lead since the last handover."""
+        self._gave_way_for: dict[str, tuple[float, float]] = {}
+        """By replica, until it votes: when etcd's lead was last handed over for it, and the pause since."""
+        self._offers: Counter[int] = Counter()
+        """By member, how often it was offered etcd's lead since a handover last did any good."""
         self.trusted = not self._unchecked
         """Whether its copy may be read. A record whose key is damaged would seem not to exist."""
         self.differs = False
@@ -241,7 +243,8 @@ class MemberSupervisor:
             rejoin.update(lead=None)
         heard = rejoin.recent(monotonic())
         for name in (name for name, news in heard.items() if news.phase == ReplicaPhase.VOTING):
-            self._gave_way_for.discard(name)
+            if self._gave_way_for.pop(name, None):
+                self._offers.clear()
             self._checked_for.pop(name, None)
         sight = status.leader, status.raftTerm, {name: news.gist for name, news in heard.items()}
         if sight == self._sight and monotonic() < self._rest_until:
@@ -326,27 +329,30 @@ class MemberSupervisor:
     async def _hand_over_if_suspect(self, heard: dict[str, ReplicaNews]) -> bool:
         """Some damage shows only to a member that opens the file, so another voter must give its copy.
 
-        It does so only once until that learner votes, since the cause may lie with the learner.
+        An election may bring the lead back. It then gives way again, but ever more seldom, since the cause
+        may lie with the learner.
         """
         failed = {
             name
             for name, news in heard.items()
             if news.got_damage and self._checked_for.get(name, news.run_id) != news.run_id
         }
-        if failed <= self._gave_way_for or not (heir := self._heir(heard)):
+        pauses = {name: self._gave_way_for.get(name, (-math.inf, 0.0)) for name in failed}
+        is_due = any(monotonic() >= at + pause_s for at, pause_s in pauses.values())
+        if not is_due or not (heir := self._heir(heard)):
             return False
         log.warning("a learner failed on this replica's checked copy, so etcd's lead goes to %x", heir)
         await self._hand_over(heir)
-        self._gave_way_for |= failed
+        for name, (_, pause_s) in pauses.items():
+            self._gave_way_for[name] = monotonic(), min(2 * pause_s or _FIRST_PAUSE_S, _LONGEST_PAUSE_S)
         return True
 
     def _heir(self, heard: dict[str, ReplicaNews]) -> int:
-        return roster.next_leader(self._rejoin.own.member_id, heard, self._failed_offers)
+        return roster.next_leader(self._rejoin.own.member_id, heard, self._offers)
 
     async def _hand_over(self, heir: int) -> None:
-        self._failed_offers[heir] += 1
+        self._offers[heir] += 1
         await self.etcd.call(self.etcd.maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=heir))
-        self._failed_offers.clear()
 
     async def _list_seats(self) -> list[EtcdMember]:
         return _seats(await self.etcd.call(self.etcd.cluster.MemberList, rpc.MemberListRequest()))
