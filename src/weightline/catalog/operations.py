@@ -71,6 +71,11 @@ async def restore(
         await _await_opening(catalog, replica.rejoin.order(tuple(sorted(without)), True, monotonic(), after))
     finally:
         replica.restoration = None
+    if catalog.generation != replica.restored:
+        raise WeightlineError(
+            Code.CONFLICT,
+            f"another command began generation {catalog.generation}, so this backup was not restored",
+        )
 
 
 async def accept_loss(

@@ -88,6 +88,8 @@ class Replica:
         self.network = network
         self.restoration: Restoration | None = None
         """What to start from, while this controller restores."""
+        self.restored = 0
+        """The last generation that this controller began from a backup."""
         self.on_news: Callable[[], None] = lambda: None
         """Called when `describe` has changed."""
         self.lossy = False
@@ -470,6 +472,7 @@ class Replica:
                         await check_history(member.etcd, alone=True)
                     await found(member.etcd, self.rejoin, founding, restoration, facts)
                     member.vouch(waiting, whole=True)
+                    self.restored = founding.generation if restoration else self.restored
                     founding = None
                 await member.look()
                 silent_s = 0.0
