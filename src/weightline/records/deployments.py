@@ -3,7 +3,7 @@
 import hashlib
 from typing import TypeVar
 
-from msgspec import UNSET, UnsetType, msgpack
+from msgspec import UNSET, UnsetType, field, msgpack
 from msgspec.structs import replace
 
 from weightline.records.base import Data
@@ -69,8 +69,8 @@ class Deployment(Data, tag="deployment"):
     """Servers that ended soon after they had begun to serve, since the release was last steady."""
     rounds: int = 0
     """How many times in a row replacements have had to pause. The pause doubles with each."""
-    halted: bool = False
-    """The servers of `spec` kept failing, so `last_good` runs instead."""
+    shows_halt: bool = field(default=False, name="halted")
+    """It is `halted` or `is_suspended`. To 0.5.0, which knows no trial, both are a final halt."""
     reason: Reason | None = None
     restored: bool = False
     """It has not been set since the catalog lost writes, so its count and spec may be out of date."""
@@ -93,6 +93,11 @@ class Deployment(Data, tag="deployment"):
     """By machine, for how many replicas it claims room that is free, but that it has yet to use."""
 
     @property
+    def halted(self) -> bool:
+        """Whether the servers of `spec` kept failing, so that `last_good` runs until `spec` changes."""
+        return self.shows_halt and not self.is_suspended
+
+    @property
     def target(self) -> StartSpec:
         """The release that all replicas should run."""
         return self.last_good if self.halted and self.last_good else self.spec
@@ -111,8 +116,7 @@ class Deployment(Data, tag="deployment"):
     @property
     def needs_operator(self) -> bool:
         """Whether `spec` is not expected to come to run by itself. The API calls this `halted`."""
-        reason = self.reason
-        return self.halted or bool(reason and reason.cause in (UNPLACEABLE, ON_TRIAL))
+        return self.shows_halt or (self.reason is not None and self.reason.cause == UNPLACEABLE)
 
     @property
     def is_taken_over(self) -> bool:
@@ -133,7 +137,7 @@ class Deployment(Data, tag="deployment"):
     def as_shown(self) -> "Deployment":
         """With only what a reply shows, since that is kept for a day under the key of each write."""
         desired = self.name, self.spec, self.replicas, self.limits, self.updated_at
-        return Deployment(*desired, halted=self.halted, reason=self.reason)
+        return Deployment(*desired, shows_halt=self.shows_halt, reason=self.reason)
 
     @property
     def etag(self) -> str:

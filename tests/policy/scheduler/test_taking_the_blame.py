@@ -1,13 +1,14 @@
 """While a trial shows whether machines or the release end ready servers, the good release takes over."""
 
 import pytest
-from msgspec.structs import replace
+from msgspec import convert, to_builtins
 
 from tests.policy.scheduler.test_small_deployments import change, chat, deployed
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.support.scheduling import Fleet
 from weightline.policy.scheduler.faulty import set_aside
 from weightline.records import commands
+from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty
 from weightline.records.starts import State
 
@@ -241,10 +242,12 @@ def test_a_machines_latest_server_sets_the_length_of_its_trial():
     assert not chat(fleet).halted
 
 
-@pytest.mark.xfail(strict=True, reason="old_leader_lifts_a_shown_halt: 0.5.0 drops the trial")
 def test_a_shown_halt_outlasts_a_leader_that_drops_new_fields():
     fleet, _ = suspended(4, 2, broken=False)
-    fleet.catalog.apply(replace(chat(fleet), trial=None, rollback=None, failed_on={}))
+    stored = to_builtins(chat(fleet))
+    known = "name spec replicas limits updated_at last_good previous failures crashes rounds halted reason"
+    fleet.catalog.apply(convert({key: stored[key] for key in known.split() if key in stored}, Deployment))
     fleet.fail_over()
     fleet.run(25)
+    assert chat(fleet).halted and chat(fleet).reason.cause is None
     assert not fleet.running("a:2")

@@ -199,7 +199,7 @@ class Deployments:
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
             return deployment
-        return replace(trial.afresh(deployment), halted=False, last_good=None, reason=None, rollback=None)
+        return replace(trial.afresh(deployment), shows_halt=False, last_good=None, reason=None, rollback=None)
 
     def _rollout(self, deployment: Deployment) -> Rollout:
         rollout = self._rollouts.get(deployment.name)

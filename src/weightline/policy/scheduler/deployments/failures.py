@@ -131,7 +131,7 @@ class Failures:
         if 2 * sum(census.age_s(start) >= STEADY_AFTER_S for start in census.current) > len(census.current):
             previous = None
         return replace(
-            deployment,
+            trial.without_trial(deployment),
             last_good=deployment.target,
             previous=previous,
             failures=0,
@@ -140,7 +140,6 @@ class Failures:
             failed_on=deployment.failed_on if crashes else {},
             unsound=deployment.unsound if crashes else (),
             standing=deployment.replicas,
-            trial=None,
         )
 
     def _can_none_come_up(self, deployment: Deployment, healthy_since: dict[str, float]) -> bool:

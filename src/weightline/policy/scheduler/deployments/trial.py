@@ -38,9 +38,8 @@ def begun(deployment: Deployment, machine: str, lasts_s: float) -> Deployment:
     after_roll = deployment.last_good == deployment.target and not deployment.halted
     trial = deployment.trial or Trial(machine, after_roll=after_roll)
     suspends = trial.suspends or (several and lasts_s > 0)
-    deployment = replace(
-        deployment, trial=replace(trial, lasts_s=trial.lasts_s or lasts_s, suspends=suspends)
-    )
+    trial = replace(trial, lasts_s=trial.lasts_s or lasts_s, suspends=suspends)
+    deployment = replace(deployment, trial=trial, shows_halt=deployment.shows_halt or suspends)
     return deployment if deployment.halted else _gone_back(deployment)
 
 
@@ -52,8 +51,12 @@ def _gone_back(deployment: Deployment) -> Deployment:
     )
 
 
+def without_trial(deployment: Deployment) -> Deployment:
+    return replace(deployment, trial=None, shows_halt=deployment.halted)
+
+
 def afresh(deployment: Deployment) -> Deployment:
-    return replace(deployment, failures=0, crashes=0, rounds=0, failed_on={}, trial=None)
+    return replace(without_trial(deployment), failures=0, crashes=0, rounds=0, failed_on={})
 
 
 def rolled_back(deployment: Deployment) -> Deployment:
@@ -61,7 +64,7 @@ def rolled_back(deployment: Deployment) -> Deployment:
     if deployment.halted and good and reason:
         message = f"{reason.message}; then to {good.version}, as {deployment.target.version} kept failing too"
         reason = Reason(Code.BAD_RELEASE, message)
-    return replace(afresh(_gone_back(deployment)), halted=True, reason=reason, rollback=reason)
+    return replace(afresh(_gone_back(deployment)), shows_halt=True, reason=reason, rollback=reason)
 
 
 def is_on_trial(deployment: Deployment, start: Start) -> bool:
