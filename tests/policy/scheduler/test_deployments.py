@@ -2,6 +2,7 @@ from collections.abc import Callable
 from random import Random
 
 import pytest
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from tests.support.scheduling import Fleet, holding
@@ -279,12 +280,21 @@ def test_a_release_that_keeps_crashing_is_rolled_back_even_after_its_roll_has_fi
     fleet.breaks = lambda start: start.spec.version == "a:2" and fleet.age_s(start) > life_s
     fleet.scale("a:2", replicas, drain_s=0)
     fleet.run(4 * life_s)
-    assert chat(fleet).needs_operator
-    assert len(fleet.running("a:1")) == replicas
-    # The API shows the halt by now. It is final once the good release has outlasted the last failure.
-    fleet.run(life_s if replicas == 1 else 0)
-    assert chat(fleet).halted
-    assert len(fleet.running("a:1")) == replicas
+    serving = {start.name for start in fleet.running("a:1")}
+    assert len(serving) == replicas
+
+    def check():
+        """From now on the API, the stored record and the replicas are those of a final halt."""
+        assert chat(fleet).needs_operator and to_builtins(chat(fleet))["halted"]
+        assert chat(fleet).reason.code is Code.BAD_RELEASE
+        assert fleet.catalog.starts.keys() == serving == {start.name for start in fleet.running()}
+
+    check()
+    # A lone replica's three lives and its trial do not fit in four lives, so `on_trial` shows for a fifth.
+    fleet.run(life_s if replicas == 1 else 0, check)
+    assert chat(fleet).halted and chat(fleet).reason.cause is None
+    fleet.fail_over()
+    fleet.run(4 * life_s, check)
 
 
 def test_a_crash_loop_with_nothing_to_go_back_to_shows_until_it_is_over():
