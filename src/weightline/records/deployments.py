@@ -82,6 +82,8 @@ class Deployment(Data, tag="deployment"):
     """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
     failed_on: dict[str, int] = {}
     """`failures` and `crashes` by machine, for the first few machines."""
+    trials_s: dict[str, float] = {}
+    """For each of those machines where a server had been ready, how long a trial there must last."""
     unsound: tuple[str, ...] = ()
     """Machines that ended the good release's ready servers too, in a trial. They are tried last."""
     rollback: Reason | None = None

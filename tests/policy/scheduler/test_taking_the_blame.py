@@ -1,16 +1,20 @@
 """While a trial shows whether machines or the release end ready servers, the good release takes over."""
 
+from collections.abc import Callable
+from itertools import chain, repeat
+
 import pytest
 from msgspec import convert, to_builtins
 
 from tests.policy.scheduler.test_small_deployments import change, chat, deployed
 from tests.simulation.small_rolls import simulate_small_roll
-from tests.support.scheduling import Fleet
+from tests.support.scheduling import Fleet, holding
 from weightline.policy.scheduler.faulty import set_aside
 from weightline.records import commands
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty
-from weightline.records.starts import State
+from weightline.records.reports import Phase
+from weightline.records.starts import Start, State
 
 LOAD_S = 10
 
@@ -251,3 +255,77 @@ def test_a_shown_halt_outlasts_a_leader_that_drops_new_fields():
     fleet.run(25)
     assert chat(fleet).halted and chat(fleet).reason.cause is None
     assert not fleet.running("a:2")
+
+
+def run_until(fleet: Fleet, is_done: Callable[[], bool]) -> None:
+    while not is_done():
+        assert fleet.elapsed_s < 600
+        fleet.run(0.25)
+
+
+def end_servers_after(fleet: Fleet, lives_s: dict[str, list[float]]) -> None:
+    """Each machine ends its servers after these times of being ready, and later ones after the first again."""
+    limits_s: dict[str, float] = {}
+    turns = {machine: chain(lives, repeat(lives[0])) for machine, lives in lives_s.items()}
+
+    def breaks(start: Start) -> bool:
+        if start.machine in turns and start.name not in limits_s:
+            limits_s[start.name] = LOAD_S + next(turns[start.machine])
+        return fleet.age_s(start) > limits_s.get(start.name, 1e9)
+
+    fleet.breaks = breaks
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize(
+    ("replicas", "lives_s"),
+    [(1, [[40, 40, 5]]), (1, [[40, 40, -5]]), (2, [[40, 5], [40, 40]]), (2, [[5], [40]])],
+)
+def test_a_short_life_does_not_cut_the_trial_of_a_machine_whose_servers_lasted_longer(
+    replicas, lives_s, fails_over
+):
+    fleet, machines = rolled(replicas, replicas, gpus=2)
+    end_servers_after(fleet, dict(zip(machines, lives_s, strict=False)))
+    run_until(fleet, lambda: chat(fleet).trial is not None)
+    if fails_over:
+        fleet.fail_over()
+    run_until(fleet, lambda: chat(fleet).trial is None)
+    assert not chat(fleet).halted
+
+
+def test_one_long_life_before_the_trouble_does_not_delay_the_halt_on_a_lone_machine():
+    fleet, _ = rolled(1, 1, gpus=2)
+    fleet.run(300)
+    end_servers(fleet, {}, of_release_s=5)
+    fleet.run(5 + 3 * (LOAD_S + 5) + 15)
+    assert chat(fleet).halted
+
+
+def short_of_room() -> tuple[Fleet, tuple[Start, ...]]:
+    """The count of a halt on trial rises when other starts have taken all free GPUs."""
+    fleet, _ = suspended(4, 2, broken=False)
+    others = fleet.start("other:1", 2)
+    change(fleet, replicas=3)
+    fleet.run(1)
+    return fleet, others
+
+
+def test_a_halt_on_trial_says_that_it_waits_for_room():
+    fleet, _ = short_of_room()
+    assert chat(fleet).reason.cause == "on_trial" and "free GPU" in chat(fleet).reason.message
+
+
+def test_a_halt_on_trial_gets_a_freed_gpu_before_a_later_start():
+    fleet, others = short_of_room()
+    fleet.submit(commands.StopStarts((others[0].name,)))
+    fleet.report(others[0].machine, holding(fleet.latest(others[0]), Phase.EXITED))
+    assert fleet.start("other:1")[0].state is State.REFUSED
+    fleet.run(1)
+    assert chat(fleet).trial and "free GPU" not in chat(fleet).reason.message
+
+
+def test_a_halt_on_trial_says_that_it_waits_for_a_silent_machine():
+    fleet, _ = suspended(4, 2, broken=False)
+    fleet.silence(machine := chat(fleet).trial.machine)
+    fleet.run(1)
+    assert f"{machine} is silent" in chat(fleet).reason.message

@@ -20,6 +20,7 @@ MAX_RESUMED_PAUSE_S = 10.0
 STEADY_AFTER_S = 600.0
 """A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
 ROUNDS_TO_SAY_SO = 4
+TRIAL_FACTOR = 1.5
 TRIAL_MARGIN_S = 3.0
 
 _SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
@@ -63,8 +64,6 @@ class Failures:
         self.reason = deployment.reason if failing and not deployment.is_suspended else None
         """The latest failure, while it still matters."""
         self._crashed_s = cache.working_s
-        self._trials_s: dict[str, float] = {}
-        """By machine, for its latest server that had been ready."""
         self._rounds_s: deque[float] = deque(maxlen=ROUNDS_TO_SAY_SO)
         """When the latest rounds of failures began."""
 
@@ -77,7 +76,7 @@ class Failures:
         if deployment.trial and trial.is_on_trial(deployment, start):
             if reason.code not in (*_SERVER_FAULTS, Code.DISK_ERROR):
                 return trial.rolled_back(deployment)
-            return trial.machine_failed(self._context, deployment, deployment.trial, start, self._trials_s)
+            return trial.machine_failed(self._context, deployment, deployment.trial, start)
         others = cache.state.starts_of_deployment[deployment.name]
         healthy_since = {
             name: running_since[name]
@@ -106,25 +105,44 @@ class Failures:
             deployment = replace(deployment, failures=deployment.failures + 1)
         else:
             deployment, self._crashed_s = replace(deployment, crashes=deployment.crashes + 1), now_s
-        trial_s = _trial_s(start, trial.ran_s(self._context, start, running_since))
         machine, failed_on = start.machine or "", deployment.failed_on
-        if trial_s:
-            self._trials_s[machine] = trial_s
-        for other in self._live(deployment, start.spec):
-            # A server that still runs may have outlasted the last one that ended on its machine.
-            if other.machine in self._trials_s and other.name not in (start.name, *deployment.stuck):
-                other_s = _trial_s(other, trial.ran_s(self._context, other, running_since))
-                self._trials_s[other.machine] = max(self._trials_s[other.machine], other_s)
         if machine in failed_on or len(failed_on) < trial.MACHINES_REMEMBERED:
             deployment = replace(deployment, failed_on=failed_on | {machine: failed_on.get(machine, 0) + 1})
+        trial_s = self._length_of_trial(deployment, start, running_since)
+        deployment = self._with_length(deployment, start, trial_s, running_since)
         return self._judge(deployment, start, reason, max(HALT_AFTER_FAILURES, healthy / 4), trial_s)
+
+    def _length_of_trial(
+        self, deployment: Deployment, start: Start, running_since: dict[str, float]
+    ) -> float:
+        """Long enough to outlast this server, and those that ended on its machine before."""
+        ran_s = trial.ran_s(self._context, start, running_since)
+        own_s, earlier_s = _trial_s(start, ran_s), deployment.trials_s.get(start.machine or "", 0.0)
+        # The first servers to end may have run long only because the trouble began late. So they count only
+        # if this one ran for a while but far less, and if the halt shows during the trial.
+        is_far_less = ran_s >= PROVEN_AFTER_S and TRIAL_FACTOR * own_s < earlier_s
+        recalls = deployment.rounds > 2 or (is_far_less and len(deployment.failed_on) > 1)
+        return max(own_s, earlier_s) if recalls and not deployment.halted else own_s
+
+    def _with_length(
+        self, deployment: Deployment, start: Start, trial_s: float, running_since: dict[str, float]
+    ) -> Deployment:
+        trials_s = dict(deployment.trials_s)
+        if trial_s and (start.machine or "") in deployment.failed_on:
+            trials_s[start.machine or ""] = trial_s
+        for other in self._live(deployment, start.spec) if len(deployment.failed_on) > 1 else ():
+            # A server that still runs may have outlasted those that ended on its machine.
+            if other.machine in trials_s and other.name not in (start.name, *deployment.stuck):
+                other_s = _trial_s(other, trial.ran_s(self._context, other, running_since))
+                trials_s[other.machine] = max(trials_s[other.machine], other_s)
+        return replace(deployment, trials_s=trials_s)
 
     def forgive(self, deployment: Deployment, census: Census) -> Deployment:
         """The deployment now that its target serves at full count."""
         quiet = self._cache.working_s - self._crashed_s >= STEADY_AFTER_S
         crashes = 0 if quiet else deployment.crashes
         if not crashes:
-            self.of_target, self._trials_s = BackOff(), {}
+            self.of_target = BackOff()
         if not (crashes and self._shows_crash_loop):
             self.reason = None
         previous = deployment.previous if deployment.last_good == deployment.target else deployment.last_good
@@ -138,6 +156,7 @@ class Failures:
             crashes=crashes,
             rounds=self.of_target.rounds,
             failed_on=deployment.failed_on if crashes else {},
+            trials_s=deployment.trials_s if crashes else {},
             unsound=deployment.unsound if crashes else (),
             standing=deployment.replicas,
         )
@@ -224,7 +243,7 @@ class Failures:
         if trial_s and len(deployment.failed_on) > 1:
             # Any one machine can show that the release is bad, so the quickest is tried first.
             # It must be much quicker, since this machine is sure to have room.
-            quicker = [(s, name) for name, s in self._trials_s.items() if s < trial_s / 2]
+            quicker = [(s, name) for name, s in deployment.trials_s.items() if s < trial_s / 2]
             quicker = [each for each in quicker if each[1] in deployment.failed_on]
             trial_s, machine = min(quicker, default=(trial_s, machine))
         return trial.begun(deployment, machine, trial_s)
@@ -233,4 +252,4 @@ class Failures:
 def _trial_s(failed: Start, ran_s: float) -> float:
     """How long the good release must run to have outlasted that server."""
     longest_s = STEADY_AFTER_S - TRIAL_MARGIN_S
-    return 0.0 if failed.running_at is None else min(1.5 * ran_s + TRIAL_MARGIN_S, longest_s)
+    return 0.0 if failed.running_at is None else min(TRIAL_FACTOR * ran_s + TRIAL_MARGIN_S, longest_s)

@@ -87,6 +87,7 @@ class Rollout:
 
         self.unfinished = False
         self._lacking_stand_ins = 0
+        self._stand_in_refusal: Reason | None = None
         for start in list(census.stranded):
             # Asking again for its replacement gives the deployment a reason, and its turn for room.
             self._stop(start, census.stranded)
@@ -96,10 +97,10 @@ class Rollout:
         if not self.unfinished:
             self._make_room(refusal)
 
-        self.waits_for_room = refusal is not None and _is_placeable(refusal)
+        awaited = self._awaiting_room(refusal)
+        self.waits_for_room = awaited is not None
         self._claim_room(refusal)
-        waits_for_others = self.waits_for_room and not room.clearing
-        context.planner.hold_back(deployment.name, self.target if waits_for_others else None)
+        context.planner.hold_back(deployment.name, None if room.clearing else awaited)
         self.to_warm = [start.machine or "" for start in census.serving_old if not census.is_evicted(start)]
         return replace(self._conclude(refusal), room_due=room.due)
 
@@ -273,7 +274,7 @@ class Rollout:
             crowded = [name for name, group in groups if 2 * len(group) >= self._deployment.replicas]
             if shunned := [*crowded, *self._deployment.unsound]:
                 self._start(good, count, old, clearing + shunned)
-            self._start(good, count - (len(old) - before), old, clearing)
+            self._stand_in_refusal = self._start(good, count - (len(old) - before), old, clearing)
             self._lacking_stand_ins = count - (len(old) - before)
 
     def _give_way(self, stand_ins: int) -> None:
@@ -380,6 +381,12 @@ class Rollout:
                     return candidates[:count], gain
         return [], 0
 
+    def _awaiting_room(self, refusal: Reason | None) -> StartSpec | None:
+        """The release that waits for room. During a trial, the good one makes up the count."""
+        if self._deployment.trial and self._stand_in_refusal:
+            return self._deployment.last_good
+        return self.target if refusal and _is_placeable(refusal) else None
+
     def _claim_room(self, refusal: Reason | None) -> None:
         # While the good release takes over, the deployment needs room only for that.
         missing = 0 if self._deployment.is_taken_over else self._missing
@@ -427,10 +434,17 @@ class Rollout:
         if deployment.halted and not self._cache.retirement(self.target):
             rollback = deployment.rollback or _rollback_in(deployment.reason)
             return replace(deployment, rollback=rollback, reason=_beside(rollback, reason))
-        if deployment.is_suspended:
-            hope = "the roll goes on by itself if the good release ends on the same machines"
-            reason = _beside(deployment.rollback, Reason(Code.BAD_RELEASE, hope, ON_TRIAL))
+        if deployment.trial and deployment.is_suspended:
+            reason = _beside(deployment.rollback, self._on_trial(deployment.trial.machine))
         return replace(deployment, reason=reason)
+
+    def _on_trial(self, machine: str) -> Reason:
+        message = "the roll goes on by itself if the good release ends on the same machines"
+        if self._context.liveness.is_silent(machine):
+            message += f"; {machine} is silent, and the trial waits for it"
+        if self._stand_in_refusal:
+            message += f"; the good release waits for room: {self._stand_in_refusal.message}"
+        return Reason(Code.BAD_RELEASE, message, ON_TRIAL)
 
     def _reason(self, refusal: Reason | None) -> Reason | None:
         census, health = self._census, self._context.health

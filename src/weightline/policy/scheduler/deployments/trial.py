@@ -7,8 +7,6 @@ If the servers had been ready, that takes as long as they lasted, and is done on
 So the good release takes over meanwhile, as in a rollback, and only the verdict waits.
 """
 
-from collections.abc import Mapping
-
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, is_out_of_reach
@@ -56,7 +54,7 @@ def without_trial(deployment: Deployment) -> Deployment:
 
 
 def afresh(deployment: Deployment) -> Deployment:
-    return replace(without_trial(deployment), failures=0, crashes=0, rounds=0, failed_on={})
+    return replace(without_trial(deployment), failures=0, crashes=0, rounds=0, failed_on={}, trials_s={})
 
 
 def rolled_back(deployment: Deployment) -> Deployment:
@@ -112,7 +110,7 @@ def conduct(
         return _acquitted(deployment)
     is_out = is_gone or has_moved or context.liveness.is_silent(trial.machine)
     if machine is None or machine.set_aside_until or is_out:
-        after = _at_next_machine(deployment, trial, {})
+        after = _at_next_machine(deployment, trial)
         return conduct(context, after, after.trial, running_since) if after.trial else after
     if not _can_afford(deployment, trial.lasts_s):
         return rolled_back(deployment)
@@ -147,23 +145,18 @@ def conduct(
     return deployment if waits else rolled_back(deployment)
 
 
-def _at_next_machine(deployment: Deployment, trial: Trial, trials_s: Mapping[str, float]) -> Deployment:
+def _at_next_machine(deployment: Deployment, trial: Trial) -> Deployment:
     """One broken machine must not bring back a release that also ends on sound ones."""
     rest = {name: count for name, count in deployment.failed_on.items() if name != trial.machine}
     if not (trial.lasts_s and rest):
         return _acquitted(deployment)
-    lasts_s, machine = min((trials_s.get(name, trial.lasts_s), name) for name in rest)
+    lasts_s, machine = min((deployment.trials_s.get(name, trial.lasts_s), name) for name in rest)
     trial = replace(trial, machine=machine, replica=None, lasts_s=lasts_s)
     return replace(deployment, failed_on=rest, trial=trial)
 
 
-def machine_failed(
-    context: Context, deployment: Deployment, trial: Trial, tried: Start, trials_s: Mapping[str, float]
-) -> Deployment:
-    """The deployment after the good release has failed there too. It may be failing everywhere.
-
-    `trials_s` says how long it must run on each other machine, as far as this leader has seen.
-    """
+def machine_failed(context: Context, deployment: Deployment, trial: Trial, tried: Start) -> Deployment:
+    """The deployment after the good release has failed there too. It may be failing everywhere."""
     if (
         tried.machine
         and _has_only_failed(context, deployment, tried.machine)
@@ -180,7 +173,7 @@ def machine_failed(
         set_aside(context.cache, tried.machine)
     if trial.lasts_s and trial.machine not in deployment.unsound:
         deployment = replace(deployment, unsound=(*deployment.unsound, trial.machine)[-MACHINES_REMEMBERED:])
-    return _at_next_machine(deployment, trial, trials_s)
+    return _at_next_machine(deployment, trial)
 
 
 def _has_only_failed(context: Context, deployment: Deployment, machine: str) -> bool:
