@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.policy.scheduler.test_small_deployments import change, deployed, rival
+from tests.policy.scheduler.test_small_deployments import change, chat, deployed, rival
+from tests.support.scheduling import Fleet
 from weightline.records.starts import State
 
 
-@pytest.mark.xfail(strict=True, reason="roll_trades_a_sound_gpu_for_a_broken_machine: a rival gets the GPU")
 def test_a_roll_does_not_trade_a_sound_gpu_for_a_broken_machine():
     fleet = deployed(2, 2, gpus=2, max_surge=0, max_unavailable=1)
     rival(fleet, 2)
@@ -19,3 +19,38 @@ def test_a_roll_does_not_trade_a_sound_gpu_for_a_broken_machine():
     fleet.run(90)
     replicas = fleet.catalog.starts_of_deployment["chat"].values()
     assert sum(start.state is State.RUNNING and start.machine != "broken" for start in replicas) == 2
+
+
+def rolling_onto_a_new_machine(replicas: int, drain_s: float, load_s: float) -> Fleet:
+    """A rival wants every GPU, and a new replica needs a whole machine."""
+    fleet = deployed(replicas, replicas, gpus=2, max_surge=0, max_unavailable=replicas - 1, drain_s=drain_s)
+    rival(fleet, replicas)
+    fleet.run(5)
+    fleet.join("new")
+    fleet.loads = lambda start: fleet.age_s(start) < load_s
+    change(fleet, version="a:2", gpus=2)
+    rival(fleet, 20)
+    return fleet
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize(("load_s", "life_s"), [(1, 2), (10, 0.3), (10, 8)])
+@pytest.mark.parametrize("drain_s", [0, 5])
+@pytest.mark.parametrize("replicas", [2, 3])
+def test_a_rival_gets_no_sound_gpu_however_often_a_roll_tries_the_broken_machine(
+    replicas, drain_s, load_s, life_s, fails_over
+):
+    fleet = rolling_onto_a_new_machine(replicas, drain_s, load_s)
+    fleet.breaks = lambda start: start.machine == "new" and fleet.age_s(start) > life_s
+    for seconds in (1, 3, 4, 100):
+        fleet.run(seconds)
+        assert sum(start.machine != "new" for start in fleet.running("other:1")) <= replicas
+        if fails_over:
+            fleet.fail_over()
+    assert not chat(fleet).halted
+
+
+def test_a_rival_gets_the_freed_gpu_once_the_new_replica_serves():
+    fleet = rolling_onto_a_new_machine(2, drain_s=0, load_s=10)
+    fleet.run(16)
+    assert len(fleet.catalog.starts_of_deployment["batch"]) == 3 and not chat(fleet).room_due

@@ -22,6 +22,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler.claims import Claim
 from weightline.policy.scheduler.deployments.census import Census, Condition
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.crowding import crowding
@@ -272,7 +273,10 @@ class Rollout:
             # The planner spreads each release apart, and the old replicas may be of several.
             groups = by_machine(self._census.staying_old).items()
             crowded = [name for name, group in groups if 2 * len(group) >= self._deployment.replicas]
-            if shunned := [*crowded, *self._deployment.unsound]:
+            # Room that it has kept is safer than a machine where the target has failed.
+            failed_on = self._deployment.failed_on
+            doubtful = failed_on if self._room.due.keys() - failed_on.keys() else ()
+            if shunned := [*crowded, *doubtful, *self._deployment.unsound]:
                 self._start(good, count, old, clearing + shunned)
             self._stand_in_refusal = self._start(good, count - (len(old) - before), old, clearing)
             self._lacking_stand_ins = count - (len(old) - before)
@@ -393,7 +397,24 @@ class Rollout:
         specs = [self.target] if missing > 0 and _is_placeable(refusal) else []
         if self._lacking_stand_ins and (good := self._stand_in):
             specs.append(good)
-        self._room.claim(specs, max(missing, self._lacking_stand_ins), self._paused)
+        claims = self._room.to_go_on(specs, max(missing, self._lacking_stand_ins), self._paused)
+        self._room.claim(self._with_way_back(claims, refusal))
+
+    def _with_way_back(self, claims: dict[str, Claim], refusal: Reason | None) -> dict[str, Claim]:
+        """A roll that dips may have traded a sound machine for a broken one, until its new replicas serve."""
+        census, deployment, good = self._census, self._deployment, self._deployment.last_good
+        if good is None or good == self.target or self._cache.retirement(good):
+            return claims
+        replicas = (*census.current, *census.staying_old)
+        unproven = [
+            start.machine or ""
+            for start in replicas
+            if census.condition(start) is not Condition.PROVEN or is_on_trial(deployment, start)
+        ]
+        dip = deployment.standing - len(replicas) + len(unproven)
+        if dip <= 0 or (refusal and not unproven):
+            return claims
+        return self._room.with_way_back(claims, good, dip, unproven)
 
     def _shorten_drains(self) -> None:
         """Shortens the drains of a scale-down once the count has risen again.

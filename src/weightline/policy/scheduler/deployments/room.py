@@ -2,11 +2,12 @@
 
 A deployment that lacks replicas, and has no room for them elsewhere, claims what its own replicas free,
 whoever stopped them. That follows from the records, so a new leader or a new release finds the same claims.
+A roll that dips also keeps the room that it has freed for the good release, until its replacements serve.
 Room that is free already is noted in the deployment's record.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from weightline.policy.planner.index.gpus import gpus_of
 from weightline.policy.scheduler.claims import Claim
@@ -80,8 +81,11 @@ class Room:
                 claim.due += claim.coming - coming
                 claim.leaving, claim.coming = _names(left), coming
 
-    def claim(self, specs: Sequence[StartSpec], wanted: int, paused: bool) -> None:
-        """Renews the claims, for `wanted` replicas of any of these releases."""
+    def claim(self, claims: dict[str, Claim]) -> None:
+        self._claims.set(self._name, claims)
+
+    def to_go_on(self, specs: Sequence[StartSpec], wanted: int, paused: bool) -> dict[str, Claim]:
+        """The room for `wanted` replicas of any of these releases."""
         earlier, stopping = self._claims.of(self._name), self._stopping() if specs else {}
         due = self._claims.due_to(self._name)
         scarce = [spec for spec in specs if (due or stopping) and self._has_no_room(spec, due)]
@@ -96,7 +100,30 @@ class Room:
             if wanted > 0 and coming + kept:
                 claims[machine] = Claim(_names(starts), coming, kept)
                 wanted -= coming + kept if machine in self._context.liveness.usable else 0
-        self._claims.set(self._name, claims)
+        return claims
+
+    def with_way_back(
+        self, claims: dict[str, Claim], good: StartSpec, wanted: int, doubtful: Collection[str]
+    ) -> dict[str, Claim]:
+        """Adds the freed room that `good` would need if the `doubtful` machines turned out to be broken."""
+        earlier, stopping = self._claims.of(self._name), self._stopping()
+        due, failed_on = self._claims.due_to(self._name), self._deployment.failed_on
+        freed = [machine for machine in dict.fromkeys([*due, *stopping]) if machine not in failed_on]
+        if not (freed and self._has_no_room(good, [*due, *failed_on, *doubtful])):
+            return claims
+        claims = dict(claims)
+        for machine in freed:
+            keeps = machine in due and self._still_needs([good], machine, wanted)
+            coming, kept = (
+                self._expected(good, machine, stopping[machine]),
+                earlier[machine].due if keeps else 0,
+            )
+            if claim := claims.get(machine):
+                claims[machine] = Claim(claim.leaving, max(claim.coming, coming), max(claim.due, kept))
+            elif wanted > 0 and coming + kept:
+                claims[machine] = Claim(_names(stopping[machine]), coming, kept)
+                wanted -= coming + kept
+        return claims
 
     def _stopping(self) -> defaultdict[str, list[Start]]:
         stuck = self._deployment.stuck
