@@ -316,7 +316,12 @@ class Client:
         """
         if isinstance(deployment, str):
             deployment = self.get_deployment(deployment)
-        return wait_until_settled(deployment, self.get_deployment, timeout_s, on_poll)
+
+        def failed_at(name: str) -> float | None:
+            failed = self.starts(deployment=name, state=State.FAILED, newest_first=True, page_size=1)
+            return next((start.ended_at for start in failed), None)
+
+        return wait_until_settled(deployment, self.get_deployment, failed_at, timeout_s, on_poll)
 
     def endpoints(self, deployment: str) -> list[StartView]:
         """The replicas that should get traffic now."""

@@ -17,11 +17,15 @@ _release = attrgetter("version", "gpus", "runtime", "params", "labels", "with_ve
 def wait_until_settled(
     asked: DeploymentView,
     read: Callable[[str], DeploymentView],
+    failed_at: Callable[[str], float | None],
     timeout_s: float | None,
     on_poll: Callable[[DeploymentView], None],
 ) -> DeploymentView:
-    """Somebody else may change the count meanwhile, as an autoscaler does, and the wait goes on."""
-    latest = asked
+    """Somebody else may change the count meanwhile, as an autoscaler does, and the wait goes on.
+
+    A crash loop shows for ten minutes after its last failure, so it counts only with one since the change.
+    """
+    latest, has_failed = asked, False
     began = read_at = time.monotonic()
     while True:
         if not latest.etag:
@@ -32,7 +36,7 @@ def wait_until_settled(
             raise WeightlineError(Code.CONFLICT, message)
         if latest.settled:
             return latest
-        if latest.reason and (latest.halted or latest.reason.cause in (CRASH_LOOP, KEEPS_FAILING)):
+        if latest.reason and (latest.halted or has_failed or latest.reason.cause == KEEPS_FAILING):
             raise WeightlineError.of(latest.reason)
         on_poll(latest)
         if timeout_s is not None and time.monotonic() - began >= timeout_s:
@@ -41,7 +45,10 @@ def wait_until_settled(
             )
         time.sleep(POLL_S)
         try:
-            latest, read_at = read(asked.name), time.monotonic()
+            now = read(asked.name)
+            loops = now.reason is not None and now.reason.cause == CRASH_LOOP
+            has_failed = loops and (failed_at(asked.name) or 0) >= asked.updated_at
+            latest, read_at = now, time.monotonic()
         except WeightlineError as error:
             passing = error.reason.code in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
             if not passing or time.monotonic() - read_at >= PATIENCE_S:

@@ -1,0 +1,36 @@
+"""Waiting for a deployment that still shows a crash loop, as it does for ten minutes after the last one."""
+
+from collections.abc import Iterator
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from weightline.client.calls import Client
+from weightline.records.deployments import CRASH_LOOP
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.views import DeploymentView
+
+LOOP = Reason(Code.SERVER_EXITED, "its servers keep ending soon after they are ready", CRASH_LOOP)
+ASKED = DeploymentView("chat", "a:1", 3, 1, None, {}, {}, None, 0, 5.0, {}, 2, False, LOOP, 100.0, etag="e")
+
+
+def wait(*last_failure_at: float) -> DeploymentView:
+    """The deployment settles once it has been seen with each of these as its latest failure."""
+    views = iter([ASKED] * len(last_failure_at) + [replace(ASKED, settled=True)])
+    times = iter(last_failure_at)
+
+    def starts(**_: object) -> Iterator[SimpleNamespace]:
+        yield SimpleNamespace(ended_at=next(times))
+
+    client = SimpleNamespace(get_deployment=lambda _: next(views), starts=starts)
+    return Client.wait_for_deployment(client, ASKED)
+
+
+def test_a_crash_loop_from_before_the_change_does_not_fail_the_wait():
+    assert wait(40, 40).settled
+
+
+def test_a_failure_since_the_change_does():
+    with pytest.raises(WeightlineError, match="keep ending"):
+        wait(40, 101)
