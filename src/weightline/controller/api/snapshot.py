@@ -306,8 +306,8 @@ class _Survey:
 
 
 def outgoing_versions(deployment: Deployment, starts: Iterable[Start]) -> dict[str, int]:
-    """While a halt is on trial, the good release has taken over, although the target has not changed yet."""
-    staying = deployment.last_good if deployment.is_suspended and deployment.last_good else deployment.target
+    """During a trial the good release may have taken over, although the target has not changed yet."""
+    staying = deployment.last_good if deployment.is_taken_over and deployment.last_good else deployment.target
     outgoing = Counter(start.spec.version for start in starts if start.state is State.RUNNING)
     del outgoing[staying.version]
     return dict(outgoing)
