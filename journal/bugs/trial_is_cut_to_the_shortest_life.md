@@ -6,7 +6,7 @@
 
 **Cause.** Each machine's shortest life was kept.
 
-**Fix.** Its latest is, as the manual says.
+**Fix.** Its latest is, as the manual said. That [had a fault of its own](short_life_cuts_a_trial.md).
 
 **Test.** `test_a_machines_latest_server_sets_the_length_of_its_trial` in `tests/policy/scheduler/test_taking_the_blame.py`.
 

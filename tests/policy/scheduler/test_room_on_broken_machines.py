@@ -50,7 +50,9 @@ def test_a_rival_gets_no_sound_gpu_however_often_a_roll_tries_the_broken_machine
     assert not chat(fleet).halted
 
 
-def test_a_rival_gets_the_freed_gpu_once_the_new_replica_serves():
+def test_the_freed_gpu_is_kept_only_until_the_new_replica_serves():
     fleet = rolling_onto_a_new_machine(2, drain_s=0, load_s=10)
-    fleet.run(16)
-    assert len(fleet.catalog.starts_of_deployment["batch"]) == 3 and not chat(fleet).room_due
+    fleet.run(9)
+    assert chat(fleet).room_due
+    fleet.run(7)
+    assert not chat(fleet).room_due
