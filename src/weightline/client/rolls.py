@@ -46,7 +46,7 @@ def wait_until_settled(
         time.sleep(POLL_S)
         try:
             now = read(asked.name)
-            loops = now.reason is not None and now.reason.cause == CRASH_LOOP
+            loops = not now.settled and now.reason is not None and now.reason.cause == CRASH_LOOP
             has_failed = loops and (failed_at(asked.name) or 0) >= asked.updated_at
             latest, read_at = now, time.monotonic()
         except WeightlineError as error:

@@ -264,7 +264,7 @@ def run_until(fleet: Fleet, is_done: Callable[[], bool]) -> None:
 
 
 def end_servers_after(fleet: Fleet, lives_s: dict[str, list[float]]) -> None:
-    """Each machine ends its servers after these times of being ready, and later ones after the first again."""
+    """Each machine ends its servers after these times of being ready, and then after the first again."""
     limits_s: dict[str, float] = {}
     turns = {machine: chain(lives, repeat(lives[0])) for machine, lives in lives_s.items()}
 
