@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.support.catalog import Replicas, note, retried, until
 from weightline.catalog import operations
 from weightline.etcd.backup import check_backup
+from weightline.records.deployments import Deployment, RollLimits, Trial
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
@@ -56,6 +57,20 @@ async def test_a_working_catalog_is_restored_only_by_naming_its_generation(repli
         assert (replicas.folder / name / "catalog" / f"generation-{generation}").exists()
     with pytest.raises(WeightlineError, match="--discard"):
         await operations.restore(catalog, backup, generation, ())
+
+
+async def test_a_restore_ends_a_trial_and_keeps_the_halt_that_it_showed(replicas: Replicas) -> None:
+    good, trial = StartSpec("m:1"), Trial("m0", lasts_s=9, suspends=True)
+    chat = Deployment("chat", StartSpec("m:2"), 1, RollLimits(), 0.0, good, shows_halt=True, trial=trial)
+    await replicas.write(chat)
+    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    generation = catalog.generation
+    await operations.restore(catalog, backup, generation, ())
+    await until(lambda: catalog.generation > generation)
+    await replicas.notes("c0")
+    restored = catalog.state.deployments["chat"]
+    assert restored.restored and restored.halted and restored.trial is None
 
 
 async def test_a_cut_or_changed_backup_is_refused(replicas: Replicas) -> None:

@@ -121,7 +121,8 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
             replace(each, credential=None if each.name in forgotten else each.credential, revoked=credentials)
         )
     async for deployment in _records(etcd, Deployment):
-        changes.append(replace(deployment, restored=True, adopted=False))
+        # A trial would start its good release beside whatever serves today.
+        changes.append(replace(deployment, restored=True, adopted=False, trial=None))
     async for version in _records(etcd, Version):
         if version.name in lasting.purged and not version.purged:
             changes.append(
