@@ -23,19 +23,18 @@ NEXT_TRY_S = 15.0
 
 
 @dataclass
-class _Begun:
-    ranges: Proved = field(default_factory=set)
-    resumes_until: float = math.inf
-    counts_until: float = math.inf
-
-
-@dataclass
 class _Lane:
     """The reads of the versions that lie in the same buckets."""
 
     reading: asyncio.Lock = field(default_factory=asyncio.Lock)
     counts_until: dict[str, float] = field(default_factory=dict)
     """By SHA-256."""
+    turn_began_at: float = math.inf
+    turns_s: float = 0.0
+
+    def idle_s(self) -> float:
+        """A clock that stands still during each turn."""
+        return min(time.monotonic(), self.turn_began_at) - self.turns_s
 
     def unread(self, files: Sequence[FileEntry]) -> set[str]:
         now = time.monotonic()
@@ -45,12 +44,27 @@ class _Lane:
     async def turn(self) -> AsyncIterator[None]:
         """Reads do not age during others, so that one which ended early is still of use."""
         async with self.reading:
-            began_at = time.monotonic()
+            began_at = self.turn_began_at = time.monotonic()
             try:
                 yield
             finally:
                 took_s, earlier = time.monotonic() - began_at, self.counts_until.items()
                 self.counts_until = {sha256: at + took_s for sha256, at in earlier if at > began_at}
+                self.turn_began_at, self.turns_s = math.inf, self.turns_s + took_s
+
+
+@dataclass
+class _Begun:
+    """Its times are on its lane's clock, or two reads that keep breaking off would each outlast the other."""
+
+    lane: _Lane
+    ranges: Proved = field(default_factory=set)
+    resumes_until: float = math.inf
+    counts_until: float = math.inf
+
+    @property
+    def is_stale(self) -> bool:
+        return min(self.resumes_until, self.counts_until) <= self.lane.idle_s()
 
 
 class Prover:
@@ -84,7 +98,7 @@ class Prover:
         async with lane.turn() if size > SMALL_BYTES else nullcontext():
             unread = lane.unread(files)
             with self._trying(files):
-                if damage := await self._read_on(files, unread):
+                if damage := await self._read_on(lane, files, unread):
                     return damage
         ended_at = time.monotonic()
         lane.counts_until |= dict.fromkeys(unread, ended_at + self._counts_s(files))
@@ -96,41 +110,33 @@ class Prover:
     @contextmanager
     def _trying(self, files: Sequence[FileEntry]) -> Iterator[None]:
         """Drops the unfinished reads that are too old, and keeps this one for the next try."""
-        now, begun = time.monotonic(), self._begun
-        for sha256 in [
-            key for key, each in begun.items() if min(each.resumes_until, each.counts_until) <= now
-        ]:
-            del begun[sha256]
+        for sha256 in [key for key, each in self._begun.items() if each.is_stale]:
+            del self._begun[sha256]
         self._keep(files, math.inf)
         try:
             yield
         finally:
-            self._keep(files, time.monotonic() + max(NEXT_TRY_S, self._counts_s(files)))
+            self._keep(files, max(NEXT_TRY_S, self._counts_s(files)))
 
-    def _keep(self, files: Sequence[FileEntry], until: float) -> None:
+    def _keep(self, files: Sequence[FileEntry], for_s: float) -> None:
         for each in filter(None, (self._begun.get(file.sha256) for file in files)):
-            each.counts_until = until
+            each.counts_until = each.lane.idle_s() + for_s
 
-    async def _read_on(self, files: Sequence[FileEntry], unread: set[str]) -> list[Damage]:
-        now, begun = time.monotonic(), self._begun
-        ours = {sha256: begun.setdefault(sha256, _Begun()) for sha256 in unread}
-        before, until = (
-            self.ranges_read(files),
-            min((each.resumes_until for each in ours.values()), default=now),
-        )
+    async def _read_on(self, lane: _Lane, files: Sequence[FileEntry], unread: set[str]) -> list[Damage]:
+        ours = {sha256: self._begun.setdefault(sha256, _Begun(lane)) for sha256 in unread}
+        left_s = min((each.resumes_until - each.lane.idle_s() for each in ours.values()), default=0.0)
+        before, until = self.ranges_read(files), time.monotonic() + left_s
         for each in ours.values():
             each.resumes_until = math.inf
         try:
             damage = await self._damage_in(files, {sha256: each.ranges for sha256, each in ours.items()})
         except BaseException:
-            is_further = self.ranges_read(files) > before
+            left_s = math.inf if self.ranges_read(files) > before else until - time.monotonic()
             for each in ours.values():
-                each.resumes_until = min(
-                    math.inf if is_further else until, time.monotonic() + RESUME_WITHIN_S
-                )
+                each.resumes_until = each.lane.idle_s() + min(left_s, RESUME_WITHIN_S)
             raise
         for sha256 in ours:
-            begun.pop(sha256, None)
+            self._begun.pop(sha256, None)
         return damage
 
     async def _damage_in(self, files: Sequence[FileEntry], read: dict[str, Proved]) -> list[Damage]:
