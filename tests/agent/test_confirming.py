@@ -10,7 +10,7 @@ from tests.support.fake_agent import manifest_of
 from weightline.agent.store import confirming
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, LookedElsewhere
-from weightline.protocol.messages import HoldersReading, Needed
+from weightline.protocol.messages import HoldersReading, Needed, Vouched
 
 MODEL = manifest_of("m:1", w=140 * 10**9)
 
@@ -85,6 +85,17 @@ async def test_what_earlier_tries_have_read_is_no_part_of_the_progress(agent):
 
     agent.origin.proof_bytes, agent.origin.lost_among = 1000, read_a_little
     assert await agent.first(bool) == Confirming("m:1", 5)
+
+
+@pytest.mark.parametrize("paused_s", [0, 40])
+async def test_a_word_that_has_waited_for_a_paused_agent_does_not_count(agent, monkeypatch, paused_s):
+    clock = [0.0]
+    monkeypatch.setattr(confirming, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    await agent.first(bool)
+    clock[0] += paused_s
+    agent.confirmations.hear(Vouched(0, "m1"))
+    expected = LookedElsewhere("m:1", called_off=True) if paused_s else LookedElsewhere("m:1", holder="m1")
+    assert await agent.first(is_answer) == expected
 
 
 @pytest.mark.xfail(

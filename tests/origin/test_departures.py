@@ -83,6 +83,14 @@ async def test_only_a_sound_holder_that_answers_and_stays_makes_up_for_rot(origi
     assert await fleet.departures.confirm(["m0"], fleet.drain) == ("m1",)
 
 
+@pytest.mark.parametrize("since", ["has fallen silent", "has lost the copy"])
+async def test_a_word_that_comes_late_counts_only_if_its_holder_still_does(fleet, since):
+    fleet.add("m1", "m:1")
+    held, condition = (["m:1"], "silent") if "silent" in since else ([], "sound")
+    fleet.catalog.barrier.side_effect = lambda: fleet.add("m1", *held, condition=condition)
+    assert await fleet.holders.find(fleet.cache.version("m:1"), ["m0"], asker="m0") is None
+
+
 async def test_a_look_that_is_unfinished_or_fails_has_not_passed(fleet, monkeypatch):
     fleet.add("m0", remains=("m:1",))
     monkeypatch.setattr("weightline.controller.departures.WAIT_S", 0.01)

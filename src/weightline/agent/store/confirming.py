@@ -28,6 +28,8 @@ HOLDERS_IDLE_S = 60.0
 REPORT_EVERY_S = 1.0
 READING_S = 3.0
 """A holder that got further this lately counts as reading."""
+PAUSE_S = 3.0
+"""A question that was out while this process stood still for so long is put again. Its answer may be old."""
 _PURGED = "it was purged, and only an upgraded controller can tell whether another version needs its files"
 
 
@@ -79,14 +81,17 @@ class Confirmations:
 
     async def confirm(self, order: ConfirmElsewhere) -> None:
         looking = self._looking[order.version] = asyncio.create_task(self._ask_all(order))
+        was_paused = False
         try:
-            await asyncio.wait([looking])
+            while not (looking.done() or was_paused):
+                awake_at = time.monotonic()
+                await asyncio.wait([looking], timeout=REPORT_EVERY_S)
+                was_paused = time.monotonic() > awake_at + REPORT_EVERY_S + PAUSE_S
         finally:
             looking.cancel()
             del self._looking[order.version]
-        self._emit(
-            LookedElsewhere(order.version, called_off=True) if looking.cancelled() else looking.result()
-        )
+        is_void = was_paused or looking.cancelled()
+        self._emit(LookedElsewhere(order.version, called_off=True) if is_void else looking.result())
 
     def call_off(self, version: str) -> None:
         if looking := self._looking.get(version):

@@ -101,7 +101,7 @@ class Holders:
                 if version.name in answer.checked and not answer.damaged:
                     # It may have begun to drain, and be counting on the asker, before this mirror knows.
                     await self._catalog.barrier()
-                    return machine if stays(self._catalog.state, machine) else None
+                    return machine if self.still_counts(machine, version.name) else None
             return None
 
         waiting, asked = self._candidates(version.name, leaving, asker), set[asyncio.Task[str | None]]()
