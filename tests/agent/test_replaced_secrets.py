@@ -120,6 +120,35 @@ async def test_a_link_that_is_turned_leads_no_server_to_the_new_secret_which_is_
         assert await agent.output(start) == f"{home}/keys/1/key\nready\n"
 
 
+@pytest.mark.parametrize(
+    "propagation",
+    [
+        "slave",
+        pytest.param(
+            "private",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="wrapped_server_reads_a_rotated_secret: no cover reaches private mounts",
+            ),
+        ),
+    ],
+)
+async def test_a_new_cover_reaches_a_wrapper_with_mounts_of_its_own(home, propagation):
+    """The shell outside the wrapper tells when the keeper has made the cover."""
+    inside = "touch begun; until [ -e covered ]; do sleep 0.01; done; cat etc/key etc/public"
+    outside = "until [ -e go ] && [ -c etc/key ]; do sleep 0.01; done; touch covered; wait"
+    script = f"cd {home}; unshare --user --mount --propagation {propagation} sh -c '{inside}' & {outside}"
+    async with launcher(home, {"r": shell(script)}, hide=[f"{home}/etc/key"]) as agent:
+        start = agent.launch("r")
+        await until((home / "begun").exists)
+        rotate(home / "etc/key")
+        (home / "go").touch()
+        await agent.next(start, ServerReady)
+        output = await agent.output(start)
+    assert output == "open\nready\n"
+
+
 @pytest.mark.parametrize("is_there", [False, True])
 async def test_a_root_server_renames_into_the_parent_of_a_hidden_folder(home, is_there):
     (home / "etc/cache").mkdir()
