@@ -1,6 +1,7 @@
 """What the state machine may assume of a disk. The real one and the fake one take the same tests."""
 
 import os
+from contextlib import nullcontext
 from random import Random
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from tests.support.fake_disk import FakeDisk
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
+from weightline.common.chunks import digest_of, hash_chunks
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import (
     DiskJob,
@@ -17,6 +19,7 @@ from weightline.policy.agent.actions import (
     OwnFile,
     Prune,
     Remove,
+    RemoveSpare,
     Rename,
     Sync,
     Write,
@@ -68,10 +71,27 @@ def test_owning_a_linked_file_keeps_its_bytes_and_leaves_the_other_name_alone(di
 
 def test_a_job_tells_how_its_links_moved_the_stamps_that_it_watches(disk):
     path = "copies/m@1/sub/a"
-    do(disk, *COPY, Write("staging/a", b"in the way"))
+    do(disk, *COPY)
     before = disk.stamps([path])
     done = do(disk, Link(path, "staging/a"), watched=(path, "missing"))
     assert (done.before, done.after) == (before, disk.stamps([path])) and done.after[path].links == 2
+
+
+@pytest.mark.parametrize(
+    ("own", "twin", "goes"),
+    [
+        (b"abc", Link("staging/own", "staging/twin"), True),
+        (b"abc", Write("staging/twin", b"abc"), True),
+        (b"abc", Write("staging/twin", b"abd"), False),
+        (b"abc", Remove("staging/twin"), False),
+        (b"ab", Remove("staging/twin"), True),
+    ],
+)
+def test_a_file_gives_way_to_a_link_only_if_it_is_spare(disk, own, twin, goes):
+    file = FileEntry("a", 3, "", 65_536, digest_of(hash_chunks(b"abc", 65_536)))
+    do(disk, *COPY, Write("staging/own", own), twin, *[RemoveSpare("staging/own", "staging/twin", file)] * 2)
+    with nullcontext() if goes else pytest.raises(FileExistsError):
+        do(disk, Link("copies/m@1/sub/a", "staging/own"))
 
 
 def test_pruning_removes_what_has_the_wrong_name_or_kind(disk):

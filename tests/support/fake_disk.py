@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from itertools import count
 from random import Random
 
+from weightline.common.chunks import digest_of, hash_chunks
 from weightline.policy.agent import actions, layout
 from weightline.policy.agent.events import DiskDone, DiskScanned, Stamp, Stamps
 from weightline.policy.footprint import subfolders
@@ -36,6 +37,11 @@ class File:
 class Folder:
     content: "dict[str, File | Folder]" = field(default_factory=dict)
     synced: "dict[str, File | Folder]" = field(default_factory=dict)
+
+
+def _digest(file: File) -> str | None:
+    content = file.content
+    return content.digest if isinstance(content, Weights) else digest_of(hash_chunks(content, 65_536))
 
 
 class FakeDisk:
@@ -116,8 +122,14 @@ class FakeDisk:
                         self._remove(f"{step.path}/{path}")
                         self.sync(filter(self.find, [f"{step.path}/{path}".rpartition("/")[0]]))
             case actions.Link():
-                self._remove(step.path)
+                if self.find(step.path):
+                    raise FileExistsError(step.path)
                 self._add(step.path, self._get(step.existing)).changed = next(self._numbers)
+            case actions.RemoveSpare() if own := self.find(step.path):
+                twin, size = self.find(step.twin), step.file.bytes
+                if len(own.content) < size or twin is own or (twin and _digest(twin) == step.file.digest):
+                    self._remove(step.path)
+                    self.sync([step.path.rpartition("/")[0]])
             case actions.OwnFile():
                 self._own(step.path, step.bytes)
             case actions.Rename():

@@ -25,6 +25,7 @@ from weightline.policy.agent.actions import (
     OwnFile,
     Prune,
     Remove,
+    RemoveSpare,
     Rename,
     Step,
     Sync,
@@ -156,8 +157,9 @@ class Disk:
             case Prune():
                 files.prune(self.path(step.path), step.files, step.folders)
             case Link():
-                trees.remove(self.path(step.path))
                 os.link(self.path(step.existing), self.path(step.path), follow_symlinks=False)
+            case RemoveSpare():
+                files.remove_spare(self.path(step.path), self.path(step.twin), step.file)
             case OwnFile():
                 files.own_file(self.path(step.path), step.bytes, before_copying=self.reclaimer.finish)
             case Rename():

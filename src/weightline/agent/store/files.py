@@ -8,8 +8,10 @@ from typing import BinaryIO
 
 from weightline.agent import kernel
 from weightline.agent.trees import open_up, remove, walk
+from weightline.common.chunks import digest_of, hash_chunks
 from weightline.common.files import sync, unless_moved
 from weightline.policy.agent.events import Stamp
+from weightline.records.manifests import FileEntry
 
 FOLDER_MODE = 0o755
 _PROGRAM_MARKS = (b"#!", b"\x7fELF")
@@ -102,6 +104,27 @@ def prune(folder: str, files: frozenset[str], folders: frozenset[str]) -> None:
             parents.add(os.path.dirname(f"{folder}/{path}"))
     for parent in filter(status_of, parents):
         sync(parent)
+
+
+def remove_spare(path: str, twin: str, entry: FileEntry) -> None:
+    own, other = status_of(path), status_of(twin)
+    if not own:
+        return
+    if own.st_size < entry.bytes or (other and os.path.samestat(own, other)) or _is_right(twin, entry):
+        os.unlink(path)
+        sync(os.path.dirname(path))
+
+
+def _is_right(path: str, entry: FileEntry) -> bool:
+    """A file that cannot be read is not."""
+    with suppress(OSError), open_file(path) as file:
+        chunks = iter(lambda: file.read(entry.chunk_bytes), b"")
+        is_whole = os.fstat(file.fileno()).st_size == entry.bytes
+        return (
+            is_whole
+            and digest_of(b"".join(hash_chunks(c, entry.chunk_bytes) for c in chunks)) == entry.digest
+        )
+    return False
 
 
 def own_file(path: str, most_bytes: int, before_copying: Callable[[], None]) -> None:

@@ -34,10 +34,18 @@ class Prune(Data):
 
 
 class Link(Data):
-    """Makes `path` a hard link to `existing`, in place of any file that was there."""
+    """Makes `path` a hard link to `existing`. It fails if anything is there."""
 
     existing: str
     path: str
+
+
+class RemoveSpare(Data):
+    """Removes a file for good, unless it may be right while `twin` is neither the same file nor right."""
+
+    path: str
+    twin: str
+    file: FileEntry
 
 
 class OwnFile(Data):
@@ -79,7 +87,7 @@ class Sync(Data):
     paths: tuple[str, ...]
 
 
-Step = Write | MakeFolder | Prune | Link | OwnFile | Rename | MoveFiles | Remove | Touch | Sync
+Step = Write | MakeFolder | Prune | Link | RemoveSpare | OwnFile | Rename | MoveFiles | Remove | Touch | Sync
 
 
 class DiskJob(Data):

@@ -14,6 +14,7 @@ from weightline.policy.agent.actions import (
     OwnFile,
     Prune,
     Remove,
+    RemoveSpare,
     Rename,
     Step,
     Sync,
@@ -30,12 +31,17 @@ Their space is reused at once, so files that came back after a loss of power wou
 """
 
 
-def trim_leftover(manifest: Manifest, files: Iterable[FileEntry]) -> list[Step]:
-    """Leaves only what can become these files of the new copy."""
-    paths, folders = frozenset(file.path for file in files), frozenset(subfolders(manifest))
+def trim_leftover(manifest: Manifest, files: Iterable[FileEntry], twins: Mapping[str, str]) -> list[Step]:
+    """Leaves only what can become these files of the new copy.
+
+    A path in `twins` may hold a version's last good file. If its twin cannot stand in for that, it stays and
+    fails the link, and the next try makes it the copy's own.
+    """
+    staged, paths = layout.staged_path(manifest.version), frozenset([*twins, *(file.path for file in files)])
     return [
-        MoveFiles(layout.copy_path(manifest.version), layout.staged_path(manifest.version)),
-        Prune(layout.staged_path(manifest.version), paths, folders),
+        MoveFiles(layout.copy_path(manifest.version), staged),
+        Prune(staged, paths, frozenset(subfolders(manifest))),
+        *(RemoveSpare(f"{staged}/{f.path}", twins[f.path], f) for f in manifest.files if f.path in twins),
     ]
 
 

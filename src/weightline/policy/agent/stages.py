@@ -64,9 +64,8 @@ class Stages:
             links = {path: file.location()[1] for path, file in copy.files.items() if len(file.holders) > 1}
             early = {path: source for path, source in links.items() if copy.files[path] in linked}
             if resumed:
-                self._remove(
-                    name, durable.trim_leftover(copy.manifest, own), map(copy.files.__getitem__, early)
-                )
+                trimming = durable.trim_leftover(copy.manifest, own, links if copy.resumed else {})
+                self._remove(name, trimming, map(copy.files.__getitem__, early))
             watched = {source: copy.files[path] for path, source in early.items()}
             self._order(copy, durable.make_folder(copy.manifest, early), watched)
             # The other links are to files that an earlier one of these copies has yet to make.
