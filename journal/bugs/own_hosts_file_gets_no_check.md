@@ -13,11 +13,14 @@ and has the copies checked for any container but the one that it has just let go
 
 **Cost.** One listing a second for each Pod, and a check after each such container's start.
 
-**Still open.** It can read damaged bytes until the check has ended and the Pod is evicted (`test_no_container_with_its_own_etc_hosts_restarts_on_damaged_bytes`, an expected failure).
-The termination file has a random name, so it cannot be leased, and the kubelet only logs a failure to make it.
+**Second fix.** Such a container could still read damaged bytes until that check had ended. The termination file has a random name, so it cannot be leased, and the kubelet only logs a failure to make it.
+So `spec_of` now refuses a Pod in which one container mounts both a copy and `/etc/hosts`, and names `hostAliases` (`test_no_container_with_its_own_etc_hosts_gets_a_copy`, on a real kubelet).
+Only a gate and a new mount go through it, so a Pod that has its mounts keeps them and its pin, and is adopted as before.
 
-**Tried and dropped.** `spec_of` refused a Pod in which one container mounts both a copy and `/etc/hosts`, and named `hostAliases`. That took six lines and worked on a real kubelet.
-But a Deployment that ran under 0.5.0 could then make no new Pod after the upgrade, on sound copies, and programs that follow that release's manual must keep working.
+**Its cost.** A Deployment with such a container, which ran under 0.5.0, gets no new Pod until its template is changed. Nor does such a Pod come back after its node's reboot.
+
+**Still open.** A Pod that had its mounts before the upgrade, and an ephemeral container that is added later, are checked only after the start
+(`test_no_ephemeral_container_with_its_own_etc_hosts_starts_unchecked`, an expected failure).
 
 **Rejected on paper.** The kubelet's `makeMounts` opens no other file for writing. The runtime opens the container's log, but only once the container exists, so a hold that ran out would start it.
 The volume's path could lead nowhere between starts, but then every restart would fail once, and a rollback would bar the Pod for good.

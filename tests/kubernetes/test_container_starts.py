@@ -151,27 +151,46 @@ def test_no_container_restarts_on_damaged_bytes_while_another_keeps_etc_hosts_op
     eventually(lambda: watch_for_wrong_bytes(site, "beside", hashes) and not site.pins("ok/beside:1"))
 
 
-def restart_with_own_hosts_on_damage(site: Installation, name: str) -> dict[str, str]:
-    spec = container_pod(name, f"ok/{name}:1")
-    spec["containers"][0]["volumeMounts"].append({"name": "hosts", "mountPath": "/etc/hosts"})
-    spec["volumes"].append({"name": "hosts", "hostPath": {"path": "/etc/hosts"}})
-    hashes = run_pod(site, name, containers=spec["containers"], volumes=spec["volumes"])
-    passed = f"/var/lib/kubelet/pods/{site.api.get(Pod, name).metadata.uid}/plugins/weightline/passed"
-    eventually(lambda: "server" in site.node.box.path(passed).read_text(), 20)
-    rot(site, name)
-    crash(site, name)
-    return hashes
+OWN_HOSTS = {"name": "hosts", "mountPath": "/etc/hosts"}
+HOSTS_VOLUME = {"name": "hosts", "hostPath": {"path": "/etc/hosts"}}
 
 
 def test_a_container_with_its_own_etc_hosts_is_checked_after_its_start(site: Installation) -> None:
-    restart_with_own_hosts_on_damage(site, "hosted")
+    spec = container_pod("hosted", "ok/hosted:1")
+    aid = {"name": "aid", "image": IMAGE, "command": ["sh", "-c", "sleep 1d; true", "aid"]}
+    containers = [*spec["containers"], aid | {"volumeMounts": [OWN_HOSTS]}]
+    run_pod(site, "hosted", containers=containers, volumes=[*spec["volumes"], HOSTS_VOLUME])
+    passed = f"/var/lib/kubelet/pods/{site.api.get(Pod, 'hosted').metadata.uid}/plugins/weightline/passed"
+    eventually(lambda: "aid" in site.node.box.path(passed).read_text() and site.node.processes("aid"), 20)
+    rot(site, "hosted")
+    crash(site, "aid")
     await_eviction(site, "hosted")
 
 
-@pytest.mark.xfail(strict=False, reason="own_hosts_file_gets_no_check: it races with the check of its start")
-def test_no_container_with_its_own_etc_hosts_restarts_on_damaged_bytes(site: Installation) -> None:
-    hashes = restart_with_own_hosts_on_damage(site, "unheld")
-    eventually(lambda: watch_for_wrong_bytes(site, "unheld", hashes) and not site.pins("ok/unheld:1"))
+def test_no_container_with_its_own_etc_hosts_gets_a_copy(site: Installation) -> None:
+    site.publish("ok/unheld:1")
+    spec = container_pod("unheld", "ok/unheld:1")
+    spec["containers"][0]["volumeMounts"].append(OWN_HOSTS)
+    site.create("unheld", containers=spec["containers"], volumes=[*spec["volumes"], HOSTS_VOLUME])
+    await_shown(site, "unheld", "use `hostAliases`")
+    assert not site.node.processes("unheld") and not site.pins("ok/unheld:1")
+
+
+@pytest.mark.xfail(strict=True, reason="own_hosts_file_gets_no_check: it comes after the Pod's mount")
+def test_no_ephemeral_container_with_its_own_etc_hosts_starts_unchecked(site: Installation) -> None:
+    spec = container_pod("debugged", "ok/debugged:1")
+    run_pod(site, "debugged", volumes=[*spec["volumes"], HOSTS_VOLUME])
+    (late,) = container_pod("latecomer", "ok/debugged:1")["containers"]
+    late |= {"name": "late", "volumeMounts": [*late["volumeMounts"], OWN_HOSTS]}
+    patch = json.dumps({"spec": {"ephemeralContainers": [late]}})
+    (agent,) = site.node.processes("node-agent")
+    agent.suspend()
+    try:
+        site.plane.kubectl("patch", "pod/debugged", "--subresource=ephemeralcontainers", f"--patch={patch}")
+        eventually(lambda: site.node.processes("latecomer") or "CreateContainer" in site.describe("debugged"))
+        assert site.node.processes("latecomer") == []
+    finally:
+        agent.resume()
 
 
 @contextmanager
