@@ -254,3 +254,23 @@ async def test_a_404_in_the_midst_of_a_read_is_not_remembered_as_wrong_bytes(on_
     assert await cluster.leader.examine("m:1", [file.sha256]) and await cluster.leader.examine("m:1")
     bucket.fault = None
     assert not await cluster.leader.examine("m:1")
+
+
+UNREAD = pytest.mark.xfail(strict=True, reason="the version shows as saved until the marked file is examined")
+
+
+@pytest.mark.parametrize("examined", [True, pytest.param(False, marks=UNREAD)])
+async def test_damage_that_a_restore_has_dropped_is_found_again_by_its_mark(origin, cluster, examined):
+    backed_up = await cluster.publish("m:1", w=WEIGHTS)
+    await cluster.publish("sound:1", w=b"other")
+    rot(origin.holding(WEIGHTS))
+    await cluster.standby.verify("m:1", ())
+    restored = Controllers(cluster.origin, cluster.folder)
+    for version in (backed_up, cluster.cache.version("sound:1")):
+        restored.cache.write(version)
+    restored.leader._catalog.recovering = False
+    restored.leader.recall_marks()
+    await restored.leader._follow_marks()
+    if examined:
+        await restored.leader._follow_up()
+    assert (restored.damaged("m:1"), restored.damaged("sound:1")) == (["w"], [])

@@ -242,6 +242,8 @@ class Core:
         if self._relay.begin_generation(self.catalog.generation):
             self._sessions.disconnect_all()
             self._leadership.start_over()
+        if self.catalog.recovering:
+            self.audit.recall_marks()
         self._generation, self._loaded_s = self.catalog.generation, self._clock.awake_s
 
     def _catalog_changed(self, transitions: list[Transition]) -> None:

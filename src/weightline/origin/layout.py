@@ -123,6 +123,12 @@ class StoredCopy(Data):
         return FileEntry(path, self.bytes, self.sha256, self.chunk_bytes, self.digest)
 
 
+def marked_file(key: str) -> str | None:
+    """The file's SHA-256, if this key under files/ is a mark."""
+    sha256, _, name = key.removeprefix(f"{FILES}/").partition("/")
+    return sha256 if name.startswith(f"{_MARK}.") else None
+
+
 def copies_in(sizes: Mapping[str, int]) -> dict[str, list[StoredCopy]]:
     """The copies in a listing of files/, by SHA-256. Fit copies come first, then our own, then the newest."""
     doomed: set[str] = set()

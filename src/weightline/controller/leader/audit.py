@@ -11,7 +11,9 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, 
 from contextlib import suppress
 
 from weightline.catalog.catalog import Catalog
+from weightline.origin import layout
 from weightline.origin.examiner import Examiner, Unfinished
+from weightline.origin.listing import whole_pages
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
 from weightline.policy.state import Transition
@@ -74,6 +76,7 @@ class Audit:
         """Versions that the leader examines at once."""
         self._changed_files: set[str] = set()
         """SHA-256s that one version has lost or regained, and that others may share."""
+        self._marks_due = False
         self._heeded: set[tuple[str, str]] = set()
         """The machines and SHA-256s of the agents' findings that have been looked into."""
         self._to_read: asyncio.Queue[str] = asyncio.Queue()
@@ -85,6 +88,7 @@ class Audit:
         async with asyncio.TaskGroup() as tasks:
             for step in (
                 self._follow_up,
+                self._follow_marks,
                 self._heed_agents,
                 self._go_round,
                 self._read_the_rest,
@@ -108,6 +112,10 @@ class Audit:
                     self._broken.add(version.name)
                 else:
                     self._broken.discard(version.name)
+
+    def recall_marks(self) -> None:
+        """A restore drops the damage that was found since the backup, but the origin has its marks."""
+        self._marks_due = True
 
     def notices(self) -> list[str]:
         versions = self._catalog.state.versions
@@ -298,6 +306,16 @@ class Audit:
                 self._to_read.put_nowait(name)
         if self._due & due:
             await asyncio.sleep(RETRY_S)
+
+    async def _follow_marks(self) -> None:
+        if self._marks_due and not self._catalog.recovering:
+            try:
+                async for page in whole_pages(self._origin.bucket, layout.FILES):
+                    self._changed_files.update(filter(None, (layout.marked_file(o["path"]) for o in page)))
+                self._marks_due = False
+            except WeightlineError as error:
+                log.info("cannot list the origin's marks of damage: %s", error)
+                await asyncio.sleep(RETRY_S)
 
     async def _heed_agents(self) -> None:
         """Reads what agents have found wanting, in any fetch or when they were about to evict it."""
