@@ -42,6 +42,8 @@ class _Departure:
     """The versions that are being checked, each with a machine that has it."""
     vouched: dict[str, str] = field(default_factory=dict)
     """By version: the holder that has read its copy since the machines began to drain."""
+    unconfirmed: set[str] = field(default_factory=set)
+    """The versions that the origin has failed to confirm. Only for those is a slow holder awaited."""
     returns: int = 0
     """How often one of the machines has gone back to work, where others may have come to rely on it."""
 
@@ -134,7 +136,7 @@ class Departures:
             try:
                 if (holder := departure.vouched.get(name)) and self._holders.still_counts(holder, name):
                     return holder
-                return await self._check_version(name, departure.unsettled[name], leaving, departure.prover)
+                return await self._check_version(name, departure.unsettled[name], leaving, departure)
             finally:
                 del departure.unsettled[name]
 
@@ -155,7 +157,7 @@ class Departures:
             departure.idle_since = self._monotonic()
 
     async def _check_version(
-        self, name: str, machine: str, leaving: frozenset[str], prover: Prover
+        self, name: str, machine: str, leaving: frozenset[str], departure: _Departure
     ) -> _Verdict:
         version: Version | None = self._catalog.state.versions.get(name)
         if self._catalog.recovering and (version is None or version.purged):
@@ -171,13 +173,15 @@ class Departures:
             files = await self._holders.needed_among({file.sha256 for file in files})
         if not files:
             return None
-        if holder := await self._holders.find(version, leaving):
+        prover, patient = departure.prover, bool(version.origin_broken) or name in departure.unconfirmed
+        if holder := await self._holders.find(version, leaving, patient=patient):
             return holder
         if version.origin_broken:
             return last_copy_refusal(machine, version)
         try:
             damage = await prover.look(files) or await prover.damage_in(files)
         except WeightlineError as error:
+            departure.unconfirmed.add(name)
             message = (
                 f"{machine} may have the last copy of {name}, and the origin cannot confirm that it has it: "
                 f"{error}; `weightline warm {name} --copies 2` makes a copy elsewhere"

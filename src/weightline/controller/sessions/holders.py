@@ -30,7 +30,7 @@ ASKED_AT_ONCE = 3
 ASK_NEXT_S = 1.0
 PATIENCE_S = 10.0
 SLOWEST_BYTES_PER_S = 100e6
-"""A holder has `PATIENCE_S`, and the time to read its copy at this rate."""
+"""A holder has `PATIENCE_S`, and the time to read its copy at this rate, whether or not it gets further."""
 
 
 class Holders:
@@ -88,10 +88,12 @@ class Holders:
         leaving: Collection[str],
         asker: str = "",
         on_read: Callable[[int], None] = lambda _: None,
+        patient: bool = True,
     ) -> str | None:
         """A machine that stays, and that has just found its copy sound. `asker` is an agent that evicts.
 
         `on_read` hears how much the holders have read so far, also of copies that come first on their disks.
+        If it is `patient`, it waits for as long as that grows.
         """
         question = VerifyCopies(version.name, Archived.of(version.manifest).identity, asker)
 
@@ -105,21 +107,22 @@ class Holders:
             return None
 
         waiting, asked = self._candidates(version.name, leaving, asker), set[asyncio.Task[str | None]]()
-        read_bytes, seen = 0, dict[str, int]()
+        read_bytes, seen, now = 0, dict[str, int](), asyncio.get_running_loop().time
+        give_up_at = now() + PATIENCE_S + version.manifest.bytes / SLOWEST_BYTES_PER_S
         try:
-            async with asyncio.timeout(PATIENCE_S + version.manifest.bytes / SLOWEST_BYTES_PER_S):
-                while waiting or asked:
-                    if waiting and len(asked) < ASKED_AT_ONCE:
-                        seen[waiting[0]] = self._read_so_far(waiting[0])
-                        asked.add(asyncio.create_task(vouching(waiting.pop(0))))
-                    done, asked = await asyncio.wait(asked, timeout=ASK_NEXT_S, return_when="FIRST_COMPLETED")
-                    if found := next(filter(None, (task.result() for task in done)), None):
-                        return found
-                    before, seen = seen, {name: self._read_so_far(name) for name in seen}
-                    if more := sum(max(0, seen[name] - before[name]) for name in seen):
-                        on_read(read_bytes := read_bytes + more)
-        except TimeoutError:
-            pass
+            while (waiting or asked) and now() < give_up_at:
+                if waiting and len(asked) < ASKED_AT_ONCE:
+                    name = waiting.pop(0)
+                    seen[name] = self._read_so_far(name)
+                    asked.add(asyncio.create_task(vouching(name), name=name))
+                done, asked = await asyncio.wait(asked, timeout=ASK_NEXT_S, return_when="FIRST_COMPLETED")
+                if found := next(filter(None, (task.result() for task in done)), None):
+                    return found
+                before, seen = seen, {task.get_name(): self._read_so_far(task.get_name()) for task in asked}
+                if more := sum(max(0, seen[name] - before[name]) for name in seen):
+                    on_read(read_bytes := read_bytes + more)
+                    if patient:
+                        give_up_at = max(give_up_at, now() + PATIENCE_S)
         finally:
             for task in asked:
                 task.cancel()
