@@ -174,3 +174,16 @@ def test_a_pod_whose_mount_is_on_another_disk_is_in_nobodys_way_after_a_restart(
     name = commit_claim(scene)
     assert (scene.report.awaiting_repair, scene.report.wrong_bytes) == ((), ())
     assert (scene.phase(name), scene.holding("old").reason.cause) == (Phase.PINNED, COPY_DAMAGED)
+
+
+def test_a_pod_whose_folder_was_deleted_has_wrong_bytes_after_a_restart() -> None:
+    scene = Scene()
+    scene.starts["old"] = start = Start(
+        "old", StartSpec(A.version, machine="m0"), State.RUNNING, 0, "m0", 1, owner=Owner("ns", "old", "old")
+    )
+    scene.agent.tell(events.PodsFound((events.PodPin(start, ("old/0",)),), frozenset()))
+    scene.settle()
+    scene.agent.deleted_under_mounts = frozenset([A.version])
+    scene.crash()
+    scene.settle()
+    assert scene.report.wrong_bytes == (A.version,)

@@ -49,6 +49,7 @@ def test_mounts_are_found_in_other_namespaces_also_of_a_part_of_a_copy(tmp_path:
         assert mounted_versions(copies) == {"meta/llama:v1", "gone:v1"}
         (copies / "gone@v1").rmdir()
         assert mounted_versions(copies) == {"meta/llama:v1"}
+        assert mounted_versions(copies, deleted=True) == {"gone:v1"}
     assert mounted_versions(copies) == set()
 
 

@@ -65,6 +65,7 @@ class FakeAgent:
     pins: dict[str, Start] = field(default_factory=dict)
     """The records of pins whose server is not launched. Like servers, they outlive the agent."""
     pod_pins: dict[str, events.PodPin] = field(default_factory=dict)
+    deleted_under_mounts: frozenset[str] = frozenset()
     mounts: dict[str, tuple[str, dict[str, File]]] = field(default_factory=dict)
     """By target: the version, and its files as they were when it was mounted."""
     claims: list[actions.ClaimStart] = field(default_factory=list)
@@ -114,7 +115,7 @@ class FakeAgent:
         """Files that lost their pages while they were fetched."""
         self._scans: list[int] = []
         self.tell(events.RuntimesLoaded(LOADINGS, self_checking=frozenset({None})))
-        self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted()))
+        self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted(), self.deleted_under_mounts))
         alive = self.servers.values()
         adopted = tuple(events.Adoption(s.start, None, READY_TIMEOUT_S, has_served=s.ready) for s in alive)
         self.tell(events.Booted(adopted, pins=tuple(self.pins.values())))

@@ -22,8 +22,8 @@ class _Mount(NamedTuple):
     point: str
 
 
-def mounted_versions(copies: Path) -> frozenset[str]:
-    """The versions that any process has mounted.
+def mounted_versions(copies: Path, deleted: bool = False) -> frozenset[str]:
+    """The versions that any process has mounted, or with `deleted`, whose folders went from under a mount.
 
     A mount of a part of a copy counts, such as a `subPath`. Raises OSError if it cannot tell.
     """
@@ -33,7 +33,7 @@ def mounted_versions(copies: Path) -> frozenset[str]:
         return frozenset()
     roots = {mount.root for table in _tables() for mount in _parse(table) if mount.device == device}
     inside = (root.removeprefix(prefix) for root in roots if root.startswith(prefix))
-    return frozenset(version_in(path.partition("/")[0]) for path in inside if not path.endswith(_GONE))
+    return frozenset(version_in(path.partition("/")[0]) for path in inside if path.endswith(_GONE) == deleted)
 
 
 def strays(shown: Mapping[str, tuple[int, int]], folders: Mapping[str, Iterable[str]]) -> list[str]:

@@ -56,7 +56,7 @@ class PodService:
     async def boot(self) -> None:
         """Tells the state machine of the pins and mounts that are there, before it looks at the store."""
         pins = await in_thread("disk", pin_files.load, self._root / layout.POD_PINS)
-        self._emit(events.PodsFound(pins, await self._find_mounts()))
+        self._emit(events.PodsFound(pins, await self._find_mounts(), await self._find_mounts(deleted=True)))
         self._tasks.create_task(self._save_in_order())
 
     async def listen(self, path: str) -> asyncio.Server:
@@ -242,10 +242,10 @@ class PodService:
     async def _scan(self, job: int) -> None:
         self._emit(events.MountsScanned(job, await self._find_mounts()))
 
-    async def _find_mounts(self) -> frozenset[str]:
+    async def _find_mounts(self, deleted: bool = False) -> frozenset[str]:
         while True:
             try:
-                return await in_thread("mounts", mounted_versions, self._root / layout.COPIES)
+                return await in_thread("mounts", mounted_versions, self._root / layout.COPIES, deleted)
             except OSError as error:
                 log.warning("cannot tell which copies are mounted, so they stay: %s", error)
                 await asyncio.sleep(SCAN_AGAIN_S)

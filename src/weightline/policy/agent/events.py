@@ -292,6 +292,8 @@ class PodsFound(Data):
 
     pins: tuple[PodPin, ...]
     mounted: frozenset[str]
+    deleted: frozenset[str] = frozenset()
+    """The versions whose folders were deleted from this store while they were mounted."""
 
 
 class VolumeAsked(Data):

@@ -125,7 +125,7 @@ class AgentState:
             remains=self._remains,
             roomless=self.holdings.pods.roomless(),
             awaiting_repair=self.holdings.pods.awaiting_repair(),
-            wrong_bytes=self.holdings.pods.using(self.store.damage.versions),
+            wrong_bytes=self.holdings.pods.wrong_bytes(self.store.damage.versions),
         )
         if report != self._sent_report:
             self._sent_report = report

@@ -57,6 +57,8 @@ class Pod:
     """The targets that wait for a grant."""
     granted: Hold | None = None
     has_mount: bool = False
+    deleted: frozenset[str] = frozenset()
+    """The versions whose mounts were empty when this agent started."""
     setback: Reason | None = None
     """Why its last claim or start failed."""
     claimed_at: float = -inf
@@ -91,9 +93,11 @@ class Pods:
     def awaiting_repair(self) -> tuple[str, ...]:
         return tuple(uid for uid, reason in self._setbacks() if reason.cause == AWAITS_REPAIR)
 
-    def using(self, versions: Iterable[str]) -> tuple[str, ...]:
-        """Those of these versions that some Pod has been granted."""
-        return tuple(v for v in sorted(versions) if any(v in pod.spec.versions for pod in self.granted()))
+    def wrong_bytes(self, damaged: Iterable[str]) -> tuple[str, ...]:
+        """The damaged versions that some Pod has been granted, and those that were deleted under one."""
+        granted = self.granted()
+        used = {version for version in damaged if any(version in pod.spec.versions for pod in granted)}
+        return tuple(sorted(used.union(*(pod.deleted for pod in granted))))
 
     def is_granted(self, target: str) -> bool:
         return any(pod.granted and target not in pod.asking for pod in self._with_target(target))
@@ -103,7 +107,7 @@ class Pods:
             case events.PodsFound():
                 self.mounted |= dict.fromkeys(sorted(event.mounted))
                 for pin in event.pins:
-                    self._inherit(pin)
+                    self._inherit(pin, event.deleted)
             case events.VolumeAsked():
                 pod = self._pods.setdefault(event.owner.uid, Pod(event.owner, event.spec))
                 pod.direct_io = event.direct_io
@@ -294,7 +298,7 @@ class Pods:
             pod.granted.phase = Phase.STOPPING
             self._doubt(pod.granted.pin.versions)
 
-    def _inherit(self, pin: events.PodPin) -> None:
+    def _inherit(self, pin: events.PodPin, deleted: frozenset[str]) -> None:
         """Takes over an earlier agent's pin, from its pin file, or from the driver if that file was lost."""
         if pin.start.owner and (known := self._pods.get(pin.start.owner.uid)):
             known.targets.update(pin.targets)
@@ -306,6 +310,7 @@ class Pods:
         if pin.targets and (owner := pin.start.owner):
             pod = self._pods[owner.uid] = Pod(owner, pin.start.spec, targets=set(pin.targets), granted=hold)
             pod.has_mount = not self.mounted.keys().isdisjoint(pod.spec.versions)
+            pod.deleted = deleted.intersection(pod.spec.versions)
             self._save(pod)
 
     def _save(self, pod: Pod) -> None:
