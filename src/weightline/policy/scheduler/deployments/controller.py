@@ -1,8 +1,11 @@
 """Applies commands on deployments, and gives each a pass of its state machine when it needs one."""
 
+from collections.abc import Container, Iterable
+
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments import desired, trial
+from weightline.policy.scheduler.deployments.census import REPLACE_AFTER_S
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Rollout
 from weightline.policy.scheduler.deployments.room import Room, lacks_room
@@ -13,6 +16,7 @@ from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetD
 from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reports import Phase
 from weightline.records.starts import LEFTOVER_CAUSES, Start, StartSpec, State
 from weightline.records.versions import Version
 
@@ -29,6 +33,7 @@ class Deployments:
         """Those that wait for room, in the order of their turns."""
         self._start_ended = False
         self._openings = 0
+        self._led_since_s = 0.0
         self._stuck = Stuck(context.cache)
         self._warming: dict[str, dict[str, list[str]]] = {}
         """For each version, the machines on which each deployment wants it ahead of its roll."""
@@ -42,6 +47,7 @@ class Deployments:
         """Begins a term. What an earlier term remembered may rest on decisions that were never committed."""
         for name in list(self._rollouts):
             self._drop(name)
+        self._led_since_s = self._cache.working_s
         deployments = self._cache.state.deployments
         self._due = dict.fromkeys(deployments)
         self._waiting = {name: None for name, d in deployments.items() if lacks_room(d)}
@@ -100,9 +106,10 @@ class Deployments:
         state = self._cache.state
         due = (self._waiting if self._room_was_freed else {}) | self._due
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
+        unknown = self._not_yet_known(due)
         # A deployment that has lost a replica has the first claim on that replica's GPUs.
         for name in sorted(due, key=lambda name: name in self._waiting):
-            if len(state.starts) >= most_starts:
+            if len(state.starts) >= most_starts or name in unknown:
                 deferred.append(name)
             elif known := state.deployments.get(name):
                 self._advance(known)
@@ -110,6 +117,23 @@ class Deployments:
         # What was just written needs no second look until something else changes or time passes.
         self._due = dict.fromkeys(deferred)
         self._start_ended, self._openings = False, self._context.planner.openings
+
+    def _not_yet_known(self, names: Iterable[str]) -> Container[str]:
+        """The restored deployments that may have replicas which are still to be adopted.
+
+        They would replace the backup's replicas with the backup's release, and never stop those again.
+        """
+        cache, state = self._cache, self._cache.state
+        if cache.working_s - self._led_since_s >= REPLACE_AFTER_S:
+            return ()
+        restored = {name for name in names if (known := state.deployments.get(name)) and known.restored}
+        unadopted: list[str | None] = []
+        for machine in (each for each in state.machines.values() if not each.dead) if restored else ():
+            if (report := cache.report_of(machine)) is None:
+                return restored
+            running = (held for held in report.holdings if held.phase in (Phase.STARTING, Phase.READY))
+            unadopted += (held.deployment for held in running if held.start_id not in state.starts)
+        return restored.intersection(unadopted)
 
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
