@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from tests.policy.scheduler.test_restored_deployments import restored
 from tests.support.scheduling import Fleet
 from weightline.controller.api.deployments import _refuse_if_unknowable
 from weightline.records.reasons import WeightlineError
@@ -34,3 +35,11 @@ def test_setting_a_count_does_not_make_the_replicas_known():
     state.apply(replace(state.deployments["chat"], replicas=2))
     with pytest.raises(WeightlineError, match="such as m1"):
         _refuse_if_unknowable(SimpleNamespace(state=state), "chat")
+
+
+@pytest.mark.xfail(strict=True, reason="restore_lists_dead_endpoints: the backup's records are believed")
+def test_no_list_is_given_before_todays_replicas_could_be_adopted():
+    fleet, _ = restored()
+    fleet.run(0.25)
+    with pytest.raises(WeightlineError):
+        _refuse_if_unknowable(SimpleNamespace(state=fleet.catalog), "chat")
