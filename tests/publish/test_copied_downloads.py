@@ -7,6 +7,7 @@ import pytest
 from tests.publish.test_folders import safetensors
 from tests.publish.test_images import images  # noqa: F401
 from tests.publish.test_registry import published
+from tests.publish.test_replies import bucket  # noqa: F401
 from weightline.publish.sources.hub_downloads import _short_hash
 from weightline.records.reasons import WeightlineError
 
@@ -59,3 +60,35 @@ async def test_a_finished_download_passes_beside_what_earlier_ones_left(origin, 
 async def test_an_unfinished_file_can_be_excluded(origin, images):  # noqa: F811
     url = images.of(model(BEGUN | {PART: b"half"}))
     assert set(await published(origin, url, exclude=["*.safetensors"])) == {"config.json"}
+
+
+SNAPSHOT = "models--acme--chat/snapshots/a"
+ABOVE = {
+    SNAPSHOT: {"models--acme--chat/blobs/etag.incomplete": b"half"},
+    "fp16": {f"{NOTES}/fp16/model.safetensors.lock": b""},
+}
+
+
+@pytest.mark.parametrize("inner", ABOVE)
+async def test_traces_above_the_folder_that_is_named_count_in_an_image(origin, images, inner):  # noqa: F811
+    files = model(ABOVE[inner] | {f"{inner}/config.json": b"{}"})
+    with pytest.raises(WeightlineError, match="download from the hub"):
+        await published(origin, f"{images.of(files)}/models/{inner}")
+    ended = {"models--acme--chat/blobs/etag": b"whole", f"{NOTES}/fp16/model.safetensors.metadata": b"a e 1"}
+    assert set(await published(origin, f"{images.of(files | model(ended))}/models/{inner}")) == {
+        "config.json"
+    }
+
+
+@pytest.mark.xfail(strict=True, reason="nothing above a bucket's prefix is listed")
+@pytest.mark.parametrize("inner", ABOVE)
+async def test_traces_above_the_prefix_count_in_a_bucket(origin, bucket, inner):  # noqa: F811
+    bucket.objects.update(model(ABOVE[inner] | {f"{inner}/config.json": b"{}"}))
+    with pytest.raises(WeightlineError, match="download from the hub"):
+        await published(origin, f"s3://b/models/{inner}")
+
+
+async def test_its_traces_are_seen_in_a_bucket(origin, bucket):  # noqa: F811
+    bucket.objects.update(model(dict.fromkeys(BEGUN, b"1") | {PART: b"half"}))
+    with pytest.raises(WeightlineError, match="download was interrupted"):
+        await published(origin, "s3://b/models")

@@ -48,6 +48,10 @@ class Source(ABC):
     """Reading a file twice costs less than uploading it needlessly."""
     folders: Sequence[str] = ()
     """The empty folders that the last call of `files` found."""
+    within = ""
+    """The folder of an image that holds the files, with its last slash."""
+    outside: Sequence[str] = ()
+    """The whole paths of that image's other files, which cannot be read."""
 
     @abstractmethod
     async def files(self) -> list[SourceFile]:

@@ -1,5 +1,6 @@
 """The traces of an unfinished download in a folder that was copied to a remote source."""
 
+import posixpath
 import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path, PurePosixPath
@@ -13,6 +14,9 @@ from weightline.publish.sources.hidden_parts import hidden_parts
 
 _NOTE = re.compile(r"(^|/)(\.cache/huggingface|models--[^/]+)/(download/.+\.metadata|trees/[^/]+\.json)$")
 """The hub's downloader says in these what it has fetched, and what there is."""
+_OF_THE_HUB = re.compile(r"\.cache/huggingface/|models--")
+_UNREAD_NOTE = b"unknown unknown 0"
+"""Says that a download has finished, but not of which commit or bytes."""
 _MAX_NOTE_BYTES = 16 * 1024 * 1024
 
 
@@ -22,11 +26,17 @@ async def unfinished(
     """Paths and what they show, by the rules for a local folder."""
     files = [file for file in listed if not file.problem]
     notes = [file for file in files if _NOTE.search(file.path) and file.bytes <= _MAX_NOTE_BYTES]
-    texts = {note.path: bytes(text) for note, text in zip(notes, await source.read_whole(notes), strict=True)}
+    contents = zip(notes, await source.read_whole(notes), strict=True)
     paths = [file.path for file in files]
-    has_notes = any(".cache/huggingface/" in path or "models--" in path for path in paths)
-    found = hub_downloads.unfinished(_root_of(paths, texts), paths, selection.wants) if has_notes else ()
-    return [*((path.removeprefix("/"), problem) for path, problem in found), *hidden_parts(paths, selection)]
+    above = [path for path in source.outside if _OF_THE_HUB.search(path)]
+    texts = {path: _UNREAD_NOTE for path in above if path.endswith(".metadata")}
+    texts |= {source.within + note.path: bytes(text) for note, text in contents}
+    gaps = []
+    if above or any(map(_OF_THE_HUB.search, paths)):
+        root = _root_of([*above, *(source.within + path for path in paths)], texts) / source.within
+        found = hub_downloads.unfinished(root, paths, selection.wants)
+        gaps = [(posixpath.relpath(path, root), problem) for path, problem in found]
+    return [*gaps, *hidden_parts(paths, selection)]
 
 
 def _root_of(paths: Collection[str], texts: Mapping[str, bytes]) -> Path:

@@ -164,6 +164,10 @@ class Layers:
             if not isinstance(entry, dict)
         ]
 
+    def paths_outside(self, inside: str) -> list[str]:
+        files = (path for path, entry in _walk(self._root) if not isinstance(entry, dict))
+        return [path for path in files if not path.startswith(inside)]
+
     def folders(self, inside: str) -> list[str]:
         return [path for path, entry in _walk(self._folder(inside)) if entry == {}]
 

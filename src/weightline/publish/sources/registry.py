@@ -140,6 +140,9 @@ class Registry(Web):
             for number in self._unpacked.linked_layers(inside):
                 await self._unpack(archives[number], partial(self._unpacked.add_linked, number))
             self._files, self.folders = blobs + self._unpacked.files(inside), self._unpacked.folders(inside)
+            named = (layer.name.removeprefix("./") for layer in layers if layer.name)
+            others = [path for path in named if not path.startswith(inside)]
+            self.within, self.outside = inside, others + self._unpacked.paths_outside(inside)
             if not self._files:
                 raise bad_file(self._url, f"has no files in /{within}; name the folder, as in :TAG/FOLDER")
         return self._files
