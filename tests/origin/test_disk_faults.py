@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -90,3 +91,14 @@ def test_a_file_that_is_put_back_is_served_without_a_restart(tmp_path):
     Path(objects.path("v1/a")).write_bytes(b"a")
     os.utime(tmp_path / "origin/objects", (1, 1))
     assert [key for key, _ in objects.list("v1/", "", 10)] == ["v1/a"] and objects.has("v1/a")
+
+
+def test_an_object_that_was_read_lately_is_not_served_once_it_cannot_be_opened(tmp_path, monkeypatch):
+    objects = disk.ObjectFiles(tmp_path / "origin")
+    objects.keep("v1/a", objects.draft())
+    assert objects.open("v1/a")[0] is objects.open("v1/a")[0]
+    os.chmod(objects.path("v1/a"), 0)
+    # Root may open any file.
+    monkeypatch.setattr(disk, "SharedFile", Mock(side_effect=PermissionError))
+    with pytest.raises(PermissionError):
+        objects.open("v1/a")

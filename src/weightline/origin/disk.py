@@ -78,7 +78,7 @@ class ObjectFiles:
         # What an earlier process linked but never acknowledged is about to be listed, and so counted on.
         for synced in (self._objects, folder, folder.parent):
             sync(synced)
-        self._opened = lru_cache(_OPEN_FILES)(lambda path, inode: SharedFile(path))
+        self._opened = lru_cache(_OPEN_FILES)(lambda path, state: SharedFile(path))
         self._changes = 0
         self._synced_changes = 0
         self._failed_syncs = 0
@@ -99,7 +99,9 @@ class ObjectFiles:
         if not self.has(key):
             raise FileNotFoundError(key)
         status = os.stat(self.path(key))
-        return self._opened(self.path(key), status.st_ino), status
+        # An open file stays readable after its rights are withdrawn, but only until it is closed.
+        state = status.st_dev, status.st_ino, status.st_mode, status.st_ctime_ns
+        return self._opened(self.path(key), state), status
 
     def list(self, prefix: str, after: str, count: int) -> list[tuple[str, os.stat_result]]:
         self._take_in_strangers()
