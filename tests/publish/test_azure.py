@@ -84,3 +84,10 @@ def test_a_cluster_runs_on_a_container(url, up):
         (copy,) = eventually(lambda: list(client.copies()))
         assert sha256_of_files(copy.path) == sha256_of_files(source)
         assert [each.reason for each in client.verify()] == [None]
+
+
+async def test_an_archived_object_is_refused_as_such(azure, url, origin):
+    await from_url(url, client_options={"allow_http": True}).put_async("m/w", noise(500))
+    azure.archive(f"{url.removeprefix('az://')}/m/w")
+    with pytest.raises(WeightlineError, match="'w' is in an archive tier; restore it"):
+        await upload(f"{url}/m", origin.writer())

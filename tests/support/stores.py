@@ -69,17 +69,23 @@ class Azurite:
         }
 
     def make_container(self, name: str) -> None:
-        headers = {"x-ms-date": formatdate(usegmt=True), "x-ms-version": "2023-11-03"}
+        self._put(name, "restype=container", {})
+
+    def archive(self, blob: str) -> None:
+        self._put(blob, "comp=tier", {"x-ms-access-tier": "Archive"})
+
+    def _put(self, name: str, query: str, headers: dict[str, str]) -> None:
+        headers = headers | {"x-ms-date": formatdate(usegmt=True), "x-ms-version": "2023-11-03"}
         lines = [
             "PUT",
             *[""] * 11,
             *map(":".join, headers.items()),
             f"/test/test/{name}",
-            "restype:container",
+            query.replace("=", ":"),
         ]
         signature = hmac.digest(base64.b64decode(self.key), "\n".join(lines).encode(), "sha256")
         headers["authorization"] = f"SharedKey test:{base64.b64encode(signature).decode()}"
-        url = f"{self.endpoint}/{name}?restype=container"
+        url = f"{self.endpoint}/{name}?{query}"
         urllib.request.urlopen(urllib.request.Request(url, headers=headers, method="PUT"), timeout=60).close()
 
 

@@ -16,7 +16,16 @@ from weightline.common.config import OriginAccess, is_loopback
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.tokens import tokens_in
 from weightline.origin.errors import Gone as Gone
-from weightline.origin.errors import Passing, TooSlow, cause_of, is_archived, is_panic, kind_of, timed_out
+from weightline.origin.errors import (
+    InArchive,
+    Passing,
+    TooSlow,
+    cause_of,
+    is_archived,
+    is_panic,
+    kind_of,
+    timed_out,
+)
 from weightline.origin.hedging import Hedger
 from weightline.origin.providers import Provider
 from weightline.records.reasons import Code, WeightlineError
@@ -375,7 +384,7 @@ class Bucket:
             raise Gone("has changed") from None
         except (BaseError, OSError, ValueError) as error:
             if is_archived(error):
-                raise Gone("is in an archive tier") from None
+                raise InArchive("is in an archive tier") from None
             if self._network is not None and timed_out(error) and self._is_named():
                 self._patient_until = time.monotonic() + _PATIENT_S
             with suppress(OSError):

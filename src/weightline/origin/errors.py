@@ -17,6 +17,10 @@ class Gone(Exception):
     """The object is missing, or is not the one that was asked for."""
 
 
+class InArchive(Gone):
+    """Somebody must restore the object before it can be read."""
+
+
 class Passing(WeightlineError):
     """The same request may well succeed, but obstore does not send it again."""
 

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess
 from weightline.origin.bucket import BUCKET_SCHEMES, Bucket
-from weightline.origin.errors import Gone, OddKey
+from weightline.origin.errors import Gone, InArchive, OddKey
 from weightline.origin.layout import ObjectLink
 from weightline.origin.providers import Provider
 from weightline.origin.tasks import in_parallel
@@ -142,6 +142,8 @@ class Objects(Source):
             options["version"] = meta["version"]
         try:
             reply = await self._bucket.open_object(meta["path"], options)
+        except InArchive as error:
+            raise bad_file(file.path, f"{error}; restore it at the provider, and publish again") from None
         except Gone:
             raise changed(file.path) from None
         if not self._as_stored:
