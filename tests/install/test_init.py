@@ -1,6 +1,9 @@
 import json
+import re
 import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -162,3 +165,27 @@ def test_each_step_of_replacing_the_authorities_can_be_repeated_and_none_skipped
         )
         assert first == second and first.count("BEGIN CERTIFICATE") == count
     assert (setup / "c0/credentials/ca.pem").read_text() not in first
+
+
+@pytest.mark.parametrize(("name", "port"), [("c1", 7400), ("c1", 7397), ("origin", 7401)])
+def test_a_new_controller_takes_neither_the_own_origins_address_nor_its_name(tmp_path, name, port):
+    initialise(setup := tmp_path / "setup", HOSTS[:1], "store.example.com", {})
+    (setup / "origin").rename(tmp_path / "moved")
+    site = Site("store.example.com", port)
+    with pytest.raises(WeightlineError, match=r"origin (already uses|is in use)"):
+        add_replacement(setup, [member_at(name, site)], name, site)
+    assert not (setup / name).exists()
+
+
+def test_the_manuals_command_gives_the_origin_a_new_clusters_keys_and_keeps_its_settings(tmp_path):
+    def files(folder: Path) -> dict[Path, bytes]:
+        return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+    for name in ("lost", "setup"):
+        initialise(tmp_path / name, HOSTS[:1], "store.example.com", {})
+    folder = (tmp_path / "lost/origin").rename(tmp_path / "FOLDER")
+    (folder / "config.toml").write_bytes(edited := b'dir = "/mnt/weights"')
+    manual = (Path(__file__).parents[2] / "docs/catalog.md").read_text()
+    (command,) = re.findall(r"`(cp [^`]*setup/origin[^`]*)`", manual)
+    subprocess.run(["sh", "-c", command], cwd=tmp_path, check=True)
+    assert files(folder) == files(tmp_path / "setup/origin") | {Path("config.toml"): edited}

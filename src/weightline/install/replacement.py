@@ -4,6 +4,7 @@ import json
 import tomllib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -66,12 +67,24 @@ def add_replacement(
     controller = config.convert(
         table | {"name": name, "members": msgspec.to_builtins(members)}, ControllerConfig, Path()
     )
+    _check_apart_from_origin(controller)
     step = next((each for each in ("sign", "trust") if (folder / NEXT_AUTHORITIES / each).exists()), None)
     nodes, etcd = (authority_at(step, folder, kind) for kind in ("nodes", "etcd"))
     home.mkdir(mode=0o700)
     certify_controller(home, controller.member, nodes, etcd)
     config.save(home / CONFIG_NAME, controller)
     return home
+
+
+def _check_apart_from_origin(controller: ControllerConfig) -> None:
+    url, member = urlsplit(controller.origin.url), controller.member
+    if url.scheme != "https":
+        return
+    # Replacing the authorities writes a folder for each node, under its name.
+    if member.name == "origin":
+        raise WeightlineError(Code.CONFLICT, "the name origin is in use; choose another --name")
+    if url.netloc in (urlsplit(member.api).netloc, member.address, member.etcd_client, member.etcd_peer):
+        raise WeightlineError(Code.CONFLICT, f"the origin already uses {url.netloc}")
 
 
 def note_purpose(home: Path, old: str | None) -> None:
