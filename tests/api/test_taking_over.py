@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -15,7 +16,7 @@ from weightline.controller.api import catalog
 from weightline.controller.recovery import Recovery
 from weightline.etcd import lasting
 from weightline.etcd.backup import BackupInfo
-from weightline.etcd.lasting import Kept, Lasting
+from weightline.etcd.lasting import Enrolled, Kept, Lasting
 from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.records.reasons import Code, WeightlineError
 
@@ -37,6 +38,17 @@ async def test_a_backup_that_names_no_cluster_gets_the_facts_of_every_list():
     listed = Lasting("", one, frozenset({("m0", "key")}), one, kept={"b:1": Kept(5.0, 2)})
     recovery._facts_of_every_cluster = AsyncMock(return_value=listed)
     assert await recovery.take_over(Lasting(), 1, is_named=False) == replace(listed, keys_since=2)
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+async def test_a_standby_takes_over_from_generations_that_began_after_its_own(is_listed):
+    """The list at the origin may have missed the lost cluster's last generation, or a clock may be behind."""
+    last = int(time.time()) + (3600 if is_listed else -3600)
+    recovery = Recovery(Mock(), Mock(generation=20), Mock(), Mock())
+    recovery._lasting = Lasting("standby", enrolled={"new key": Enrolled("m0", False, 20)})
+    lost = Lasting("lost", enrolled={"old key": Enrolled("m0", False, last if is_listed else 10)})
+    facts = await recovery.take_over(lost, 10, is_named=True)
+    assert facts.keys_since > last and (facts.enrolled.keys(), facts.lost_keys) == ({"new key"}, {})
 
 
 def beside(*others: tuple[str, int], tmp_path: Path) -> Recovery:

@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import psutil
+import pytest
 from msgspec.structs import replace
 
 from tests.agent.scene import SPEC
@@ -257,3 +258,20 @@ def test_a_new_cluster_does_not_retire_what_an_earlier_one_on_that_origin_retire
         real.run("catalog", "recover-versions")
         with real.client() as client:
             assert not client.get_version("m:1").retired
+
+
+def test_a_refused_restore_does_not_tell_the_origin_that_the_backups_cluster_is_lost() -> None:
+    with real_cluster(controllers=1) as real:
+
+        def origin_has(pattern: str) -> bool:
+            return subprocess.run(["grep", "-rqs", pattern, real.root / "origin/data"]).returncode == 0
+
+        real.run("catalog", "backup", path := real.root / "backup")
+        eventually(lambda: origin_has(f'"cluster":"{backups.check_backup(path).cluster}"'))
+        set_up_afresh(real)
+        with pytest.raises(AssertionError, match="add --discard"):
+            real.run("catalog", "restore", path)
+        assert not origin_has('"keys_since":[1-9]')
+        generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
+        real.run("catalog", "restore", path, "--discard", generation)
+        eventually(lambda: origin_has('"keys_since":[1-9]'))

@@ -1,7 +1,7 @@
 """What an operator can do to the catalog: back it up, restore it, accept a loss, replace a controller."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from pathlib import Path
 from time import monotonic, time
 
@@ -45,25 +45,25 @@ async def restore(
     without: Collection[str],
     answered: Collection[str] | None = None,
     lasting: Lasting | None = None,
+    once_accepted: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
     """Begins a new generation from `backup`. If a replica holds data, `discard` must be its generation.
 
     `lasting` is what is known of the backup's cluster, and is applied on top of the backup.
+    `once_accepted` is awaited after the checks, and before the generation begins.
     """
     replica = catalog.replica
     info = await asyncio.to_thread(check_backup, backup)
-    _check_absent(catalog, without, await _knock(catalog, without), answered)
-    if older := [
-        name for name, news in replica.rejoin.recent(monotonic()).items() if news.level < info.format
-    ]:
-        message = f"the backup has format {info.format}; first upgrade {', '.join(sorted(older))}"
-        raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
-    if (current := replica.rejoin.known_generation(monotonic())) and discard != current:
-        raise WeightlineError(
-            Code.CONFLICT,
-            f"the replicas hold generation {current}, and a restore undoes all since the backup; "
-            f"to go ahead, add --discard {current}",
-        )
+    signs = await _knock(catalog, without)
+
+    def check() -> None:
+        _check_absent(catalog, without, signs, answered)
+        _check_replicas_give_way(catalog, info, discard)
+
+    if once_accepted:
+        check()
+        await once_accepted()
+    check()
     lasting = lasting or Lasting(info.cluster)
     replica.restoration = Restoration(backup, lasting, info.serials, info.generation < lasting.keys_since)
     try:
@@ -75,6 +75,21 @@ async def restore(
         raise WeightlineError(
             Code.CONFLICT,
             f"another command began generation {catalog.generation}, so this backup was not restored",
+        )
+
+
+def _check_replicas_give_way(catalog: Catalog, info: BackupInfo, discard: int | None) -> None:
+    replica = catalog.replica
+    if older := [
+        name for name, news in replica.rejoin.recent(monotonic()).items() if news.level < info.format
+    ]:
+        message = f"the backup has format {info.format}; first upgrade {', '.join(sorted(older))}"
+        raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
+    if (current := replica.rejoin.known_generation(monotonic())) and discard != current:
+        raise WeightlineError(
+            Code.CONFLICT,
+            f"the replicas hold generation {current}, and a restore undoes all since the backup; "
+            f"to go ahead, add --discard {current}",
         )
 
 

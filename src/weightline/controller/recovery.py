@@ -5,7 +5,7 @@ import logging
 from collections.abc import Iterator
 from contextlib import nullcontext, suppress
 from functools import reduce
-from time import monotonic
+from time import monotonic, time
 
 import msgspec
 
@@ -104,26 +104,28 @@ class Recovery:
         return known
 
     async def take_over(self, facts: Lasting, generation: int, is_named: bool) -> Lasting:
-        """Notes that this cluster goes on from a lost one's backup of that generation. Returns all facts.
-
-        The note goes to the origin first, so that it also holds if an old backup is restored again later.
-        """
-        if not is_named:
+        """All facts that hold once this cluster goes on from a lost one's backup of that generation."""
+        since = max(self._catalog.generation, generation + 1)
+        if is_named:
+            # The lost cluster may have begun later generations, also since this one was founded.
+            since = max(since, int(time()), *(each.generation + 1 for each in facts.enrolled.values()))
+        else:
             # The backup is from before the lost cluster had an id, so any list may be that cluster's.
             anywhere = await self._facts_of_every_cluster()
             facts = facts.merged(
                 Lasting("", anywhere.retired, anywhere.revoked, anywhere.purged, kept=anywhere.kept)
             )
-        since = max(self._catalog.generation, generation + 1)
-        facts = facts.merged(
-            Lasting(revoked=self._lasting.revoked, keys_since=since, enrolled=self._lasting.enrolled)
-        )
+        own = self._lasting
+        enrolled = {key: msgspec.structs.replace(e, generation=since) for key, e in own.enrolled.items()}
+        return facts.merged(Lasting(revoked=own.revoked, keys_since=since, enrolled=enrolled))
+
+    async def note_takeover(self, facts: Lasting) -> None:
+        """Tells the origin first, so that it also holds if an old backup is restored again later."""
         key = f"{_FOLDER}/{facts.cluster}/{self._config.name}/{layout.new_id()}.json"
         # A restore must work without the origin too.
         with suppress(WeightlineError, Gone):
             if facts.cluster:
                 await self._origin.bucket.put(key, checked_json.encode(facts))
-        return facts
 
     def remember(self, facts: Lasting) -> None:
         self._unsaved.append(facts)

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from time import monotonic
 
@@ -97,7 +98,11 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
             answered = query.answered.split(",") if query.probed or query.answered else None
             info = await asyncio.to_thread(check_backup, upload)
             in_backup, facts = await _check_same_cluster(api, upload, info)
-            await operations.restore(api.core.catalog, upload, query.discard, without, answered, facts)
+            note = None
+            if _is_new_cluster(api, info):
+                facts = await api.core.recovery.take_over(facts, info.generation, bool(info.cluster))
+                note = partial(api.core.recovery.note_takeover, facts)
+            await operations.restore(api.core.catalog, upload, query.discard, without, answered, facts, note)
             api.core.recovery.remember(facts)
         finally:
             upload.unlink()
@@ -181,10 +186,7 @@ async def _check_same_cluster(api: Api, backup: Path, info: BackupInfo) -> tuple
     if foreign:
         message = "the backup is another cluster's; restore it there, or onto a new cluster with that origin"
         raise WeightlineError(Code.CONFLICT, message, "other_cluster")
-    facts = facts or Lasting(info.cluster)
-    if _is_new_cluster(api, info):
-        facts = await api.core.recovery.take_over(facts, info.generation, bool(info.cluster))
-    return names, facts
+    return names, facts or Lasting(info.cluster)
 
 
 def _is_new_cluster(api: Api, info: BackupInfo) -> bool:

@@ -153,7 +153,9 @@ async def _release_names(etcd: Etcd, lasting: Lasting) -> list[Change]:
         known = enrolments.get(name)
         if known is None or (known.revoked and not known.credential):
             enrolments[name] = replace(known or Enrolment(name, None), lost_key=key)
-    return [replace(each, credential=None) for each in enrolments.values()]
+    # The lost cluster's generations say nothing of which of this cluster's agents is the later.
+    machines = [replace(each, generation=0) async for each in _records(etcd, Machine) if each.generation]
+    return [*machines, *(replace(each, credential=None) for each in enrolments.values())]
 
 
 async def _records(etcd: Etcd, kind: Any) -> AsyncIterator[Any]:
