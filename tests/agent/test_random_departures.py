@@ -36,7 +36,9 @@ class Fleet(World):
         for version, manifest in MODELS.items():
             self.cache.write(Version(version, manifest, 1, 0.0))
         catalog = SimpleNamespace(state=self.cache.state, loaded=True, recovering=False, barrier=AsyncMock())
-        holders = Holders(catalog, SimpleNamespace(reports=self.reports, presence=self.presence), self.vouch)
+        holders = Holders(
+            catalog, SimpleNamespace(reports=self.reports, presence=self.presence), self.vouch, None
+        )
         audit = SimpleNamespace(look_into=AsyncMock())
         self.departures = Departures(catalog, holders, audit, self, self.reports, self.loop.time)
         self.cache.listen(Machine, lambda old, new: self.departures.catalog_changed([(old, new)]))

@@ -14,6 +14,7 @@ from tests.support.origin import write_folder
 from weightline.controller.departures import Departures
 from weightline.controller.sessions.holders import Holders
 from weightline.origin.examiner import Examiner
+from weightline.origin.layout import purged_key
 from weightline.policy.scheduler import machines
 from weightline.protocol.messages import Answer, GivingUp, HoldersReading, Needed, Vouched
 from weightline.records.commands import ForgetMachines, SetDuty
@@ -33,7 +34,7 @@ class Fleet(Controllers):
             state=self.cache.state, loaded=True, recovering=False, barrier=AsyncMock()
         )
         telemetry = SimpleNamespace(reports=self.reports, presence=self._presence)
-        self.holders = Holders(self.catalog, telemetry, self._ask)
+        self.holders = Holders(self.catalog, telemetry, self._ask, origin)
         self.examiner = Examiner(origin.bucket, origin.copies)
         self.departures = Departures(
             self.catalog, self.holders, self.leader, self.examiner, self.reports, time.monotonic
@@ -133,6 +134,24 @@ async def test_of_a_purged_or_unknown_version_only_the_files_that_others_have_ar
     assert await answers("later:1") == [Vouched(1, None)]
     fleet.add("m0", "later:1")
     assert "restored catalog" in (await fleet.refusal("m0")).message
+
+
+async def test_a_version_that_only_the_origin_remembers_is_checked_like_any_other(origin, fleet):
+    """As in a new cluster before its restore."""
+    manifest, sent = fleet.cache.state.versions.pop("m:1").manifest, []
+    fleet.add("m0", "m:1", "foreign:1")
+    await fleet.holders.answer("m0", GivingUp(1, "m:1", (manifest.files[0].sha256,)), sent.append)
+    assert sent == [Needed(1, manifest.files), Vouched(1, None)]
+    assert await fleet.departures.confirm(["m0"]) == ()
+    origin.holding(WEIGHTS).unlink()
+    assert "the last copy of m:1" in (await fleet.refusal("m0")).message
+    (record,) = origin.objects("versions")
+    sound = record.read_bytes()
+    record.write_bytes(sound[:-5])
+    assert "cannot read the origin's record" in (await fleet.refusal("m0")).message
+    record.write_bytes(sound)
+    await fleet.origin.bucket.put(purged_key("m:1"), b"")
+    assert await fleet.departures.confirm(["m0"]) == ()
 
 
 def test_a_copy_that_another_machine_vouches_for_is_evicted_while_the_origin_is_away(up):

@@ -89,7 +89,7 @@ class Core:
         )
         self._balancer = Balancer(clock, catalog, mesh, self._health, self._sessions, self.telemetry)
         self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
-        holders = Holders(catalog, self.telemetry, self._questions.ask)
+        holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)
         self._sessions.on_giving_up = holders.answer
         examiner = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         self.departures = Departures(

@@ -165,6 +165,11 @@ class Departures:
                 f"{machine} has {name}, and the restored catalog is still reading which versions are saved"
             )
             return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
+        try:
+            version = version or await self._holders.only_at_origin(name)
+        except WeightlineError as error:
+            message = f"{machine} has {name}, and only the origin can say whether that is saved: {error}"
+            return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
         if version is None:
             return None
         version = await self._holders.with_files(version)

@@ -202,6 +202,15 @@ class Origin:
     async def claim_of(self, version: str) -> Claim | None:
         return await self._read_claim(layout.version_key(version))
 
+    async def live_claim_of(self, version: str) -> Claim | None:
+        """None only if the name was never saved here, or was purged. A listing must bear out the former."""
+        if claim := await self.claim_of(version):
+            return None if await exists(self.bucket, layout.purged_key(version)) else claim
+        if (key := layout.version_key(version)) in await whole_sizes(self.bucket, layout.VERSIONS):
+            message = f"cannot read the origin's record of {version}, at {key}"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
+        return None
+
     async def claims_beyond(self, known: Collection[str], purged: bool = False) -> list[tuple[Manifest, int]]:
         """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
         listed = await whole_sizes(self.bucket, layout.VERSIONS)

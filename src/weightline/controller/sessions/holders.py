@@ -8,6 +8,7 @@ from heapq import nlargest
 from msgspec.structs import replace
 
 from weightline.catalog.catalog import Catalog
+from weightline.origin.store import Origin
 from weightline.policy.keepers import keeper_rank
 from weightline.policy.scheduler.machines import stays
 from weightline.policy.telemetry import Telemetry
@@ -37,11 +38,16 @@ class Holders:
     """Any controller does this, from the committed copies and from what the holders then answer."""
 
     def __init__(
-        self, catalog: Catalog, telemetry: Telemetry, ask: Callable[[str, Query], Awaitable[Answer]]
+        self,
+        catalog: Catalog,
+        telemetry: Telemetry,
+        ask: Callable[[str, Query], Awaitable[Answer]],
+        origin: Origin,
     ) -> None:
         self._catalog = catalog
         self._telemetry = telemetry
         self._ask = ask
+        self._origin = origin
 
     async def answer(
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
@@ -50,7 +56,7 @@ class Holders:
         # Just after a restore, a version that the mirror lacks may be saved all the same.
         if self._catalog.loaded and ((version and not version.purged) or not self._catalog.recovering):
             try:
-                version = version and await self.with_files(version)
+                version = await (self.with_files(version) if version else self.only_at_origin(asked.version))
             except WeightlineError:
                 return send(Vouched(asked.id, None))
             own = {file.sha256 for file in version.manifest.files} if version else set()
@@ -64,6 +70,11 @@ class Holders:
                     version, [machine], machine, lambda read: send(HoldersReading(asked.id, read))
                 )
         return send(Vouched(asked.id, holder))
+
+    async def only_at_origin(self, name: str) -> Version | None:
+        """A version that the catalog lacks may be a lost cluster's, whose backup is yet to be restored."""
+        claim = await self._origin.live_claim_of(name)
+        return Version(name, claim.manifest, claim.gpus, 0.0) if claim else None
 
     async def with_files(self, version: Version) -> Version:
         """A purged version's manifest leaves the mirror with its last listed copy. Others may remain."""
