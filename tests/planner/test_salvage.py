@@ -50,11 +50,17 @@ def test_remains_that_lack_the_file_are_read_only_once_for_each_start_of_the_age
     assert bench.fetching("a:1") == {"m2"}
 
 
-def test_a_try_that_a_silence_ended_is_made_again():
+@pytest.mark.parametrize("code", [None, Code.ORIGIN_UNAVAILABLE, Code.NO_DISK_SPACE, Code.DISK_ERROR])
+def test_a_try_that_anything_else_ended_is_made_again(code):
     bench = with_remains()
-    bench.planner.set_silent("m2", True)
+    if code:
+        failed = CopyWork("a:1", Phase.WAITING, 0, 1, reason=Reason(code, ""))
+        bench.planner.heard(Report("m2", 1, 1, 0, 0, work=(failed,)), bench.now)
+    else:
+        bench.planner.set_silent("m2", True)
     bench.step(3600)
     assert not bench.fetching("a:1")
     bench.planner.set_silent("m2", False)
+    bench.planner.demand(bench.now)
     bench.step()
     assert bench.fetching("a:1") == {"m2"}

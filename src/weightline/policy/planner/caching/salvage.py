@@ -3,9 +3,10 @@
 from collections.abc import Mapping
 
 from weightline.policy.planner.caching.warmer import Warmer
-from weightline.policy.planner.index.entities import Purpose, VersionState
+from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import members, without
 from weightline.records.machines import Inventory
+from weightline.records.reasons import Code
 
 
 class Salvage:
@@ -14,7 +15,7 @@ class Salvage:
     def __init__(self, warmer: Warmer, inventories: Mapping[str, Inventory]) -> None:
         self._warmer, self._inventories = warmer, inventories
         self._in_vain: dict[VersionState, set[tuple[str, int]]] = {}
-        """Machines and their incarnations. A try reads all that is left, so a failed one is not repeated."""
+        """Machines, with their incarnations, that lack a lost file. Each try would read all that is left."""
 
     def steer(self, version: VersionState, now: float) -> bool:
         """Returns whether it is under way, or waits for a machine."""
@@ -27,13 +28,18 @@ class Salvage:
         heard = without(fleet.alive, fleet.silent)
         for name, inventory in self._inventories.items():
             if version.name in inventory.remains:
-                machine = fleet.mask((name,))
-                if warmer.stalled.get(version, 0) & machine:
-                    warmer.stalled[version] ^= machine
-                    in_vain.update([(name, inventory.incarnation)] if machine & heard else [])
+                host = fleet.host(name)
+                if warmer.stalled.get(version, 0) & host.bit and _lacks_a_lost_file(host, version):
+                    warmer.stalled[version] ^= host.bit
+                    in_vain.add((name, inventory.incarnation))
                 if (name, inventory.incarnation) not in in_vain:
-                    untried |= machine & heard
+                    untried |= host.bit & heard
         for host in (fleet.hosts[i] for i in members(warmer.lacking(version, untried))):
             victims = warmer.values.evictable(host, now, forced=True)
             index.begin_fetch(host, version, Purpose.OPERATOR, now).victims = tuple(victims)
         return bool(untried)
+
+
+def _lacks_a_lost_file(host: MachineEntry, version: VersionState) -> bool:
+    reasons = (work.reason for work in host.report.work if work.version == version.name)
+    return any(reason and reason.code is Code.ORIGIN_CHANGED for reason in reasons)
