@@ -3,8 +3,9 @@
 import pytest
 
 from tests.support.scheduling import Fleet, holding
+from weightline.records.commands import RegisterAgent
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Phase
+from weightline.records.reports import Phase, Presence
 from weightline.records.starts import Start, State
 
 
@@ -51,3 +52,15 @@ def test_it_fails_once_that_holder_is_dead():
     assert start.state is State.QUEUED
     start = run_without_origin(fleet, start, int(fleet.settings.dead_after_s) + 10)
     assert fleet.catalog.machines[holder].dead and start.state is State.FAILED
+
+
+def test_it_goes_on_waiting_until_a_restarted_holder_has_listed_its_disk():
+    fleet, start, holder = waiting_for_holder()
+    fleet.submit(RegisterAgent(holder, f"key-{holder}", "second", 0, 0, fleet.spec))
+    fleet.scheduler.set_presence(holder, Presence.HEARD, fleet.now)
+    start = run_without_origin(fleet, start, 30)
+    assert (start.state, start.attempt) == (State.QUEUED, 1)
+    fleet.stuck.clear()
+    fleet.restore(holder)
+    fleet.run(5)
+    assert fleet.latest(start).state is State.RUNNING

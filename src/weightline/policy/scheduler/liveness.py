@@ -84,6 +84,10 @@ class Liveness:
     def is_silent(self, machine: str) -> bool:
         return machine in self._silent_since
 
+    def is_away(self, machine: str) -> bool:
+        """Whether it is silent, or has yet to say what it holds. Either way it feeds no peer."""
+        return self.is_silent(machine) or machine in self._awaited
+
     def silent_for(self, machine: str, seconds: float) -> bool:
         since = self._silent_since.get(machine)
         if since is None or machine in self._keyless:

@@ -72,12 +72,12 @@ class Waiting:
             self._starts.attempt(start, spot, f"{machine} answered {reason.code}")
 
     def _silent_holder(self, start: Start) -> Reason | None:
-        """Says so if only silent machines have a version that the origin has lost. They may yet return."""
+        """Says so if the origin has lost a version, and all its holders are away. They may yet return."""
         state = self._cache.state
         for name in start.spec.versions:
             lost = (version := state.versions.get(name)) and version.origin_broken
-            if lost and (holders := state.live_holders(name)) and all(map(self._liveness.is_silent, holders)):
-                message = f"the origin has lost a file of {name}, and its holder {min(holders)} is silent"
+            if lost and (holders := state.live_holders(name)) and all(map(self._liveness.is_away, holders)):
+                message = f"the origin has lost a file of {name}, and its holder {min(holders)} is away"
                 return Reason(Code.MACHINE_SILENT, message, "last_copy")
         return None
 
