@@ -12,6 +12,6 @@
 
 **Test.** `tests/policy/scheduler/test_restored_deployments.py`.
 
-**Cost.** While a machine is silent, a restored deployment replaces nothing and shows no new reason for 15 s. That happens again after each change of leader until it is set.
+**Cost.** While a machine is silent, a restored deployment replaces nothing and shows no new reason for 15 s.
 
 **Scripts.** `restore_starts_the_backups_release`.

@@ -8,7 +8,10 @@ from msgspec.structs import replace
 from tests.policy.scheduler.test_restored_deployments import restored
 from tests.support.scheduling import Fleet
 from weightline.controller.api.deployments import _refuse_if_unknowable
+from weightline.records import commands
 from weightline.records.reasons import WeightlineError
+from weightline.records.reports import Holding, Phase
+from weightline.records.starts import StartSpec
 
 
 def test_no_empty_list_is_given_while_any_machine_has_yet_to_enrol():
@@ -37,9 +40,27 @@ def test_setting_a_count_does_not_make_the_replicas_known():
         _refuse_if_unknowable(SimpleNamespace(state=state), "chat")
 
 
-@pytest.mark.xfail(strict=True, reason="restore_lists_dead_endpoints: the backup's records are believed")
-def test_no_list_is_given_before_todays_replicas_could_be_adopted():
+def test_no_list_is_given_before_todays_replicas_could_be_adopted(monkeypatch):
+    fleet, late = restored()
+    api = SimpleNamespace(state=fleet.catalog)
+    monkeypatch.setattr("time.time", lambda: fleet.now)
+    fleet.run(1)
+    held = Holding("s-today", 1, StartSpec("a:2", 1), (0,), Phase.READY, deployment="chat")
+    fleet.restore(late)
+    fleet.report(late, held)
+    fleet.submit(commands.AdoptServers(late, (held,)))
+    while not fleet.running():
+        with pytest.raises(WeightlineError, match="restored"):
+            _refuse_if_unknowable(api, "chat")
+        fleet.run(0.25)
+    _refuse_if_unknowable(api, "chat")
+
+
+def test_the_refusal_ends_even_if_no_leader_ends_it(monkeypatch):
     fleet, _ = restored()
-    fleet.run(0.25)
-    with pytest.raises(WeightlineError):
-        _refuse_if_unknowable(SimpleNamespace(state=fleet.catalog), "chat")
+    api = SimpleNamespace(state=fleet.catalog)
+    monkeypatch.setattr("time.time", lambda: fleet.now)
+    with pytest.raises(WeightlineError, match="restored"):
+        _refuse_if_unknowable(api, "chat")
+    fleet.now += 60
+    _refuse_if_unknowable(api, "chat")

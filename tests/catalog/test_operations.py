@@ -70,7 +70,7 @@ async def test_a_restore_ends_a_trial_and_keeps_the_halt_that_it_showed(replicas
     await until(lambda: catalog.generation > generation)
     await replicas.notes("c0")
     restored = catalog.state.deployments["chat"]
-    assert restored.restored and restored.halted and restored.trial is None
+    assert restored.restored and restored.unknown_since and restored.halted and restored.trial is None
 
 
 async def test_a_cut_or_changed_backup_is_refused(replicas: Replicas) -> None:

@@ -74,6 +74,8 @@ class Deployment(Data, tag="deployment"):
     reason: Reason | None = None
     restored: bool = False
     """It has not been set since the catalog lost writes, so its count and spec may be out of date."""
+    unknown_since: float = 0.0
+    """When the catalog was restored, until the leader has heard which replicas run today."""
     adopted: bool = False
     """The catalog had lost it altogether, and it is made up from the replicas that were found running."""
     standing: int = 0

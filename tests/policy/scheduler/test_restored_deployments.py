@@ -15,7 +15,7 @@ def restored() -> tuple[Fleet, str]:
     fleet = deployed(2, 1)
     (gone,) = fleet.running()
     (late,) = fleet.catalog.machines.keys() - {gone.machine}
-    fleet.catalog.apply(replace(chat(fleet), restored=True))
+    fleet.catalog.apply(replace(chat(fleet), restored=True, unknown_since=fleet.now))
     fleet.silence(late)
     fleet.fail_over()
     crash(fleet, gone)

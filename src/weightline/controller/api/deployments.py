@@ -1,5 +1,7 @@
 """Calls about deployments."""
 
+import time
+
 from aiohttp import web
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
@@ -17,6 +19,9 @@ from weightline.records.starts import State
 from weightline.records.views import Body, DeploymentBody, DeploymentPatch, DeploymentView, Page, StartView
 
 routes = Routes()
+
+UNKNOWN_AT_MOST_S = 30.0
+"""After a restore. The leader waits for reports for half as long, but one of 0.5.0 never says that it has."""
 
 
 class PatchQuery(Body):
@@ -121,6 +126,7 @@ def _refuse_if_unknowable(api: Api, name: str) -> None:
     While that hides most of a deployment, or may hide all, a router is better off with its old list.
     """
     state = api.state
+    known = state.deployments.get(name)
 
     def is_keyless(machine: str) -> bool:
         enrolment, record = state.enrolments.get(machine), state.machines.get(machine)
@@ -129,7 +135,6 @@ def _refuse_if_unknowable(api: Api, name: str) -> None:
     starts = state.starts_of_deployment.get(name, {}).values()
     hosts = [start.machine for start in starts if start.machine and start.state is State.RUNNING]
     # Replicas that were started since the backup may be on any machine.
-    known = state.deployments.get(name)
     may_be_anywhere = not hosts and (known is None or known.restored or known.replicas > 0)
     keyless = [each for each in (state.machines if may_be_anywhere else hosts) if is_keyless(each)]
     if 2 * len(keyless) > len(hosts):
@@ -138,6 +143,9 @@ def _refuse_if_unknowable(api: Api, name: str) -> None:
             f"have yet to enrol again, such as {keyless[0]}; enrol them, or `declare-dead` any that is gone"
         )
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "awaiting_enrolment")
+    if known and known.unknown_since and abs(time.time() - known.unknown_since) < UNKNOWN_AT_MOST_S:
+        message = "the catalog was just restored, and machines have yet to say which replicas they run; retry"
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
 
 
 def _find(api: Api, name: str) -> Deployment:

@@ -122,7 +122,7 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
         )
     async for deployment in _records(etcd, Deployment):
         # A trial would start its good release beside whatever serves today.
-        changes.append(replace(deployment, restored=True, adopted=False, trial=None))
+        changes.append(replace(deployment, restored=True, adopted=False, trial=None, unknown_since=time()))
     async for version in _records(etcd, Version):
         if version.name in lasting.purged and not version.purged:
             changes.append(

@@ -16,7 +16,7 @@ from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetD
 from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.reports import Phase
+from weightline.records.reports import Holding, Phase
 from weightline.records.starts import LEFTOVER_CAUSES, Start, StartSpec, State
 from weightline.records.versions import Version
 
@@ -126,14 +126,19 @@ class Deployments:
         cache, state = self._cache, self._cache.state
         if cache.working_s - self._led_since_s >= REPLACE_AFTER_S:
             return ()
-        restored = {name for name in names if (known := state.deployments.get(name)) and known.restored}
+        deployments = filter(None, map(state.deployments.get, names))
+        restored = {each.name for each in deployments if each.restored and each.unknown_since}
         unadopted: list[str | None] = []
         for machine in (each for each in state.machines.values() if not each.dead) if restored else ():
             if (report := cache.report_of(machine)) is None:
                 return restored
-            running = (held for held in report.holdings if held.phase in (Phase.STARTING, Phase.READY))
-            unadopted += (held.deployment for held in running if held.start_id not in state.starts)
+            unadopted += (held.deployment for held in report.holdings if self._is_unrecorded(held))
         return restored.intersection(unadopted)
+
+    def _is_unrecorded(self, held: Holding) -> bool:
+        if (start := self._cache.state.starts.get(held.start_id)) is None:
+            return held.phase in (Phase.STARTING, Phase.READY)
+        return held.phase is Phase.READY and start.state is State.PLACED
 
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
@@ -143,7 +148,7 @@ class Deployments:
                 self._context, deployment, deployment.trial, self._rollout(deployment).running_since
             )
         rollout = self._rollout(deployment)
-        deployment = rollout.advance(deployment)
+        deployment = replace(rollout.advance(deployment), unknown_since=0.0)
         if deployment != known:
             self._cache.write(deployment)
         for version in rollout.target.versions:
