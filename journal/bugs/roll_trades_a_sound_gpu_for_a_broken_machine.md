@@ -15,6 +15,7 @@ Of 432 runs of the scheduler with scripted agents, 144 lost a sound GPU before, 
 Giving the room up once a replacement had been started was not enough either, because that replacement, or a trial's, went to the broken machine.
 
 **Still open.** The room is given up once the new replica has run for 3 s and passed a health check. A machine that ends it later is like one that breaks after the roll.
+It is also given up if [more room comes free on its machine](neighbours_end_gives_away_kept_room.md).
 
 **Test.** `tests/policy/scheduler/test_room_on_broken_machines.py`.
 

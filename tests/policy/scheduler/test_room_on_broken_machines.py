@@ -2,8 +2,9 @@
 
 import pytest
 
-from tests.policy.scheduler.test_small_deployments import change, chat, deployed, rival
+from tests.policy.scheduler.test_small_deployments import change, chat, crash, deployed, rival
 from tests.support.scheduling import Fleet
+from weightline.records import commands
 from weightline.records.starts import State
 
 
@@ -56,3 +57,34 @@ def test_the_freed_gpu_is_kept_only_until_the_new_replica_serves():
     assert chat(fleet).room_due
     fleet.run(7)
     assert not chat(fleet).room_due
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize(("replicas", "unavailable"), [(4, 2), (8, 0), (8, 2)])
+def test_a_sound_roll_closes_no_machine_with_idle_gpus(replicas, unavailable, fails_over):
+    fleet = deployed(2, replicas, gpus=8, max_surge=2, max_unavailable=unavailable, drain_s=20)
+    fleet.loads = lambda start: start.spec.version == "a:2" and fleet.age_s(start) < 20
+    change(fleet, version="a:2")
+    for second in range(90):
+        fleet.run(1)
+        if fails_over and second % 10 == 0:
+            fleet.fail_over()
+            fleet.run(0.5)
+        (start,) = fleet.start("other:1")
+        assert start.state is not State.REFUSED
+        fleet.submit(commands.StopStarts((start.name,)))
+
+
+@pytest.mark.xfail(strict=True, reason="neighbours_end_gives_away_kept_room: a claim takes all or nothing")
+def test_the_freed_gpu_is_kept_when_another_server_on_its_machine_ends():
+    fleet = deployed(1, 1, gpus=2, max_surge=0, max_unavailable=1, drain_s=0)
+    rival(fleet, 1)
+    fleet.run(5)
+    fleet.join("new")
+    fleet.loads = lambda start: start.machine == "new"
+    change(fleet, version="a:2", gpus=2)
+    fleet.run(2)
+    rival(fleet, 2)
+    crash(fleet, *fleet.running("other:1"))
+    fleet.run(10)
+    assert len(fleet.running("other:1")) == 1

@@ -412,7 +412,7 @@ class Rollout:
             if census.condition(start) is not Condition.PROVEN or is_on_trial(deployment, start)
         ]
         dip = deployment.standing - len(replicas) + len(unproven)
-        if dip <= 0 or (refusal and not unproven):
+        if dip <= 0 or not deployment.limits.max_unavailable or (refusal and not unproven):
             return claims
         return self._room.with_way_back(claims, good, dip, unproven)
 

@@ -105,19 +105,22 @@ class Room:
     def with_way_back(
         self, claims: dict[str, Claim], good: StartSpec, wanted: int, doubtful: Collection[str]
     ) -> dict[str, Claim]:
-        """Adds the freed room that `good` would need if the `doubtful` machines turned out to be broken."""
-        earlier, stopping = self._claims.of(self._name), self._stopping()
-        due, failed_on = self._claims.due_to(self._name), self._deployment.failed_on
+        """Adds the freed room that `good` would need if the `doubtful` machines turned out to be broken.
+
+        A claim closes its machine, so none is made where there is more room than the roll has freed.
+        """
+        due, stopping, failed_on = self.due, self._stopping(), self._deployment.failed_on
         freed = [machine for machine in dict.fromkeys([*due, *stopping]) if machine not in failed_on]
         if not (freed and self._has_no_room(good, [*due, *failed_on, *doubtful])):
             return claims
         claims = dict(claims)
         for machine in freed:
-            keeps = machine in due and self._still_needs([good], machine, wanted)
-            coming, kept = (
-                self._expected(good, machine, stopping[machine]),
-                earlier[machine].due if keeps else 0,
-            )
+            kept = due.get(machine, 0)
+            if machine in self._context.liveness.usable:
+                if (slots := self._context.planner.slots(good, machine)) > kept:
+                    continue
+                kept = slots
+            coming = self._expected(good, machine, stopping[machine])
             if claim := claims.get(machine):
                 claims[machine] = Claim(claim.leaving, max(claim.coming, coming), max(claim.due, kept))
             elif wanted > 0 and coming + kept:
