@@ -1,17 +1,19 @@
 # An unfinished snapshot in an image or a bucket was saved with no weights
 
-**Found by** a model that tested [the fix for copied downloads](unfinished_download_in_an_image_is_saved.md). It is fixed for images only.
+**Found by** a model that tested [the fix for copied downloads](unfinished_download_in_an_image_is_saved.md).
 
 **How it showed.** A download into the hub's cache was killed and copied. Its snapshot was saved as two small files. So was a subfolder of a `--local-dir` download.
 
 **Cause.** Their traces lie above the folder that is published, and a remote source listed only what lay in it.
 
-**Fix.** An image also gives the names of its other files, which go through the same rules.
+**Fix.** Every source can now list and read what lies outside the published folder, and those traces go through the same rules as a local folder's. An image keeps the downloader's notes from its layers, and a bucket is listed in the few places where traces can be.
 
-**Still open.** Nothing above a bucket's prefix is listed. That needs a listing for each folder above it, which credentials for the prefix alone cannot make, and it was not built. In an image the notes outside the folder are not read, so files of two commits and weights that were never begun pass.
+**Tried and dropped.** A first fix gave only the names of an image's other files. It missed buckets and files of two commits, and refused a sound snapshot beside another commit's part.
 
-**Test.** The tests of traces above the folder in `tests/publish/test_copied_downloads.py`. That for buckets is an expected failure.
+**Limit.** Traces that were not copied cannot be seen, nor can those that a bucket's credentials deny. A 401 or 403 above the prefix is therefore passed over, since credentials for one prefix are common. Any other error fails the publish.
 
-**Cost.** In an image, a part that another commit's download left in the same cache refuses a sound snapshot, unless `--allow-incomplete` is given.
+**Test.** The tests of traces above the folder in `tests/publish/test_copied_downloads.py`.
+
+**Cost.** Two more listings for each folder above a bucket's prefix.
 
 **Scripts.** `unfinished_snapshot_in_an_image_is_saved`

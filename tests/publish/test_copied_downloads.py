@@ -8,6 +8,7 @@ from tests.publish.test_folders import safetensors
 from tests.publish.test_images import images  # noqa: F401
 from tests.publish.test_registry import published
 from tests.publish.test_replies import bucket  # noqa: F401
+from tests.support.fake_bucket import refusal
 from weightline.publish.sources.hub_downloads import _short_hash
 from weightline.records.reasons import WeightlineError
 
@@ -80,12 +81,42 @@ async def test_traces_above_the_folder_that_is_named_count_in_an_image(origin, i
     }
 
 
-@pytest.mark.xfail(strict=True, reason="nothing above a bucket's prefix is listed")
 @pytest.mark.parametrize("inner", ABOVE)
 async def test_traces_above_the_prefix_count_in_a_bucket(origin, bucket, inner):  # noqa: F811
     bucket.objects.update(model(ABOVE[inner] | {f"{inner}/config.json": b"{}"}))
     with pytest.raises(WeightlineError, match="download from the hub"):
         await published(origin, f"s3://b/models/{inner}")
+    ended = {"models--acme--chat/blobs/etag": b"whole", f"{NOTES}/fp16/model.safetensors.metadata": b"a e 1"}
+    bucket.objects.update(model(ended))
+    assert set(await published(origin, f"s3://b/models/{inner}")) == {"config.json"}
+
+
+async def test_a_part_of_another_commit_does_not_refuse_a_snapshot_in_a_bucket(origin, bucket):  # noqa: F811
+    listing = {"models--acme--chat/trees/a.json": json.dumps({"files": {"config.json": {}}}).encode()}
+    bucket.objects.update(model(ABOVE[SNAPSHOT] | listing | {f"{SNAPSHOT}/config.json": b"{}"}))
+    assert set(await published(origin, f"s3://b/models/{SNAPSHOT}")) == {"config.json"}
+
+
+@pytest.mark.parametrize(
+    ("status", "code"), [(403, "AccessDenied"), (403, "AuthorizationFailure"), (400, "InvalidRequest")]
+)
+async def test_only_a_refusal_excuses_the_look_above_the_prefix(origin, bucket, status, code):  # noqa: F811
+    async def only_the_prefix(request):
+        return None if request.query.get("prefix", "m/").startswith("m/") else refusal(status, code)
+
+    bucket.objects["m/config.json"], bucket.fault = b"{}", only_the_prefix
+    if status == 403:
+        assert set(await published(origin, "s3://b/m")) == {"config.json"}
+    else:
+        with pytest.raises(WeightlineError, match=code):
+            await published(origin, "s3://b/m")
+
+
+async def test_weights_that_were_never_begun_show_in_a_snapshot_of_an_image(origin, images):  # noqa: F811
+    (listing,) = tree("a", "model.safetensors").values()
+    files = model({"models--acme--chat/trees/a.json": listing, f"{SNAPSHOT}/config.json": b"{}"})
+    with pytest.raises(WeightlineError, match="no weights of its kind"):
+        await published(origin, f"{images.of(files)}/models/{SNAPSHOT}")
 
 
 async def test_its_traces_are_seen_in_a_bucket(origin, bucket):  # noqa: F811

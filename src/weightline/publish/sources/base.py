@@ -49,9 +49,7 @@ class Source(ABC):
     folders: Sequence[str] = ()
     """The empty folders that the last call of `files` found."""
     within = ""
-    """The folder of an image that holds the files, with its last slash."""
-    outside: Sequence[str] = ()
-    """The whole paths of that image's other files, which cannot be read."""
+    """The folder of an image or a bucket that holds the files, with its last slash."""
 
     @abstractmethod
     async def files(self) -> list[SourceFile]:
@@ -60,6 +58,14 @@ class Source(ABC):
     @abstractmethod
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
         """Exactly that range, which is not empty, of the file as it was listed."""
+
+    async def list_outside(self, folder: str) -> list[str]:
+        """The whole paths of the files in another folder of that image or bucket, if it may be listed."""
+        return []
+
+    async def read_outside(self, path: str) -> bytes | None:
+        """One of those files, or None if only its name can be had."""
+        return None
 
     async def read_whole(self, files: Sequence[SourceFile]) -> list[Buffer]:
         async def whole(file: SourceFile) -> Buffer:

@@ -3,17 +3,17 @@
 import posixpath
 import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import chain
 from pathlib import Path, PurePosixPath
 from types import SimpleNamespace
 from typing import cast
 
+from weightline.origin.tasks import in_parallel
 from weightline.publish.selection import Selection
 from weightline.publish.sources import hub_downloads
 from weightline.publish.sources.base import Source, SourceFile
 from weightline.publish.sources.hidden_parts import hidden_parts
 
-_NOTE = re.compile(r"(^|/)(\.cache/huggingface|models--[^/]+)/(download/.+\.metadata|trees/[^/]+\.json)$")
-"""The hub's downloader says in these what it has fetched, and what there is."""
 _OF_THE_HUB = re.compile(r"\.cache/huggingface/|models--")
 _UNREAD_NOTE = b"unknown unknown 0"
 """Says that a download has finished, but not of which commit or bytes."""
@@ -25,11 +25,13 @@ async def unfinished(
 ) -> list[tuple[str, str]]:
     """Paths and what they show, by the rules for a local folder."""
     files = [file for file in listed if not file.problem]
-    notes = [file for file in files if _NOTE.search(file.path) and file.bytes <= _MAX_NOTE_BYTES]
+    notes = [file for file in files if hub_downloads.NOTE.search(file.path) and file.bytes <= _MAX_NOTE_BYTES]
     contents = zip(notes, await source.read_whole(notes), strict=True)
     paths = [file.path for file in files]
-    above = [path for path in source.outside if _OF_THE_HUB.search(path)]
-    texts = {path: _UNREAD_NOTE for path in above if path.endswith(".metadata")}
+    above = [*chain(*await in_parallel(source.list_outside, [*_traces_above(source.within)]))]
+    outer = [path for path in above if hub_downloads.NOTE.search(path)]
+    read = zip(outer, await in_parallel(source.read_outside, outer), strict=True)
+    texts = {path: _UNREAD_NOTE if text is None else text for path, text in read}
     texts |= {source.within + note.path: bytes(text) for note, text in contents}
     gaps = []
     if above or any(map(_OF_THE_HUB.search, paths)):
@@ -37,6 +39,14 @@ async def unfinished(
         found = hub_downloads.unfinished(root, paths, selection.wants)
         gaps = [(posixpath.relpath(path, root), problem) for path, problem in found]
     return [*gaps, *hidden_parts(paths, selection)]
+
+
+def _traces_above(within: str) -> Iterator[str]:
+    """The folders outside this one in which a download into it leaves its traces."""
+    for parent in PurePosixPath(within).parents:
+        yield from (str(parent / ".cache/huggingface" / name) for name in ("download", "trees"))
+        if parent.name == "snapshots" and (model := parent.parent).name.startswith("models--"):
+            yield from map(str, (model / "blobs", model / "trees", model.parent / ".locks" / model.name))
 
 
 def _root_of(paths: Collection[str], texts: Mapping[str, bytes]) -> Path:

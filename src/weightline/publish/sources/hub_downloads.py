@@ -17,6 +17,8 @@ import msgspec
 
 from weightline.publish.formats import WEIGHTS
 
+NOTE = re.compile(r"(^|/)(\.cache/huggingface|models--[^/]+)/(download/.+\.metadata|trees/[^/]+\.json)$")
+"""The hub's downloader says in these what it has fetched, and what there is."""
 _UNFINISHED = "shows that a download from the hub is unfinished"
 _IF_UNWANTED = " (exclude it if it is not wanted)"
 _MISSING = "is missing, since its download from the hub has not finished" + _IF_UNWANTED

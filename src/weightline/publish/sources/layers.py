@@ -18,6 +18,7 @@ from typing import IO, NamedTuple, Self, cast
 
 from weightline.publish.selection import way_to
 from weightline.publish.sources.base import SourceFile, bad_file
+from weightline.publish.sources.hub_downloads import NOTE
 from weightline.records.reasons import WeightlineError
 
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
@@ -83,7 +84,7 @@ class Layers:
         """Whether all runtimes would agree on the files outside the model's folder."""
 
     def add(self, name: str, archive: IO[bytes], inside: str) -> None:
-        """Keeps the bytes only of what is in the folder `inside`."""
+        """Keeps the bytes only of what is in the folder `inside`, and of the hub's notes on downloads."""
         archive.seek(0)
         if archive.read(len(_ZSTD_MAGIC)) == _ZSTD_MAGIC:
             raise bad_file(name, "is compressed with zstd; push the layer with gzip, or uncompressed")
@@ -98,7 +99,7 @@ class Layers:
                         self._white_out(path)
                         if any(isinstance(self._find(above), str) for above in way_to(path)):
                             through_links.append(path)
-                    elif member.isfile() and not path.startswith(inside):
+                    elif member.isfile() and not (path.startswith(inside) or NOTE.search(path)):
                         added.append((path, _Passed(self._added, member.offset)))
                     elif path:
                         added.append((path, self._keep(members, member)))
@@ -164,9 +165,10 @@ class Layers:
             if not isinstance(entry, dict)
         ]
 
-    def paths_outside(self, inside: str) -> list[str]:
-        files = (path for path, entry in _walk(self._root) if not isinstance(entry, dict))
-        return [path for path in files if not path.startswith(inside)]
+    def files_outside(self, inside: str) -> list[SourceFile]:
+        """With their whole paths. Most have a problem, since their bytes were not kept."""
+        paths = (path for path, entry in _walk(self._root) if not isinstance(entry, dict))
+        return [self._describe(path, "") for path in paths if not path.startswith(inside)]
 
     def folders(self, inside: str) -> list[str]:
         return [path for path, entry in _walk(self._folder(inside)) if entry == {}]

@@ -2,8 +2,8 @@
 
 import os
 import re
-from collections.abc import AsyncGenerator
-from contextlib import suppress
+from collections.abc import AsyncGenerator, Iterator
+from contextlib import contextmanager, suppress
 from itertools import compress
 from typing import TYPE_CHECKING
 
@@ -67,6 +67,7 @@ class Objects(Source):
         markers = set(compress(empty, verdicts))
         self.folders = [path.removesuffix("_$folder$") for path in markers if not _ODD_KEY.search(path)]
         self._listed = {path: meta for path, meta in listed.items() if path not in markers}
+        self.within = folder if self._listed else ""
         if not self._listed and self._prefix and not self._url.endswith("/"):
             with suppress(Gone):
                 if (meta := await self._bucket.head(self._prefix))["size"]:
@@ -77,6 +78,16 @@ class Objects(Source):
             SourceFile(path, meta["size"], _token(meta), problem=_ODD if _ODD_KEY.search(path) else None)
             for path, meta in self._listed.items()
         ]
+
+    async def list_outside(self, folder: str) -> list[str]:
+        with _unless_off_limits():
+            return [path for path in await self._bucket.sizes(folder) if path.startswith(f"{folder}/")]
+        return []
+
+    async def read_outside(self, path: str) -> bytes | None:
+        with _unless_off_limits():
+            return await self._bucket.get(path)
+        return None
 
     async def _list(self, folder: str) -> list["ObjectMeta"]:
         """Folder markers come without their last slash."""
@@ -177,6 +188,18 @@ class Objects(Source):
             )
         listed["version"] = version
         return ObjectLink(self._bucket_url, listed["path"], version, self._whereabouts)
+
+
+@contextmanager
+def _unless_off_limits() -> Iterator[None]:
+    """Credentials may be for one prefix alone. Each provider refuses the rest with a code of its own."""
+    try:
+        yield
+    except (Gone, OddKey):
+        pass
+    except WeightlineError as error:
+        if not re.search(r"answered 40[13] ", str(error)):
+            raise
 
 
 def _split(url: str) -> tuple[str, str]:

@@ -115,6 +115,7 @@ class Registry(Web):
         scheme = "http" if is_loopback(urlsplit(f"//{host}").hostname or "") else "https"
         self._api, self._scope = f"{scheme}://{host}/v2/{repository}", f"repository:{repository}:pull"
         self._files: list[SourceFile] | None = None
+        self._outside: dict[str, SourceFile] = {}
         self._unpacked = Layers()
 
     async def files(self) -> list[SourceFile]:
@@ -124,7 +125,7 @@ class Registry(Web):
             is_image = not any(layer.name for layer in layers) or await self._is_runnable(manifest)
             within = (self._within or (_MODEL_FOLDER if is_image else "")).strip("/")
             inside = f"{within}/" if within else ""
-            blobs, archives = [], []
+            blobs, others, archives = [], [], []
             for layer in layers:
                 if layer.is_tar if is_image else layer.is_archive:
                     archives.append(layer)
@@ -137,15 +138,23 @@ class Registry(Web):
                     raise bad_file(self._url, f"has a layer of the type {layer.media_type} with no file name")
                 elif (path := layer.name.removeprefix("./")).startswith(inside):
                     blobs.append(_as_file(path.removeprefix(inside), layer))
+                else:
+                    others.append(_as_file(path, layer))
             for number in self._unpacked.linked_layers(inside):
                 await self._unpack(archives[number], partial(self._unpacked.add_linked, number))
             self._files, self.folders = blobs + self._unpacked.files(inside), self._unpacked.folders(inside)
-            named = (layer.name.removeprefix("./") for layer in layers if layer.name)
-            others = [path for path in named if not path.startswith(inside)]
-            self.within, self.outside = inside, others + self._unpacked.paths_outside(inside)
+            others += self._unpacked.files_outside(inside)
+            self.within, self._outside = inside, {file.path: file for file in others}
             if not self._files:
                 raise bad_file(self._url, f"has no files in /{within}; name the folder, as in :TAG/FOLDER")
         return self._files
+
+    async def list_outside(self, folder: str) -> list[str]:
+        return [path for path in self._outside if path.startswith(f"{folder}/")]
+
+    async def read_outside(self, path: str) -> bytes | None:
+        file = self._outside[path]
+        return None if file.problem else b"".join(await self.read_whole([file]))
 
     async def _resolve(self) -> _Manifest:
         reference = self._reference
