@@ -12,6 +12,6 @@
 
 **Test.** `tests/origin/test_alternating_proofs.py`.
 
-**Cost.** Rot that comes during another version's read is missed in the part that was read, as it is in a whole read. Two versions in different buckets that both keep failing can still undo each other.
+**Cost.** Rot that comes during another version's read is missed in the part that was read, as it is in a whole read. Two versions in different buckets that both keep failing can still undo each other, which an expected failure in the same file shows.
 
 **Scripts.** `alternating_proofs_never_end`.

@@ -13,7 +13,7 @@ Such a life counts only if the halt shows meanwhile, and if the later server ran
 
 **Still open.** A machine that ends a server after a long life and its replacement at once looks just like a release that dies under traffic. So does a lone machine that ends two replacements early. The short trial then applies.
 
-**Test.** `test_a_short_life_does_not_cut_the_trial_of_a_machine_whose_servers_lasted_longer` in `tests/policy/scheduler/test_taking_the_blame.py`.
+**Test.** `test_a_short_life_does_not_cut_the_trial_of_a_machine_whose_servers_lasted_longer` in `tests/policy/scheduler/test_taking_the_blame.py`. Its last case is an expected failure.
 
 **Cost.** A bad release whose servers last unevenly gets its verdict later. The good release serves meanwhile. A deployment's record has one more optional field.
 

@@ -15,7 +15,7 @@ RANGE = 8 * 2**20
 @pytest.fixture
 async def scene(origin, tmp_path, monkeypatch):
     """Each version has three ranges. Each range takes `range_s`, and fails once `allowed` is used up."""
-    writer, scene = origin.writer(), SimpleNamespace(now=0.0, range_s=0.0, allowed=0, versions=[])
+    writer, scene = origin.writer(), SimpleNamespace(now=0.0, range_s=0.0, allowed=0, versions=[], buckets={})
     for seed in (1, 2):
         folder = write_folder(tmp_path / str(seed), {"w": noise(2 * RANGE + 100_000, seed)})
         scene.versions.append((await save(writer, f"m:{seed}", folder)).files)
@@ -32,18 +32,28 @@ async def scene(origin, tmp_path, monkeypatch):
 
     async def attempt(files, ranges: int) -> bool:
         scene.allowed = ranges
+        flaky.linked_in |= scene.buckets
         with suppress(WeightlineError):
             return await scene.prover.damage_in(files) == []
         return False
 
     monkeypatch.setattr(proof, "time", SimpleNamespace(monotonic=lambda: scene.now))
-    scene.prover, scene.attempt = proof.Prover(Flaky(writer.bucket, writer.copies, ranges_at_once=1)), attempt
+    flaky = Flaky(writer.bucket, writer.copies, ranges_at_once=1)
+    scene.prover, scene.attempt = proof.Prover(flaky), attempt
     return scene
 
 
 @pytest.mark.parametrize("range_s", [20, 1000])
 async def test_a_part_does_not_age_while_another_version_is_read(scene, range_s):
     scene.range_s = range_s
+    proved = [await scene.attempt(files, ranges=1) for files in scene.versions * 3]
+    assert proved == [False] * 4 + [True] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="alternating_proofs_never_end: each bucket has a clock of its own")
+async def test_a_part_does_not_age_while_a_version_in_another_bucket_is_read(scene):
+    scene.range_s = 20
+    scene.buckets.update({file.sha256: "s3://other" for file in scene.versions[1]})
     proved = [await scene.attempt(files, ranges=1) for files in scene.versions * 3]
     assert proved == [False] * 4 + [True] * 2
 

@@ -22,7 +22,10 @@ def restored() -> tuple[Fleet, str]:
     return fleet, late
 
 
-@pytest.mark.parametrize("late_s", [0.25, 10])
+TOO_LATE = pytest.mark.xfail(strict=True, reason="restore_starts_the_backups_release: it is taken for lost")
+
+
+@pytest.mark.parametrize("late_s", [0.25, 10, pytest.param(20, marks=TOO_LATE)])
 def test_the_backups_release_is_not_started_before_todays_replicas_are_adopted(late_s):
     fleet, late = restored()
     fleet.run(late_s)

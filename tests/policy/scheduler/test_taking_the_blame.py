@@ -276,10 +276,21 @@ def end_servers_after(fleet: Fleet, lives_s: dict[str, list[float]]) -> None:
     fleet.breaks = breaks
 
 
+LIKE_A_BAD_RELEASE = pytest.mark.xfail(
+    strict=True, reason="short_life_cuts_a_trial: a release that dies under traffic looks the same"
+)
+
+
 @pytest.mark.parametrize("fails_over", [False, True])
 @pytest.mark.parametrize(
     ("replicas", "lives_s"),
-    [(1, [[40, 40, 5]]), (1, [[40, 40, -5]]), (2, [[40, 5], [40, 40]]), (2, [[5], [40]])],
+    [
+        (1, [[40, 40, 5]]),
+        (1, [[40, 40, -5]]),
+        (2, [[40, 5], [40, 40]]),
+        (2, [[5], [40]]),
+        pytest.param(1, [[40, 5, 5]], marks=LIKE_A_BAD_RELEASE),
+    ],
 )
 def test_a_short_life_does_not_cut_the_trial_of_a_machine_whose_servers_lasted_longer(
     replicas, lives_s, fails_over
