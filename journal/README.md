@@ -124,7 +124,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [agent_restart_after_a_swap_breaks_the_budget](bugs/agent_restart_after_a_swap_breaks_the_budget.md) | After a disk swap, an agent's restart got sound Pods deleted against their budget |
 | [agent_restart_forgets_damage](bugs/agent_restart_forgets_damage.md) | A Pod stayed on a damaged copy |
 | [allowance_change_lifts_refused_gates](bugs/allowance_change_lifts_refused_gates.md) | An unrelated change lifted refused Pods' gates |
+| [alternating_proofs_never_end](bugs/alternating_proofs_never_end.md) | Two proofs that kept breaking off undid each other |
 | [archived_file_counts_as_present](bugs/archived_file_counts_as_present.md) | An archived or denied object counted as present |
+| [archived_source_is_called_changed](bugs/archived_source_is_called_changed.md) | An archived object in a source was said to have changed |
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
@@ -156,12 +158,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [console-4](bugs/console-4.md) | A link to one machine's starts showed others' too |
 | [console-5](bugs/console-5.md) | The console kept its map after a sign-out |
 | [console-6](bugs/console-6.md) | The console's counts disagreed with its lists |
+| [console_calls_a_takeover_a_roll](bugs/console_calls_a_takeover_a_roll.md) | The console said that the release which was taking over was being replaced |
 | [console_calls_the_good_release_outgoing](bugs/console_calls_the_good_release_outgoing.md) | The console said that it was replacing the good release while a halt was on trial |
 | [container_outlives_killed_keeper](bugs/container_outlives_killed_keeper.md) | A container outlived its pin |
 | [container_relies_on_a_slow_check](bugs/container_relies_on_a_slow_check.md) | A container that relied on a slow check got no check of its own |
 | [container_restarts_unchecked](bugs/container_restarts_unchecked.md) | A Pod's container started on a copy that had not been checked since its mount |
 | [controller_cannot_start_on_a_full_disk](bugs/controller_cannot_start_on_a_full_disk.md) | A controller could not start on a full disk |
 | [controller_lost_in_a_rotation_cannot_be_replaced](bugs/controller_lost_in_a_rotation_cannot_be_replaced.md) | A controller that was lost between two steps of a rotation could not be replaced |
+| [controller_takes_the_origins_place](bugs/controller_takes_the_origins_place.md) | A new controller could be given the origin's address or name |
 | [controllers_cannot_be_scaled_to_zero](bugs/controllers_cannot_be_scaled_to_zero.md) | Scaling the controllers to zero left some of them running |
 | [crash_at_launch_fails_placed_start](bugs/crash_at_launch_fails_placed_start.md) | Two steps that should have been one |
 | [crossed_bursts_wait_on_each_other](bugs/crossed_bursts_wait_on_each_other.md) | Two bursts that shared a file waited on each other |
@@ -226,6 +230,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forgets_drain_lands_late](bugs/forgets_drain_lands_late.md) | The drain of a `forget` could land after its key was used up |
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |
+| [founder_outgrows_its_memory_request](bugs/founder_outgrows_its_memory_request.md) | A controller that founded a large catalog used more memory than the chart requested |
 | [founding_after_a_flood_takes_minutes](bugs/founding_after_a_flood_takes_minutes.md) | After a flood, founding the catalog anew took minutes |
 | [fraction_is_rounded_to_zero](bugs/fraction_is_rounded_to_zero.md) | `--replicas 0.5` stopped every replica |
 | [frozen_folder_keeps_deleted_files](bugs/frozen_folder_keeps_deleted_files.md) | A frozen folder kept the blocks of deleted files |
@@ -250,8 +255,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [in_place_clashes_with_option_aliases](bugs/in_place_clashes_with_option_aliases.md) | `--in-place` failed if the origin's options used an alias |
 | [incomplete_models_pass](bugs/incomplete_models_pass.md) | Three kinds of model that lacked weights were saved |
 | [interrupted_save_blocks_purge](bugs/interrupted_save_blocks_purge.md) | An interrupted publish kept `purge` from deleting files for ever |
+| [interrupted_save_is_published](bugs/interrupted_save_is_published.md) | A checkpoint whose save was interrupted was saved as a version |
 | [keep_short_beside_cordons_is_silent](bugs/keep_short_beside_cordons_is_silent.md) | `warm --keep` stayed short beside cordons, with no notice |
 | [keepalive_under_seccomp](bugs/keepalive_under_seccomp.md) | The chart's seccomp profile kept a controller from shortening etcd's keepalive |
+| [keras_shard_missing_is_published](bugs/keras_shard_missing_is_published.md) | Keras' sharded weights were saved with a shard missing |
 | [key_gets_410_within_minutes](bugs/key_gets_410_within_minutes.md) | Another client's refused starts made a key expire |
 | [keys_keep_whole_deployments](bugs/keys_keep_whole_deployments.md) | The key of each deployment write kept the whole deployment |
 | [killed_driver_bars_a_pod_after_a_rollback](bugs/killed_driver_bars_a_pod_after_a_rollback.md) | A Pod that a killed driver was holding stays barred after a rollback to 0.5.0 |
@@ -261,8 +268,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [last_copy_evicted_beside_a_down_holder](bugs/last_copy_evicted_beside_a_down_holder.md) | The real last copy was evicted unasked |
 | [last_copy_evicted_during_its_repair](bugs/last_copy_evicted_during_its_repair.md) | A last copy lost its protection once it was no longer listed |
 | [last_copy_is_never_rescued](bugs/last_copy_is_never_rescued.md) | Rescues and kept copies found no room among shared files |
+| [last_copy_without_a_record_is_never_used](bugs/last_copy_without_a_record_is_never_used.md) | A last copy whose record had rotted was kept, but never used |
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
+| [lead_goes_to_a_paused_etcd](bugs/lead_goes_to_a_paused_etcd.md) | etcd's lead was offered to a paused member again and again |
+| [lead_returns_to_rotten_leader](bugs/lead_returns_to_rotten_leader.md) | A learner never voted once an election had brought the lead back to a rotten file |
 | [leaders_rot_crashes_every_learner](bugs/leaders_rot_crashes_every_learner.md) | A leader's file that no learner could open kept a controller out |
 | [leaving_controller_never_votes_again](bugs/leaving_controller_never_votes_again.md) | A controller that restarted while it was being replaced never voted again |
 | [library_half_loaded](bugs/library_half_loaded.md) | Two threads' first use of a bucket could fail |
@@ -276,6 +286,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [machine_enrolled_since_backup_cannot_be_revoked](bugs/machine_enrolled_since_backup_cannot_be_revoked.md) | After a restore, a machine that had enrolled since the backup could not be revoked |
 | [machine_that_was_off_never_finds_moved_controllers](bugs/machine_that_was_off_never_finds_moved_controllers.md) | A machine that was off while every controller moved never found them |
 | [machines_silent_after_restore](bugs/machines_silent_after_restore.md) | After a restore one controller called well machines silent |
+| [manual_overwrites_the_origins_settings](bugs/manual_overwrites_the_origins_settings.md) | The manual's move to a new cluster overwrote the origin's settings |
 | [many_fetches_read_the_origin_twice](bugs/many_fetches_read_the_origin_twice.md) | Many fetches at once read the origin twice |
 | [many_small_victims_are_never_all_confirmed](bugs/many_small_victims_are_never_all_confirmed.md) | A start that needed many small victims waited for ever |
 | [max_unavailable_empties_one_machine](bugs/max_unavailable_empties_one_machine.md) | A roll that may dip still emptied one machine first |
@@ -283,14 +294,17 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [modelcar_layers_saved_as_tar](bugs/modelcar_layers_saved_as_tar.md) | Images were not read as a container runtime reads them |
 | [moved_directory_leaves_servers_behind](bugs/moved_directory_leaves_servers_behind.md) | An agent whose directory was moved disowned its servers |
 | [name_server_down_without_namespaces](bugs/name_server_down_without_namespaces.md) | Without namespaces, a dead name server kept the catalog closed |
+| [neighbours_end_gives_away_kept_room](bugs/neighbours_end_gives_away_kept_room.md) | A roll gives up its kept room when another server on that machine ends |
 | [new_checks_refuse_sound_models](bugs/new_checks_refuse_sound_models.md) | New checks refused sound models, and one crashed |
 | [new_cluster_calls_a_saved_version_retired](bugs/new_cluster_calls_a_saved_version_retired.md) | Before its restore, a new cluster called a serving version retired |
 | [new_cluster_calls_running_starts_ended](bugs/new_cluster_calls_running_starts_ended.md) | In a new cluster, running starts were said to have ended |
 | [new_cluster_from_an_old_backup_drops_a_keep](bugs/new_cluster_from_an_old_backup_drops_a_keep.md) | A new cluster that restored a backup of 0.3.0 dropped `warm --keep` |
 | [new_cluster_from_an_old_backup_forgets_retirements](bugs/new_cluster_from_an_old_backup_forgets_retirements.md) | A backup of 0.3.0 brought retired versions back in a new cluster |
+| [new_cluster_gives_up_last_copies](bugs/new_cluster_gives_up_last_copies.md) | A new cluster gave up the last copies of the lost cluster's versions |
 | [new_cluster_has_no_endpoints](bugs/new_cluster_has_no_endpoints.md) | After a restore into a new cluster, routers were told that no replica ran |
 | [new_cluster_lists_no_endpoints_once_replicas_have_moved](bugs/new_cluster_lists_no_endpoints_once_replicas_have_moved.md) | In a new cluster, the endpoints were still empty if replicas had moved since the backup |
 | [new_cluster_locks_out_machines](bugs/new_cluster_locks_out_machines.md) | A restore into a new cluster locked out every machine |
+| [new_cluster_omits_later_machines](bugs/new_cluster_omits_later_machines.md) | A new cluster said nothing of machines that had enrolled since the backup |
 | [new_exceptions_pass_incomplete_models](bugs/new_exceptions_pass_incomplete_models.md) | New exceptions let models through that lacked weights |
 | [new_leader_fails_a_moving_start](bugs/new_leader_fails_a_moving_start.md) | A new leader failed a start that was making progress |
 | [new_leader_stops_a_loading_replacement](bugs/new_leader_stops_a_loading_replacement.md) | A new leader stopped the loading replacement of a silent replica |
@@ -302,7 +316,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [odd_budget_stops_every_gate](bugs/odd_budget_stops_every_gate.md) | One odd disruption budget crashed the gate controllers, and one odd character made them list all Pods |
 | [old_agent_keeps_a_new_nodes_name](bugs/old_agent_keeps_a_new_nodes_name.md) | A new Node of an old name never enrolled while the old agent answered |
 | [old_commits_weights_are_saved](bugs/old_commits_weights_are_saved.md) | A folder was saved with the weights of an earlier commit |
-| [old_leader_lifts_a_shown_halt](bugs/old_leader_lifts_a_shown_halt.md) | During an upgrade, a leader of 0.5.0 lifts a halt that is on trial |
+| [old_leader_lifts_a_shown_halt](bugs/old_leader_lifts_a_shown_halt.md) | During an upgrade, a leader of 0.5.0 lifted a halt that was on trial |
 | [old_release_cannot_finish_a_staged_commit](bugs/old_release_cannot_finish_a_staged_commit.md) | Beside 0.3.0, nobody leads if the only upgraded controller dies inside a large commit |
 | [old_secret_is_read_as_its_mount_is_detached](bugs/old_secret_is_read_as_its_mount_is_detached.md) | A server read the old secret as its mount was taken away |
 | [one_bad_machine_rolls_back_a_good_release](bugs/one_bad_machine_rolls_back_a_good_release.md) | One broken machine got a good release rolled back |
@@ -323,6 +337,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [origin_confirms_parts_after_failed_sync](bugs/origin_confirms_parts_after_failed_sync.md) | The own origin confirmed an upload that had missed its disk |
 | [origin_on_an_unmounted_disk_confirms_publishes](bugs/origin_on_an_unmounted_disk_confirms_publishes.md) | The own origin served an empty folder in place of its disk |
 | [origin_rot_then_last_copy_evicted](bugs/origin_rot_then_last_copy_evicted.md) | Rot at the origin cost the last good copy |
+| [origin_serves_what_it_cannot_open](bugs/origin_serves_what_it_cannot_open.md) | The own origin confirmed an object that it could no longer open |
 | [other_scheme_misses_the_origins_options](bugs/other_scheme_misses_the_origins_options.md) | A source in the origin's bucket got none of its options under another scheme |
 | [outage_counts_towards_a_circle](bugs/outage_counts_towards_a_circle.md) | The controllers' absence counted as time that a budget and a repair had waited for each other |
 | [outgoing_connection_takes_servers_port](bugs/outgoing_connection_takes_servers_port.md) | An outgoing connection took a server's port |
@@ -332,6 +347,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [param_runs_as_code_in_a_script](bugs/param_runs_as_code_in_a_script.md) | A param ran as code |
 | [passing_404_is_remembered_as_damage](bugs/passing_404_is_remembered_as_damage.md) | A passing 404 was remembered as wrong bytes |
 | [pause_fails_fetch_as_too_slow](bugs/pause_fails_fetch_as_too_slow.md) | A machine's own pause failed its fetch |
+| [paused_agent_evicts_on_an_old_word](bugs/paused_agent_evicts_on_an_old_word.md) | A paused agent evicted on an old word |
 | [pieces_are_not_added_up](bugs/pieces_are_not_added_up.md) | Sets of files that no loader could use were saved |
 | [pip_upgrade_fails_starts](bugs/pip_upgrade_fails_starts.md) | Starts failed between `pip install` and an old agent's restart |
 | [placed_start_has_no_reason](bugs/placed_start_has_no_reason.md) | A placed start showed no reason for over 10 s |
@@ -347,8 +363,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [reboot_with_a_new_address_is_refused](bugs/reboot_with_a_new_address_is_refused.md) | A machine that rebooted with a new address, store or order of cards was refused |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
+| [refused_restore_marks_the_cluster_lost](bugs/refused_restore_marks_the_cluster_lost.md) | A refused restore told the origin that the backup's cluster was lost |
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
 | [rejoining_after_a_flood_is_slow](bugs/rejoining_after_a_flood_is_slow.md) | After many refused starts, a controller took most of a minute to rejoin |
+| [repair_drops_its_file_for_a_missing_link](bugs/repair_drops_its_file_for_a_missing_link.md) | A repair dropped its own file for a link that was not there |
 | [repair_fails_on_damaged_name_record](bugs/repair_fails_on_damaged_name_record.md) | A repair failed on the name's damaged record |
 | [repaired_version_still_blocks_eviction](bugs/repaired_version_still_blocks_eviction.md) | Starts were refused for 30 s for a loss that had been repaired |
 | [repeated_revocation_hits_the_next_key](bugs/repeated_revocation_hits_the_next_key.md) | Repeating a lost revocation could revoke the machine's next key |
@@ -358,18 +376,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [replacement_forgets_settings](bugs/replacement_forgets_settings.md) | A new controller got the settings of `init` |
 | [resident_copy_on_rotten_disk](bugs/resident_copy_on_rotten_disk.md) | Rot beneath sound pages reached a server |
 | [restart_during_a_stop_falsifies_the_reason](bugs/restart_during_a_stop_falsifies_the_reason.md) | A restart during a stop falsified the reason |
+| [restart_keeps_a_pod_whose_files_are_gone](bugs/restart_keeps_a_pod_whose_files_are_gone.md) | After an agent's restart, a budget kept a Pod whose files had been deleted |
 | [restarted_peer_serves_a_forgotten_machine](bugs/restarted_peer_serves_a_forgotten_machine.md) | A restarted agent served a forgotten machine |
+| [restore_clears_origin_changed](bugs/restore_clears_origin_changed.md) | After a restore, a version that was known to be damaged showed as saved |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
 | [restore_hides_the_cause_of_a_loss](bugs/restore_hides_the_cause_of_a_loss.md) | The fault suite missed an operator's word when a restore followed |
 | [restore_in_upgrade_shuts_out_old_controllers](bugs/restore_in_upgrade_shuts_out_old_controllers.md) | A restore during an upgrade shut out the older controllers |
+| [restore_lists_dead_endpoints](bugs/restore_lists_dead_endpoints.md) | Just after a restore, `endpoints` listed the backup's replicas, or none |
 | [restore_retires_what_another_cluster_retired](bugs/restore_retires_what_another_cluster_retired.md) | A restore into a new cluster retired what an earlier cluster had retired |
+| [restore_starts_the_backups_release](bugs/restore_starts_the_backups_release.md) | A restore started the backup's release above the count |
 | [restore_still_drops_a_keep](bugs/restore_still_drops_a_keep.md) | A restore still dropped `warm --keep` in two cases |
 | [restore_stops_servers_of_old_drain](bugs/restore_stops_servers_of_old_drain.md) | A restore brought back an old drain |
 | [restore_trusts_a_rotten_name_record](bugs/restore_trusts_a_rotten_name_record.md) | A restore believed a rotten record of a name |
 | [restore_unguards_last_copies](bugs/restore_unguards_last_copies.md) | A restored catalog let unknown copies go |
 | [restore_with_one_replica_out_loses_fleet](bugs/restore_with_one_replica_out_loses_fleet.md) | A restore with one controller out lost every server |
 | [restored_origin_forgets_damage](bugs/restored_origin_forgets_damage.md) | Known damage was cleared without proof |
+| [restored_trial_starts_an_old_release](bugs/restored_trial_starts_an_old_release.md) | A restored trial started a release from two rolls ago, which got traffic |
 | [resumed_stream_skips_events](bugs/resumed_stream_skips_events.md) | A stream that resumed inside a large commit missed events |
 | [returning_controller_revives_dead_endpoint](bugs/returning_controller_revives_dead_endpoint.md) | A controller that woke revived a dead machine |
 | [returning_holder_is_never_used](bugs/returning_holder_is_never_used.md) | A holder that came back was never used |
@@ -378,7 +401,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [roll_leaves_all_replicas_on_one_machine](bugs/roll_leaves_all_replicas_on_one_machine.md) | A roll left all serving replicas on one machine |
 | [roll_relies_on_a_hung_server](bugs/roll_relies_on_a_hung_server.md) | A roll relied on a server that hung as soon as it was ready |
 | [roll_stops_replicas_for_room_that_it_never_gets](bugs/roll_stops_replicas_for_room_that_it_never_gets.md) | A roll kept stopping healthy replicas for room that others then took |
-| [roll_trades_a_sound_gpu_for_a_broken_machine](bugs/roll_trades_a_sound_gpu_for_a_broken_machine.md) | A roll gives up a sound GPU for room on a broken machine |
+| [roll_trades_a_sound_gpu_for_a_broken_machine](bugs/roll_trades_a_sound_gpu_for_a_broken_machine.md) | A roll gave up a sound GPU for room on a broken machine |
 | [roomless_pod_holds_its_gpus](bugs/roomless_pod_holds_its_gpus.md) | A Pod on a node with no disk room held its GPUs without limit |
 | [rot_in_lasting_retires_a_live_version](bugs/rot_in_lasting_retires_a_live_version.md) | A flipped bit in `lasting.json` retired a live version |
 | [rotating_a_secret_kills_its_servers](bugs/rotating_a_secret_kills_its_servers.md) | Replacing a hidden file killed running servers |
@@ -389,11 +412,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [runtimes_are_not_read_again](bugs/runtimes_are_not_read_again.md) | A failed read of the runtimes file was never repeated |
 | [sabotages_missed_and_staging_loop](bugs/sabotages_missed_and_staging_loop.md) | Three sabotages were missed, and a fault run crashed on a link in `staging` |
 | [safetensors_save_in_progress_is_saved](bugs/safetensors_save_in_progress_is_saved.md) | A checkpoint that was still being written was saved as a mix of two |
+| [salvage_gives_up_after_an_outage](bugs/salvage_gives_up_after_an_outage.md) | One outage ended the attempt to make a copy from its remains |
 | [save_ignores_unknown_fields](bugs/save_ignores_unknown_fields.md) | A mistyped field saved a version with the wrong GPU count |
 | [scale_wait_hangs_on_failing_servers](bugs/scale_wait_hangs_on_failing_servers.md) | `scale --wait` and `drain --wait` could wait for ever |
 | [scaling_in_a_new_cluster_empties_the_endpoints](bugs/scaling_in_a_new_cluster_empties_the_endpoints.md) | In a new cluster, setting a count emptied a deployment's endpoints |
 | [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
 | [second_clone_takes_idle_machines_name](bugs/second_clone_takes_idle_machines_name.md) | A machine remembered only its last clone's address |
+| [second_restore_locks_out_the_fleet](bugs/second_restore_locks_out_the_fleet.md) | A second restore in a new cluster, with the origin away, locked out every machine |
 | [secret_behind_a_turned_link_is_readable](bugs/secret_behind_a_turned_link_is_readable.md) | A secret behind a link that was turned stayed readable |
 | [secret_that_becomes_a_link_is_readable](bugs/secret_that_becomes_a_link_is_readable.md) | A hidden file that was replaced by a link could be read under root |
 | [server_keeps_deleted_shared_memory](bugs/server_keeps_deleted_shared_memory.md) | A server kept deleted shared memory allocated |
@@ -401,6 +426,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [server_reads_the_next_join_token](bugs/server_reads_the_next_join_token.md) | Running servers could read a join token in the agent's folder |
 | [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |
 | [settled_before_last_good](bugs/settled_before_last_good.md) | A wait returned before its release was the one to go back to |
+| [short_life_cuts_a_trial](bugs/short_life_cuts_a_trial.md) | A short life after long ones, or a change of leader, cut a trial short |
 | [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
 | [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
 | [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
@@ -408,11 +434,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_check_never_meets_the_kubelet](bugs/slow_check_never_meets_the_kubelet.md) | A check of just over two minutes missed every call of the kubelet |
 | [slow_clock_finishes_part_of_a_call](bugs/slow_clock_finishes_part_of_a_call.md) | A client with a slow clock finished only part of a large call |
 | [slow_freeing_passes_the_cap](bugs/slow_freeing_passes_the_cap.md) | The disk cap was passed, or counted wrongly |
+| [slow_holder_never_vouches](bugs/slow_holder_never_vouches.md) | A holder whose disk read under 100 MB/s could never vouch |
 | [slow_origin_gives_no_byte](bugs/slow_origin_gives_no_byte.md) | A slow origin gave no byte |
 | [slow_origin_never_proves_a_copy](bugs/slow_origin_never_proves_a_copy.md) | The origin's proof never ended below 1.1 MB/s |
+| [slow_restart_fails_the_test_of_a_hung_server](bugs/slow_restart_fails_the_test_of_a_hung_server.md) | A slow restart failed the test of a hung server |
 | [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
 | [sound_images_are_refused](bugs/sound_images_are_refused.md) | An image was refused if its model's files were links to another folder |
+| [sound_roll_closes_idle_machines](bugs/sound_roll_closes_idle_machines.md) | A sound roll closed machines with idle GPUs to everybody else |
 | [source_is_read_from_the_origins_account](bugs/source_is_read_from_the_origins_account.md) | A source was read from the origin's account |
 | [source_that_keeps_breaking_never_fails](bugs/source_that_keeps_breaking_never_fails.md) | A source that kept breaking never counted as too slow |
 | [source_token_goes_with_the_origins_keys](bugs/source_token_goes_with_the_origins_keys.md) | A source's session token was sent with the origin's keys |
@@ -420,9 +449,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [split_ggufs_complete_each_other](bugs/split_ggufs_complete_each_other.md) | A part of one split GGUF stood in for that of another |
 | [stale_part_refuses_a_snapshot](bugs/stale_part_refuses_a_snapshot.md) | A leftover part refused a sound download |
 | [stalled_leader_blames_the_fleet](bugs/stalled_leader_blames_the_fleet.md) | A controller that got no core for seconds called every machine silent |
+| [stalled_watch_frees_a_live_pods_gpus](bugs/stalled_watch_frees_a_live_pods_gpus.md) | A live Pod's start lost its GPUs while the gate controller could not follow Pods |
 | [stand_in_passes_max_surge](bugs/stand_in_passes_max_surge.md) | Stopping a roll's new replicas brought the old release back, beyond `max_surge` |
 | [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
+| [standby_locks_out_its_agents](bugs/standby_locks_out_its_agents.md) | A standby cluster locked out the agents that had enrolled in it |
 | [start_fails_beside_a_sound_holder](bugs/start_fails_beside_a_sound_holder.md) | Starts failed with `origin_changed` beside a sound holder |
+| [start_fails_while_the_holder_lists_its_disk](bugs/start_fails_while_the_holder_lists_its_disk.md) | A start failed while the only holder listed its disk |
+| [start_fails_while_the_holder_restarts](bugs/start_fails_while_the_holder_restarts.md) | A start failed with `origin_changed` while the only holder's agent restarted |
 | [start_hangs_after_restore](bugs/start_hangs_after_restore.md) | After a restore, machines took up no new start of a later version |
 | [start_times_out_while_holders_read](bugs/start_times_out_while_holders_read.md) | A start timed out while holders read the copy that it had to evict |
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
@@ -433,6 +466,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [store_keeps_disk_full_without_controllers](bugs/store_keeps_disk_full_without_controllers.md) | An agent that restarted without controllers let its disk fill |
 | [store_reachable_through_a_bind_mount](bugs/store_reachable_through_a_bind_mount.md) | A server reached the store through another mount |
 | [stranded_replica_has_no_reason](bugs/stranded_replica_has_no_reason.md) | A deployment that lacked room said nothing, and lost its turn |
+| [stream_check_misdates_a_start](bugs/stream_check_misdates_a_start.md) | The fault suite asked a stream for events from before it began |
 | [strict_gate_requires_a_cordoned_node](bugs/strict_gate_requires_a_cordoned_node.md) | A Pod was tied to a node that was cordoned or died during its fetch |
 | [strict_umask_hides_the_copy](bugs/strict_umask_hides_the_copy.md) | A strict umask hid the copy from its server |
 | [stuck_learner_blocks_rejoins](bugs/stuck_learner_blocks_rejoins.md) | A learner that could not catch up kept the others out |
@@ -447,6 +481,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [token_is_logged_with_a_bad_header](bugs/token_is_logged_with_a_bad_header.md) | A token with a Windows line end was logged |
 | [token_under_a_wrong_key_keeps_its_role](bugs/token_under_a_wrong_key_keeps_its_role.md) | A token that was moved to a key such as `old-admin` kept its role |
 | [tracker_raises_after_outage](bugs/tracker_raises_after_outage.md) | `tracker.wait` raised the error of an outage that had ended |
+| [trial_hides_no_room](bugs/trial_hides_no_room.md) | A trial said nothing of a lack of room, and lost freed GPUs to later starts |
 | [trial_holds_idle_gpus](bugs/trial_holds_idle_gpus.md) | A trial kept idle GPUs from everybody else |
 | [trial_is_cut_to_the_shortest_life](bugs/trial_is_cut_to_the_shortest_life.md) | A trial lasted only as long as a machine's shortest-lived server |
 | [trial_replica_is_stopped_for_ever](bugs/trial_replica_is_stopped_for_ever.md) | A trial's replica counted as one that serves |
@@ -456,6 +491,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [two_budgets_keep_a_pod_that_cannot_start](bugs/two_budgets_keep_a_pod_that_cannot_start.md) | Two budgets kept a Pod that could never start |
 | [two_hosts_swap_a_nodes_key](bugs/two_hosts_swap_a_nodes_key.md) | Two hosts under one Node's name took its key from each other for ever |
 | [two_machines_kill_ready_servers](bugs/two_machines_kill_ready_servers.md) | Machines that ended ready servers got a good release rolled back for good |
+| [two_restores_both_succeed](bugs/two_restores_both_succeed.md) | Two restores at once both reported success |
 | [two_rolls_evict_each_other](bugs/two_rolls_evict_each_other.md) | Two rolls evicted each other's copies without end |
 | [two_warms_evict_each_other](bugs/two_warms_evict_each_other.md) | Two `warm` requests that could not be met evicted each other without end |
 | [typo_in_hide_kills_the_agent](bugs/typo_in_hide_kills_the_agent.md) | A typing mistake in `hide` crashed every agent |
@@ -463,9 +499,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [uncached_version_hides_shared_damage](bugs/uncached_version_hides_shared_damage.md) | Damage did not reach every version, and a `warm` hid it |
 | [undumpable_helper_lets_stranger_pass](bugs/undumpable_helper_lets_stranger_pass.md) | An unreadable helper let a stranger pass for the server |
 | [unfinished_copy_of_an_engine_is_saved](bugs/unfinished_copy_of_an_engine_is_saved.md) | An unfinished copy was saved if its format was not one that `publish` reads |
+| [unfinished_download_in_an_image_is_saved](bugs/unfinished_download_in_an_image_is_saved.md) | An unfinished download was saved with no weights, once it was in an image or a bucket |
 | [unfinished_hub_download_is_saved](bugs/unfinished_hub_download_is_saved.md) | A folder that Hugging Face's downloader was still filling was saved |
 | [unfinished_rclone_copy_is_saved](bugs/unfinished_rclone_copy_is_saved.md) | A copy that rclone had not finished was saved |
+| [unfinished_snapshot_in_an_image_is_saved](bugs/unfinished_snapshot_in_an_image_is_saved.md) | An unfinished snapshot in an image or a bucket was saved with no weights |
 | [unit_cannot_read_the_boards_uuid](bugs/unit_cannot_read_the_boards_uuid.md) | Under the unit, a machine with bonded cards was refused after a reboot |
+| [unlabelled_node_loses_its_name](bugs/unlabelled_node_loses_its_name.md) | A second host could take the name of a Node that had enrolled under 0.5.0 |
 | [unread_replies_hold_memory](bugs/unread_replies_hold_memory.md) | Callers that did not read a long list filled a controller's memory |
 | [unrenamable_copy_is_deleted_unconfirmed](bugs/unrenamable_copy_is_deleted_unconfirmed.md) | A damaged copy whose folder could not be renamed was deleted |
 | [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
@@ -484,7 +523,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [verify_omits_a_bucket_that_failed](bugs/verify_omits_a_bucket_that_failed.md) | `verify` did not mention a bucket that failed, if it found damage elsewhere |
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
+| [wait_fails_on_a_past_crash_loop](bugs/wait_fails_on_a_past_crash_loop.md) | `scale --wait` failed with a crash loop that was over |
 | [wait_succeeds_for_another_release](bugs/wait_succeeds_for_another_release.md) | A deployment write's reply showed another writer's state |
 | [waiting_start_counts_as_under_way](bugs/waiting_start_counts_as_under_way.md) | A comparison in the gate controller's evictions was always true |
 | [well_origin_is_called_unavailable](bugs/well_origin_is_called_unavailable.md) | A start was told `origin_unavailable` during a long look at a well origin |
 | [withdrawn_join_token_works_again](bugs/withdrawn_join_token_works_again.md) | A withdrawn token came back after a slip, or outlived a failed read |
+| [wrapped_server_reads_a_rotated_secret](bugs/wrapped_server_reads_a_rotated_secret.md) | A server under a wrapper with its own mounts read a rotated secret |
