@@ -79,7 +79,6 @@ class Driver:
             except WeightlineError:
                 await self._try_to_call(volumes.Release(target))
                 raise
-            self.guards.add(owner, just_verified=True)
         self._progress.pinned(owner, call.spec.versions)
 
     async def unpublish(self, target: str) -> None:
@@ -213,6 +212,9 @@ class Driver:
             if not confirmed:
                 self._notes.remove(call.target)
                 binding.unbind(target)
+        if confirmed:
+            # Before any `await`, since the mount stays even if the kubelet's call is cancelled.
+            self.guards.add(call.owner, just_verified=True)
         return confirmed
 
     def _bind(self, call: volumes.Acquire, folder: str, agent: int) -> None:
