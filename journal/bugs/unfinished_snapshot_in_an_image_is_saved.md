@@ -14,6 +14,6 @@
 
 **Test.** The tests of traces above the folder in `tests/publish/test_copied_downloads.py`.
 
-**Cost.** Two more listings for each folder above a bucket's prefix.
+**Cost.** One more listing for each folder above a bucket's prefix.
 
 **Scripts.** `unfinished_snapshot_in_an_image_is_saved`

@@ -123,3 +123,31 @@ async def test_its_traces_are_seen_in_a_bucket(origin, bucket):  # noqa: F811
     bucket.objects.update(model(dict.fromkeys(BEGUN, b"1") | {PART: b"half"}))
     with pytest.raises(WeightlineError, match="download was interrupted"):
         await published(origin, "s3://b/models")
+
+
+async def test_a_note_that_cannot_be_read_is_not_needed_with_allow_incomplete(origin, bucket):  # noqa: F811
+    async def archived(request):
+        return refusal(403, "InvalidObjectState") if request.path.endswith(".metadata") else None
+
+    bucket.objects.update(model(finished("etag") | dict.fromkeys(BEGUN, b"1")))
+    bucket.fault = archived
+    with pytest.raises(WeightlineError, match=r"archive tier.*--allow-incomplete"):
+        await published(origin, "s3://b/models")
+    assert "model.safetensors" in await published(origin, "s3://b/models", allow_incomplete=True)
+
+
+async def test_a_part_that_may_be_left_over_is_named(origin, images):  # noqa: F811
+    with pytest.raises(WeightlineError, match=f"delete {PART}"):
+        await published(origin, images.of(model(finished("later") | {PART: b"half"})))
+
+
+async def test_the_notes_of_a_download_beside_the_prefix_are_not_read(origin, bucket):  # noqa: F811
+    asked = []
+
+    async def watch(request):
+        asked.append(request.path)
+
+    bucket.objects.update(model({"chat/config.json": b"{}", f"{NOTES}/data/rows.metadata": b"a e 1"}))
+    bucket.fault = watch
+    assert set(await published(origin, "s3://b/models/chat")) == {"config.json"}
+    assert asked and not [path for path in asked if path.endswith(".metadata")]

@@ -71,13 +71,14 @@ async def upload(
             _check_unmet_patterns(listed, files, selection)
             # A saved version is not inspected again: whatever it holds, it must stay possible to repair it.
             visible = {file.path for file in listed if not selection.hidden_at(file.path)}
+            seeks_traces = not (opened.local or allow_incomplete)
             await inspect(
                 opened,
                 files,
                 visible - {file.path for file in files},
                 allow_incomplete,
                 selection.awaits,
-                () if opened.local else await copied_downloads.unfinished(opened, listed, selection),
+                await copied_downloads.unfinished(opened, listed, selection) if seeks_traces else (),
             )
         if in_place:
             # Fails early on a source that has no links.

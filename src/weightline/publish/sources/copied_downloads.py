@@ -13,6 +13,7 @@ from weightline.publish.selection import Selection
 from weightline.publish.sources import hub_downloads
 from weightline.publish.sources.base import Source, SourceFile
 from weightline.publish.sources.hidden_parts import hidden_parts
+from weightline.records.reasons import Code, WeightlineError
 
 _OF_THE_HUB = re.compile(r"\.cache/huggingface/|models--")
 _UNREAD_NOTE = b"unknown unknown 0"
@@ -26,9 +27,14 @@ async def unfinished(
     """Paths and what they show, by the rules for a local folder."""
     files = [file for file in listed if not file.problem]
     notes = [file for file in files if hub_downloads.NOTE.search(file.path) and file.bytes <= _MAX_NOTE_BYTES]
-    contents = zip(notes, await source.read_whole(notes), strict=True)
+    try:
+        contents = zip(notes, await source.read_whole(notes), strict=True)
+    except WeightlineError as error:
+        if error.reason.code is not Code.BAD_SOURCE:
+            raise
+        return [(notes[0].path, f"and the downloader's other notes could not all be read ({error})")]
     paths = [file.path for file in files]
-    above = [*chain(*await in_parallel(source.list_outside, [*_traces_above(source.within)]))]
+    above = [*chain(*await in_parallel(source.list_outside, await _traces_above(source)))]
     outer = [path for path in above if hub_downloads.NOTE.search(path)]
     read = zip(outer, await in_parallel(source.read_outside, outer), strict=True)
     texts = {path: _UNREAD_NOTE if text is None else text for path, text in read}
@@ -41,12 +47,16 @@ async def unfinished(
     return [*gaps, *hidden_parts(paths, selection)]
 
 
-def _traces_above(within: str) -> Iterator[str]:
-    """The folders outside this one in which a download into it leaves its traces."""
-    for parent in PurePosixPath(within).parents:
-        yield from (str(parent / ".cache/huggingface" / name) for name in ("download", "trees"))
+async def _traces_above(source: Source) -> list[str]:
+    """The folders outside this one in which a download into it has left its traces."""
+    within, folders = PurePosixPath(source.within), list[PurePosixPath]()
+    for parent in within.parents:
+        notes = parent / ".cache/huggingface"
+        if await source.list_outside(str(notes / "download" / within.relative_to(parent))):
+            folders += notes / "download", notes / "trees"
         if parent.name == "snapshots" and (model := parent.parent).name.startswith("models--"):
-            yield from map(str, (model / "blobs", model / "trees", model.parent / ".locks" / model.name))
+            folders += model / "blobs", model / "trees", model.parent / ".locks" / model.name
+    return [*map(str, folders)]
 
 
 def _root_of(paths: Collection[str], texts: Mapping[str, bytes]) -> Path:

@@ -137,9 +137,12 @@ def _in_local_folder(
             if (folder / partial.parent.relative_to(notes)).is_relative_to(root):
                 yield str(partial), _UNFINISHED
         elif is_wanted(file := folder / name.relative_to(notes)) and not _is_superseded(partial, name):
+            advice = _IF_UNWANTED
+            if file.exists():
+                advice = f" (if it was downloaded in full since, delete {partial.relative_to(folder)})"
             yield (
                 str(file),
-                "is still being downloaded from the hub, or its download was interrupted" + _IF_UNWANTED,
+                f"is still being downloaded from the hub, or its download was interrupted{advice}",
             )
     for name in sorted(names):
         if is_wanted(file := folder / name.relative_to(notes)) and not (
