@@ -14,6 +14,9 @@ These are the earlier ones. Each ran on an idle host with 32 cores, in turn with
 | 65cf365 | The same p99, with every holder asked to vouch | 1.168, 1.129, 1.095 | 1.585, 1.159, 1.177 |
 | | Origin copies | 1.00 each | 2.08, 2.01, 2.01 |
 | 2d650d6 | `mixed-lab --seed 2 --days 1.4`, mean wait | 0.40, 0.44, 0.38 s | 0.44, 0.48, 0.42 s |
+| c88c417 | Standard burst, p99 over the floor | 1.115, 1.106, 1.110 | 1.333, 1.308, 1.559 |
+| | Origin copies | 1.00 each | 2.01, 2.01, 2.71 |
+| d52907b | A small warm start, median | 76, 86, 76 ms | 116, 130, 117 ms |
 
 The runs of 5e4a101 went on to `mixed-lab`, which gave no figure. Five passed the limit of four minutes that had been set,
 and the sixth showed [library_half_loaded](bugs/library_half_loaded.md). In the first burst beside 65cf365 the host took 8% of the processors' time,
