@@ -154,6 +154,27 @@ async def test_a_version_that_only_the_origin_remembers_is_checked_like_any_othe
     assert await fleet.departures.confirm(["m0"]) == ()
 
 
+async def test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that_others_have(origin, fleet):
+    old = await fleet.publish("old:1", w=WEIGHTS, c=b"its own")
+    await fleet.origin.bucket.put(purged_key("old:1"), b"")
+    origin.holding(b"its own").unlink()
+    shared = fleet.cache.version("m:1").manifest.files
+    fleet.cache.state.versions.clear()
+    fleet.add("m0", "old:1")
+    for hashes in (None, tuple(file.sha256 for file in old.manifest.files)):
+        sent = []
+        await fleet.holders.answer("m0", GivingUp(1, "old:1", hashes), sent.append)
+        assert sent == [Needed(1, shared), Vouched(1, None)]
+    assert await fleet.departures.confirm(["m0"]) == ()
+    origin.holding(WEIGHTS).unlink()
+    assert "the last copy of old:1" in (await fleet.refusal("m0")).message
+    fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
+    assert (await fleet.refusal("m0")).cause == "last_copy"
+    sent = []
+    await fleet.holders.answer("m0", GivingUp(1, "old:1", None), sent.append)
+    assert sent == [Vouched(1, None)]
+
+
 def test_a_copy_that_another_machine_vouches_for_is_evicted_while_the_origin_is_away(up):
     cluster = up(machines=2, disk_bytes=50_000_000)
     publish(cluster, "old:1", 30_000_000, warm=2)

@@ -165,17 +165,18 @@ class Departures:
                 f"{machine} has {name}, and the restored catalog is still reading which versions are saved"
             )
             return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
+        known = version and await self._holders.with_files(version)
         try:
-            version = version or await self._holders.only_at_origin(name)
+            if (version := known or await self._holders.only_at_origin(name)) is None:
+                return None
+            files = version.manifest.files
+            if version.purged:
+                files = await self._holders.needed_among(
+                    {file.sha256 for file in files}, ask_origin=not known
+                )
         except WeightlineError as error:
             message = f"{machine} has {name}, and only the origin can say whether that is saved: {error}"
             return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
-        if version is None:
-            return None
-        version = await self._holders.with_files(version)
-        files = version.manifest.files
-        if version.purged:
-            files = await self._holders.needed_among({file.sha256 for file in files})
         if not files:
             return None
         prover, patient = departure.prover, bool(version.origin_broken) or name in departure.unconfirmed

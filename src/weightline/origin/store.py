@@ -202,10 +202,10 @@ class Origin:
     async def claim_of(self, version: str) -> Claim | None:
         return await self._read_claim(layout.version_key(version))
 
-    async def live_claim_of(self, version: str) -> Claim | None:
-        """None only if the name was never saved here, or was purged. A listing must bear out the former."""
+    async def record_of(self, version: str) -> tuple[Claim, bool] | None:
+        """With whether it was purged. None only if a listing bears out that the name was never saved here."""
         if claim := await self.claim_of(version):
-            return None if await exists(self.bucket, layout.purged_key(version)) else claim
+            return claim, await exists(self.bucket, layout.purged_key(version))
         if (key := layout.version_key(version)) in await whole_sizes(self.bucket, layout.VERSIONS):
             message = f"cannot read the origin's record of {version}, at {key}"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)

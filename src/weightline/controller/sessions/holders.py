@@ -55,14 +55,16 @@ class Holders:
         version, holder = self._catalog.state.versions.get(asked.version), None
         # Just after a restore, a version that the mirror lacks may be saved all the same.
         if self._catalog.loaded and ((version and not version.purged) or not self._catalog.recovering):
+            is_unknown = version is None
             try:
                 version = await (self.with_files(version) if version else self.only_at_origin(asked.version))
+                own = {file.sha256 for file in version.manifest.files} if version else set()
+                hashes = own if asked.hashes is None else set(asked.hashes)
+                saved = version.manifest if version and not version.purged and hashes == own else None
+                ask_origin = is_unknown and version is not None
+                files = saved.files if saved else await self.needed_among(hashes, ask_origin)
             except WeightlineError:
                 return send(Vouched(asked.id, None))
-            own = {file.sha256 for file in version.manifest.files} if version else set()
-            hashes = own if asked.hashes is None else set(asked.hashes)
-            saved = version.manifest if version and not version.purged and hashes == own else None
-            files = saved.files if saved else await self.needed_among(hashes)
             others = len(self._candidates(asked.version, [machine], machine))
             send(Needed(asked.id, files, saved if asked.hashes is None else None, others))
             if version and files and hashes <= own:
@@ -73,8 +75,10 @@ class Holders:
 
     async def only_at_origin(self, name: str) -> Version | None:
         """A version that the catalog lacks may be a lost cluster's, whose backup is yet to be restored."""
-        claim = await self._origin.live_claim_of(name)
-        return Version(name, claim.manifest, claim.gpus, 0.0) if claim else None
+        if record := await self._origin.record_of(name):
+            claim, purged = record
+            return Version(name, claim.manifest, claim.gpus, 0.0, retired=purged, purged=purged)
+        return None
 
     async def with_files(self, version: Version) -> Version:
         """A purged version's manifest leaves the mirror with its last listed copy. Others may remain."""
@@ -84,9 +88,15 @@ class Holders:
             return replace(version, manifest=archived.manifest)
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
 
-    async def needed_among(self, hashes: Collection[str]) -> tuple[FileEntry, ...]:
-        """Those of these files that some version has which is not purged."""
+    async def needed_among(self, hashes: Collection[str], ask_origin: bool = False) -> tuple[FileEntry, ...]:
+        """Those of these files that some version has which is not purged.
+
+        With `ask_origin`, versions that only the origin remembers count too, and it raises if that is away.
+        """
         needed: dict[str, FileEntry] = {}
+        if ask_origin and hashes:
+            for manifest, _ in await self._origin.claims_beyond(set(self._catalog.state.versions)):
+                needed |= {file.sha256: file for file in manifest.files if file.sha256 in hashes}
         for version in list(self._catalog.state.versions.values()) if hashes else ():
             if not version.purged:
                 needed |= {file.sha256: file for file in version.manifest.files if file.sha256 in hashes}
