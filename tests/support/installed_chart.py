@@ -194,7 +194,12 @@ def _forwarding(address: tuple[str, int], to: tuple[str, int]) -> Iterator[None]
     def accept() -> None:
         with suppress(OSError):
             while True:
-                ends = listener.accept()[0], socket.create_connection(to)
+                caller = listener.accept()[0]
+                try:
+                    ends = caller, socket.create_connection(to)
+                except OSError:  # The API server may be restarting.
+                    caller.close()
+                    continue
                 for source, sink in (ends, ends[::-1]):
                     source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     threading.Thread(target=copy, args=(source, sink), daemon=True).start()
