@@ -9,6 +9,7 @@ from tests.policy.scheduler.test_restored_deployments import restored
 from tests.support.scheduling import Fleet
 from weightline.controller.api.deployments import _refuse_if_unknowable
 from weightline.records import commands
+from weightline.records.machines import Enrolment
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Holding, Phase
 from weightline.records.starts import StartSpec
@@ -64,3 +65,12 @@ def test_the_refusal_ends_even_if_no_leader_ends_it(monkeypatch):
         _refuse_if_unknowable(api, "chat")
     fleet.now += 60
     _refuse_if_unknowable(api, "chat")
+
+
+def test_a_machine_that_enrolled_after_a_lost_clusters_backup_may_have_the_replicas():
+    state = Fleet(1).catalog
+    state.apply(later := Enrolment("later", None, lost_key="key"))
+    with pytest.raises(WeightlineError, match="such as later"):
+        _refuse_if_unknowable(SimpleNamespace(state=state), "made since the backup")
+    state.apply(replace(later, revoked=("key",)))
+    _refuse_if_unknowable(SimpleNamespace(state=state), "made since the backup")

@@ -20,6 +20,8 @@ CRASH_LOOP = "crash_loop"
 """The cause while they end, time after time, soon after they have begun to serve."""
 ON_TRIAL = "on_trial"
 """The cause while a rollback may yet be taken back, since machines may be at fault."""
+UNKNOWN_AT_MOST_S = 30.0
+"""After a restore. The leader waits for reports for half as long, but one of 0.5.0 never says that it has."""
 
 
 class RollLimits(Data):
@@ -136,6 +138,10 @@ class Deployment(Data, tag="deployment"):
     def has_arrived(self) -> bool:
         """Whether no roll is left to finish. Until then a rollback would go to the release before."""
         return not self.needs_operator and (self.last_good in (None, self.spec) or not self.replicas)
+
+    def is_unknown(self, now: float) -> bool:
+        """Whether the replicas on record may still be a backup's."""
+        return bool(self.unknown_since) and abs(now - self.unknown_since) < UNKNOWN_AT_MOST_S
 
     @property
     def as_shown(self) -> "Deployment":

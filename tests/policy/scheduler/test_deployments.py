@@ -143,8 +143,11 @@ def test_replicas_of_a_deployment_that_the_backup_lacks_serve_until_it_is_made_a
         adopt(fleet, machine, "a:1")
     fleet.submit(commands.SetDuty(("m2",), Duty.DRAINING))
     fleet.run(30)
+    assert len(fleet.running()) == 3
     fleet.scale("a:1", 2)
-    fleet.run(5)
+    fleet.run(4)
+    assert not fleet.ended
+    fleet.run(2)
     assert (set(fleet.catalog.starts), set(fleet.ended)) == ({"s-m0", "s-m1"}, {"s-m2"})
 
 

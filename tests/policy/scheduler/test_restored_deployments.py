@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from tests.policy.scheduler.test_small_deployments import chat, crash, deployed
 from tests.support.scheduling import Fleet
 from weightline.records import commands
+from weightline.records.machines import Enrolment
 from weightline.records.reports import Holding, Phase
-from weightline.records.starts import StartSpec
+from weightline.records.starts import StartSpec, State
 
 
 def restored() -> tuple[Fleet, str]:
@@ -45,4 +46,52 @@ def test_a_lost_replica_is_replaced_once_all_have_reported_or_been_waited_for(re
     if returns:
         fleet.restore(late)
     fleet.run(within_s)
+    assert len(fleet.running("a:1")) == 1
+
+
+def adopt_todays_replica(fleet: Fleet, late: str) -> None:
+    held = Holding("s-today", 1, StartSpec("a:2", 1), (0,), Phase.READY, deployment="chat")
+    fleet.restore(late)
+    fleet.report(late, held)
+    fleet.submit(commands.AdoptServers(late, (held,)))
+
+
+@pytest.mark.parametrize("version", ["a:1", "a:2"])
+def test_setting_it_does_not_end_the_wait_for_reports(version):
+    fleet, late = restored()
+    fleet.scale(version, 1)
+    fleet.run(5)
+    assert chat(fleet).unknown_since and not fleet.catalog.starts
+    adopt_todays_replica(fleet, late)
+    fleet.run(0.25)
+    assert fleet.catalog.starts["s-today"].state is State.RUNNING
+    assert not chat(fleet).unknown_since
+
+
+def test_a_ready_server_that_is_adopted_late_is_not_stopped_as_one_that_loads():
+    fleet, late = restored()
+    fleet.scale("a:1", 1, max_surge=0)
+    fleet.run(20)
+    adopt_todays_replica(fleet, late)
+    start = fleet.catalog.starts["s-today"]
+    assert start.running_at and (start.state is State.RUNNING or start.stop_at)
+
+
+@pytest.mark.parametrize(
+    ("enrolment", "is_awaited"),
+    [
+        (Enrolment("new", "key"), True),
+        (Enrolment("new", None), True),
+        (Enrolment("new", None, ("first",), lost_key="second"), True),
+        (Enrolment("new", None, ("key",)), False),
+    ],
+)
+def test_a_machine_that_enrolled_since_the_backup_is_awaited_unless_forgotten(enrolment, is_awaited):
+    fleet, late = restored()
+    fleet.catalog.apply(enrolment)
+    fleet.fail_over()
+    fleet.restore(late)
+    fleet.run(5)
+    assert bool(fleet.catalog.starts) != is_awaited
+    fleet.run(12)
     assert len(fleet.running("a:1")) == 1

@@ -1,5 +1,6 @@
 """Turns catalog records and the machines' latest reports into what clients see."""
 
+import time
 from collections import Counter
 from collections.abc import Iterator
 
@@ -163,6 +164,7 @@ class Renderer:
         serving = list(filter(self.is_serving, starts))
         as_specified = [start for start in serving if start.spec == spec]
         pending = sum(not self._is_out_of_reach(deployment, start) for start in starts)
+        has_arrived = deployment.has_arrived and not deployment.is_unknown(time.time())
         return views.DeploymentView(
             name=deployment.name,
             version=spec.version,
@@ -180,7 +182,7 @@ class Renderer:
             reason=deployment.reason,
             updated_at=deployment.updated_at,
             serving=len(serving),
-            settled=len(as_specified) == pending == deployment.replicas and deployment.has_arrived,
+            settled=len(as_specified) == pending == deployment.replicas and has_arrived,
             etag=deployment.etag,
             with_versions=spec.with_versions,
         )

@@ -101,6 +101,8 @@ class Lifecycle:
                     owner=held.owner,
                 )
             )
+            # Its deployment's next pass would stop a replica that seems to load with no drain.
+            self._follow_placed(machine, cache.state.starts[held.start_id], held)
             if held.deployment and was_deleted(cache, held.deployment):
                 self._starts.stop(cache.state.starts[held.start_id])
             elif held.deployment:

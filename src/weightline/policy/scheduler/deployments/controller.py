@@ -14,7 +14,7 @@ from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, RollLimits
-from weightline.records.machines import Machine
+from weightline.records.machines import Enrolment, Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Holding, Phase
 from weightline.records.starts import LEFTOVER_CAUSES, Start, StartSpec, State
@@ -127,13 +127,20 @@ class Deployments:
         if cache.working_s - self._led_since_s >= REPLACE_AFTER_S:
             return ()
         deployments = filter(None, map(state.deployments.get, names))
-        restored = {each.name for each in deployments if each.restored and each.unknown_since}
+        restored = {each.name for each in deployments if each.unknown_since}
+        if restored and any(map(self._is_yet_to_register, state.enrolments.values())):
+            return restored
         unadopted: list[str | None] = []
         for machine in (each for each in state.machines.values() if not each.dead) if restored else ():
             if (report := cache.report_of(machine)) is None:
                 return restored
             unadopted += (held.deployment for held in report.holdings if self._is_unrecorded(held))
         return restored.intersection(unadopted)
+
+    def _is_yet_to_register(self, enrolment: Enrolment) -> bool:
+        """As is a machine that enrolled after the backup."""
+        is_forgotten = enrolment.revoked and not (enrolment.credential or enrolment.is_locked_out)
+        return enrolment.name not in self._cache.state.machines and not is_forgotten
 
     def _is_unrecorded(self, held: Holding) -> bool:
         if (start := self._cache.state.starts.get(held.start_id)) is None:
@@ -171,6 +178,8 @@ class Deployments:
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
         deployment = desired.updated(cache, name, spec, replicas, limits)
         cache.write(deployment)
+        if deployment.unknown_since:
+            return  # A replica that the backup shows as loading may be serving by now.
         if known and known.spec != spec and not self._context.planner.could_ever_place(spec):
             cache.write(deployment := self._stop_unready(deployment))
             if rollout := self._rollouts.get(name):

@@ -42,6 +42,7 @@ def updated(
         fresh = Deployment(name, spec, replicas, limits, cache.now)
         if known is None:
             return fresh
+        fresh = replace(fresh, unknown_since=known.unknown_since)
         standing = min(replicas, _standing(cache, known))
         good = _good_release(cache, known)
         previous = None if known.previous in (good, spec) else known.previous
