@@ -1,5 +1,6 @@
 """Disks that are slow, shared or without direct reads, and the instant of a commit."""
 
+import errno
 import mmap
 import os
 import time
@@ -87,3 +88,21 @@ def test_what_others_add_is_measured_by_its_blocks_and_counts_at_once(tmp_path):
         scene.agent.tell(events.ForeignFilesMeasured(size))
         scene.settle()
         assert scene.inventory == kept
+
+
+def test_a_linked_file_keeps_its_bytes_if_there_is_no_room_to_copy_it(tmp_path, monkeypatch):
+    (path := tmp_path / "w").write_bytes(content := os.urandom(MIB))
+    os.link(path, tmp_path / "other")
+
+    def fill_the_disk(*_) -> int:
+        # This is also what a kill during the copy would leave.
+        assert path.read_bytes() == content
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+        patch.setattr(os, "sendfile", fill_the_disk)
+        files.own_file(str(path), MIB, before_copying=lambda: None)
+    assert sorted(os.listdir(tmp_path)) == ["other", "w"] and path.read_bytes() == content
+    files.own_file(str(path), MIB, before_copying=lambda: None)
+    assert sorted(os.listdir(tmp_path)) == ["other", "w"] and path.read_bytes() == content
+    assert path.stat().st_nlink == 1

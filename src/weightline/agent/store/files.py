@@ -132,18 +132,33 @@ def own_file(path: str, most_bytes: int, before_copying: Callable[[], None]) -> 
     status = status_of(path)
     if status and status.st_nlink > 1:
         before_copying()
-        with open_file(path) as shared:
-            os.unlink(path)
-            # Or a loss of power could bring the link back after the file's space has been reused.
-            sync(os.path.dirname(path))
-            with open_file(path, os.O_RDWR | os.O_CREAT) as own:
-                copy_bytes(shared, own, most_bytes)
+        _replace_with_copy(path, most_bytes)
     elif status is None:
         open_file(path, os.O_RDWR | os.O_CREAT).close()
     else:
         os.chmod(path, stat.S_IMODE(status.st_mode) | stat.S_IRUSR | stat.S_IWUSR)
         if status.st_size > most_bytes:
             os.truncate(path, most_bytes)
+
+
+def _replace_with_copy(path: str, most_bytes: int) -> None:
+    """The link stays until the copy is on the disk, since the other links may be evicted at any time.
+
+    What a kill leaves of the copy is pruned by the next try.
+    """
+    folder = os.path.dirname(path)
+    unfinished = f"{folder}/.{os.urandom(8).hex()}"
+    try:
+        with open_file(path) as shared, open_file(unfinished, os.O_RDWR | os.O_CREAT | os.O_EXCL) as own:
+            copy_bytes(shared, own, most_bytes)
+            os.fsync(own.fileno())
+        os.rename(unfinished, path)
+    except OSError:
+        with suppress(OSError):
+            os.unlink(unfinished)
+        raise
+    # Or a loss of power could bring the link back after the file's space has been reused.
+    sync(folder)
 
 
 def copy_bytes(source: BinaryIO, target: BinaryIO, size: int, go_on: Callable[[int], bool] = bool) -> None:
