@@ -98,6 +98,26 @@ async def test_a_word_that_has_waited_for_a_paused_agent_does_not_count(agent, m
     assert await agent.first(is_answer) == expected
 
 
+async def test_no_news_follows_the_answer_of_an_agent_that_was_paused(agent, monkeypatch):
+    clock, heard = [0.0], []
+    monkeypatch.setattr(confirming, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+
+    async def report_at_every_turn(self, version, *_):
+        while True:
+            self._emit(Confirming(version))
+            await asyncio.sleep(0)
+
+    monkeypatch.setattr(confirming.Confirmations, "_ask_origin", report_at_every_turn)
+    await agent.first(bool)
+    monkeypatch.setattr(agent.confirmations, "_emit", heard.append)
+    clock[0] += 40
+    async with asyncio.timeout(20):
+        while not any(map(is_answer, heard)):
+            await asyncio.sleep(0.01)
+    await asyncio.sleep(0.01)
+    assert heard[-1] == LookedElsewhere("m:1", called_off=True)
+
+
 @pytest.mark.xfail(
     strict=True, reason="purged_copy_stays_without_a_controller: it may have another's last file"
 )

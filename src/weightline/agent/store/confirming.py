@@ -91,6 +91,9 @@ class Confirmations:
             looking.cancel()
             del self._looking[order.version]
         is_void = was_paused or looking.cancelled()
+        if not looking.done():
+            # Its own tasks may report until it has cancelled them, and no news may follow the answer.
+            await asyncio.wait([looking])
         self._emit(LookedElsewhere(order.version, called_off=True) if is_void else looking.result())
 
     def call_off(self, version: str) -> None:
