@@ -95,6 +95,22 @@ def test_a_deep_or_private_folder_of_others_fails_no_survey(home, user):
     assert as_user(user, home, work)
 
 
+@pytest.mark.parametrize("top", ["copies", "staging"])
+@pytest.mark.parametrize("mode", [0, 0o444])
+def test_a_private_folder_inside_a_copy_fails_no_survey(home, top, mode):
+    def work() -> bool:
+        disk = Disk(Directory(str(home / "store")))
+        (stray := home / f"store/{top}/m@1/__pycache__").mkdir(parents=True)
+        (stray / "modeling.pyc").touch()
+        (stray.parent / "w").touch()
+        stray.chmod(mode)
+        found = disk.survey(1)
+        stray.chmod(0o755)
+        return f"{top}/m@1/__pycache__" in found.folders and f"{top}/m@1/w" in found.files
+
+    assert as_user(NOBODY, home, work)
+
+
 @needs_root
 def test_a_removal_stops_at_a_folder_that_is_mounted_inside(home):
     for name in ("doomed/point", "theirs"):

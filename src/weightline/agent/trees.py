@@ -8,17 +8,19 @@ from contextlib import suppress
 from typing import TypeVar
 
 T = TypeVar("T")
+Excuse = Callable[[str, OSError], bool]
+"""Is given a path and its error. The path ends in a slash if a folder could not be listed."""
 
 DEEPEST_BYTES = 2048
 """Far below a root, paths get too long for the kernel. No path in a version comes near this."""
 
 
 def walk(
-    root: str, excused: Callable[[str], bool] = lambda _: False, skip: Collection[str] = ()
+    root: str, excused: Excuse = lambda *_: False, skip: Collection[str] = ()
 ) -> Iterator[tuple[str, os.stat_result]]:
     """Yields every path below the root, parents first, but does not enter a folder that `is_too_deep`.
 
-    It passes over an error only at a path that is `excused`, and leaves out the paths in `skip`.
+    It passes over an error only if it is `excused`, and leaves out the paths in `skip`.
     """
     folders = [""]
     while folders:
@@ -84,10 +86,10 @@ def _mount_id(folder: str) -> str:
         os.close(descriptor)
 
 
-def _attempt(call: Callable[[str], T], root: str, path: str, excused: Callable[[str], bool]) -> T | None:
+def _attempt(call: Callable[[str], T], root: str, path: str, excused: Excuse) -> T | None:
     try:
         return call(f"{root}/{path}")
-    except OSError:
-        if not excused(path):
+    except OSError as error:
+        if not excused(path, error):
             raise
         return None

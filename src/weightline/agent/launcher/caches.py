@@ -120,7 +120,7 @@ def _fill(folder: Path, contents: Path) -> None:
 def _disk_bytes(folder: Path) -> float:
     """Infinite if a server has put a part of it out of sight, so that it goes as soon as it is idle."""
     total = 0
-    for path, status in chain([("", folder.lstat())], trees.walk(str(folder), excused=lambda _: True)):
+    for path, status in chain([("", folder.lstat())], trees.walk(str(folder), excused=lambda *_: True)):
         is_own_folder = stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid()
         if is_own_folder and (trees.is_too_deep(path) or not os.access(folder / path, os.R_OK | os.X_OK)):
             return inf

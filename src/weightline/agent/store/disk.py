@@ -75,7 +75,7 @@ class Disk:
         self.directory.claim()
         stamps, folders, manifests = {}, [], []
         # What others keep here may be private, or vanish meanwhile. That fails no survey.
-        for path, status in trees.walk(str(self.root), _is_foreign, _UNCOUNTED):
+        for path, status in trees.walk(str(self.root), _is_excused, _UNCOUNTED):
             if stat.S_ISDIR(status.st_mode):
                 folders.append(path)
                 continue
@@ -88,7 +88,7 @@ class Disk:
 
     def foreign_bytes(self) -> int:
         """What others keep here, counted as a survey counts it."""
-        found = trees.walk(str(self.root), lambda _: True, (*_UNCOUNTED, *layout.STORE_FOLDERS))
+        found = trees.walk(str(self.root), lambda *_: True, (*_UNCOUNTED, *layout.STORE_FOLDERS))
         return sum({s.st_ino: _foreign_bytes(s) for _, s in found if not stat.S_ISDIR(s.st_mode)}.values())
 
     def stamps(self, paths: Iterable[str]) -> Stamps:
@@ -190,6 +190,11 @@ class Disk:
 def _foreign_bytes(status: os.stat_result) -> int:
     """A sparse file takes less than its size."""
     return min(status.st_size, 512 * status.st_blocks)
+
+
+def _is_excused(path: str, error: OSError) -> bool:
+    """A private folder inside a copy is the trouble of that copy alone."""
+    return _is_foreign(path) or (isinstance(error, PermissionError) and path.count("/") > 2)
 
 
 def _is_foreign(path: str) -> bool:

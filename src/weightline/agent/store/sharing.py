@@ -62,7 +62,7 @@ class SharedCap:
 
 
 def _bytes_under(folder: Path) -> int:
-    found = (status for _, status in trees.walk(str(folder), excused=lambda _: True))
+    found = (status for _, status in trees.walk(str(folder), excused=lambda *_: True))
     return sum(
         {each.st_ino: 512 * each.st_blocks for each in found if not stat.S_ISDIR(each.st_mode)}.values()
     )
