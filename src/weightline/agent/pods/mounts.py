@@ -46,6 +46,16 @@ def strays(shown: Mapping[str, tuple[int, int]], folders: Mapping[str, Iterable[
     return found
 
 
+def is_missing(folder: str, shown: tuple[int, int]) -> bool:
+    """Whether a mounted copy has gone from its store, as opposed to the store from its path."""
+    with suppress(OSError):
+        try:
+            os.stat(folder)
+        except (FileNotFoundError, NotADirectoryError):
+            return os.stat(os.path.dirname(folder)).st_dev == shown[0]
+    return False
+
+
 def identity(folder: str) -> tuple[int, int]:
     status = os.stat(folder)
     return status.st_dev, status.st_ino

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from weightline.agent.pods import pin_files
-from weightline.agent.pods.mounts import mounted_versions, strays
+from weightline.agent.pods.mounts import is_missing, mounted_versions, strays
 from weightline.common.threads import in_thread
 from weightline.policy.agent import AgentState, actions, events, layout
 from weightline.protocol import leases, volumes
@@ -52,6 +52,8 @@ class PodService:
         self._latest: dict[str, actions.SavePodPin] = {}
         """By UID, until it is on the disk."""
         self._leases = leases.Duplicates()
+        self._search: asyncio.Task[None] | None = None
+        """For mounts whose folders were deleted."""
 
     async def boot(self) -> None:
         """Tells the state machine of the pins and mounts that are there, before it looks at the store."""
@@ -149,14 +151,29 @@ class PodService:
         return volumes.send(writer, volumes.Done())
 
     async def _compare(self, shown: volumes.Shown) -> None:
-        """Tells the state machine of the mounts that are not of the store's copies."""
-        folders = {
-            target: tuple(map(self._state.model_dir, pod.spec.versions))
-            for pod in self._state.holdings.pods.granted()
-            for target in pod.targets & shown.keys()
-        }
-        for target in await in_thread("disk", strays, shown, folders) if folders else ():
+        """Tells the state machine of the mounts that are not of the store's copies, or whose copies went."""
+        pods = self._state.holdings.pods.granted()
+        versions = {target: pod.spec.versions for pod in pods for target in pod.targets & shown.keys()}
+        if not versions:
+            return
+        folder_of = self._state.model_dir
+
+        def look() -> tuple[list[str], list[tuple[str, str]]]:
+            folders = {target: tuple(map(folder_of, each)) for target, each in versions.items()}
+            gone = [(t, v) for t in versions for v in versions[t] if is_missing(folder_of(v), shown[t])]
+            return strays(shown, folders), gone
+
+        strayed, missing = await in_thread("disk", look)
+        for target in strayed:
             self._emit(events.MountStrayed(target))
+        for version in sorted({version for _, version in missing}):
+            self._emit(events.CopyMissed(version))
+        doubted = frozenset([*strayed, *(target for target, _ in missing)])
+        if doubted and (self._search is None or self._search.done()):
+            self._search = self._tasks.create_task(self._search_deleted(doubted))
+
+    async def _search_deleted(self, targets: frozenset[str]) -> None:
+        self._emit(events.MountsDeleted(targets, await self._find_mounts(deleted=True)))
 
     async def _ask(self, call: volumes.Acquire, report: Callable[[], None]) -> Reason | None:
         asked = events.VolumeAsked(call.target, call.owner, call.spec, call.direct_io)

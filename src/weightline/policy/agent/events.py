@@ -322,6 +322,19 @@ class MountStrayed(Data):
     target: str
 
 
+class CopyMissed(Data):
+    """The folder of a copy that a Pod has mounted was not in the store a moment ago."""
+
+    version: str
+
+
+class MountsDeleted(Data):
+    """These targets show none of the store's folders, and those of these versions were deleted in use."""
+
+    targets: frozenset[str]
+    versions: frozenset[str]
+
+
 class VolumeReleased(Data):
     """The kubelet has unmounted one of a Pod's volumes. A container may still have it."""
 
@@ -345,6 +358,7 @@ PodEvent = (
     | VolumeMounted
     | ContainerStarting
     | MountStrayed
+    | MountsDeleted
     | VolumeReleased
     | MountsScanned
     | ClaimRefused
@@ -373,6 +387,7 @@ Event = (
     | CapChanged
     | ForeignFilesMeasured
     | DamageSuspected
+    | CopyMissed
     | Confirming
     | LookedElsewhere
     | VouchAsked

@@ -228,6 +228,8 @@ class AgentState:
                 self.store.usage.count_foreign(event.bytes)
             case events.DamageSuspected():
                 self.verifier.suspect(event.digest)
+            case events.CopyMissed():
+                self.verifier.look_for(event.version, now)
             case events.LookedElsewhere() | events.Confirming():
                 self.store.looked_elsewhere(event, now)
             case events.LaunchPrepared():

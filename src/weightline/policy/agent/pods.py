@@ -58,7 +58,7 @@ class Pod:
     granted: Hold | None = None
     has_mount: bool = False
     deleted: frozenset[str] = frozenset()
-    """The versions whose mounts were empty when this agent started."""
+    """The versions whose folders were deleted from under its mounts."""
     setback: Reason | None = None
     """Why its last claim or start failed."""
     claimed_at: float = -inf
@@ -127,6 +127,10 @@ class Pods:
                     if pod.granted and not pod.granted.damage:
                         pod.granted.damage = _DAMAGE
                         self._save(pod)
+            case events.MountsDeleted():
+                for pod in self.granted():
+                    if pod.targets & event.targets:
+                        pod.deleted |= event.versions.intersection(pod.spec.versions)
             case events.VolumeReleased():
                 for pod in self._with_target(event.target):
                     self._release(pod, {event.target})

@@ -161,6 +161,12 @@ class Verifier:
                 for version in [v for v, running in self._confirming.items() if file in running.files]:
                     self._actions_due.add(CancelInspection(self._confirming.pop(version).order.job))
 
+    def look_for(self, version: str, now: float) -> None:
+        """Reads a copy whose folder seems to have gone, which withdraws it if that is so."""
+        copy, key = self._store.listed(version), (version, _BESIDE_STARTS)
+        if copy and self._store.condition is Condition.SOUND and key not in self._running:
+            self._running[key] = self._order([copy], copy.files.values(), now, from_disk=True)
+
     def verify(self, asked: VerifyAsked) -> None:
         if self._store.condition is not Condition.SOUND:
             self._actions_due.add(AnswerVerify(asked.question, (), (), _TAKING_STOCK))
