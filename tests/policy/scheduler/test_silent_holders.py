@@ -3,7 +3,9 @@
 import pytest
 
 from tests.support.scheduling import Fleet, holding
-from weightline.records.commands import RegisterAgent
+from weightline.policy.scheduler.waiting import MAX_REJECTIONS
+from weightline.records.commands import RegisterAgent, SetDuty
+from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Presence
 from weightline.records.starts import Start, State
@@ -64,3 +66,29 @@ def test_it_goes_on_waiting_until_a_restarted_holder_has_listed_its_disk():
     fleet.restore(holder)
     fleet.run(5)
     assert fleet.latest(start).state is State.RUNNING
+
+
+def sent_beside_a_cordoned_holder() -> tuple[Fleet, Start]:
+    fleet = Fleet(2)
+    fleet.publish("a:1")
+    (first,) = fleet.start("a:1")
+    fleet.run(2)
+    assert first.machine
+    fleet.submit(SetDuty((first.machine,), Duty.CORDONED))
+    fleet.stuck = set(fleet.catalog.machines) - {first.machine}
+    (start,) = fleet.start("a:1")
+    return fleet, start
+
+
+def test_the_only_machine_with_room_tries_again_if_it_gave_up_just_as_the_holder_returned():
+    fleet, start = sent_beside_a_cordoned_holder()
+    start = run_without_origin(fleet, start, 1)
+    assert (start.state, start.attempt) == (State.QUEUED, 2)
+    fleet.stuck.clear()
+    fleet.run(5)
+    assert fleet.latest(start).state is State.RUNNING
+
+
+def test_it_does_not_try_for_ever_if_the_holder_never_feeds_it():
+    start = run_without_origin(*sent_beside_a_cordoned_holder(), 20)
+    assert (start.state, start.attempt) == (State.FAILED, MAX_REJECTIONS)

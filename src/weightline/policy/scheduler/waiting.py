@@ -27,7 +27,9 @@ class _Wait:
     advanced_s: float
     attempted_s: float
     mark: list[tuple[Phase, int]] | None = None
-    rejected_by: list[str] = field(default_factory=list)
+    rejections: int = 0
+    rejected_by: dict[str, Code] = field(default_factory=dict)
+    """The machines to avoid, and what each answered."""
 
 
 class Waiting:
@@ -49,7 +51,7 @@ class Waiting:
             wait.advanced_s = self._cache.working_s
 
     def rejected_by(self, start: Start) -> list[str]:
-        return self._queued[start.name].rejected_by
+        return list(self._queued[start.name].rejected_by)
 
     def rejected(self, start: Start, machine: str, reason: Reason) -> None:
         wait = self._queued[start.name]
@@ -62,14 +64,34 @@ class Waiting:
         if origin_changed and (silence := self._silent_holder(start)):
             self._starts.unassign(start, silence)
             return
-        wait.rejected_by.append(machine)
-        spot = self._starts.find_spot(start.spec, wait.rejected_by, start.deployment)
+        wait.rejections += 1
+        wait.rejected_by[machine] = reason.code
+        spot = self._starts.find_spot(start.spec, self.rejected_by(start), start.deployment)
+        exhausted = wait.rejections >= MAX_REJECTIONS
+        if isinstance(spot, Reason) and not exhausted and self._forgive_unfed(start, wait):
+            # It gives its GPUs back first, since it may need those very ones.
+            self._starts.unassign(start, reason)
+            unassigned = self._cache.state.starts[start.name]
+            self._move(unassigned, f"{machine} answered {reason.code}", give_up_machine=True)
+            return
         is_held = all(self._cache.state.holders[version] for version in start.spec.versions)
         hopeless = isinstance(spot, Assignment) and origin_changed and spot.fetch and not is_held
-        if isinstance(spot, Reason) or hopeless or len(wait.rejected_by) >= MAX_REJECTIONS:
+        if isinstance(spot, Reason) or hopeless or exhausted:
             self._cache.end(start, State.FAILED, reason)
         else:
             self._starts.attempt(start, spot, f"{machine} answered {reason.code}")
+
+    def _forgive_unfed(self, start: Start, wait: _Wait) -> bool:
+        """Lets machines that found no source try again if there is a holder, which may have been away."""
+        state = self._cache.state
+        known = [name for name in start.spec.versions if name in state.versions]
+        lost = [name for name in known if state.versions[name].origin_broken]
+        unfed = [machine for machine, code in wait.rejected_by.items() if code is Code.ORIGIN_CHANGED]
+        if not (unfed and all(map(state.live_holders, lost or known))):
+            return False
+        for machine in unfed:
+            del wait.rejected_by[machine]
+        return True
 
     def _silent_holder(self, start: Start) -> Reason | None:
         """Says so if the origin has lost a version, and all its holders are away. They may yet return."""
@@ -138,7 +160,7 @@ class Waiting:
             self._move(start, f"{start.machine} made no progress", give_up_machine=False)
 
     def _move(self, start: Start, cause: str, give_up_machine: bool) -> None:
-        avoid = self._queued[start.name].rejected_by + ([start.machine] if start.machine else [])
+        avoid = self.rejected_by(start) + ([start.machine] if start.machine else [])
         spot = self._starts.find_spot(start.spec, avoid, start.deployment)
         if isinstance(spot, Assignment):
             self._starts.attempt(start, spot, cause)
