@@ -7,24 +7,25 @@ import pytest
 from msgspec.structs import replace
 
 from weightline.client.calls import Client
-from weightline.records.deployments import CRASH_LOOP
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.views import DeploymentView
 
 LOOP = Reason(Code.SERVER_EXITED, "its servers keep ending soon after they are ready", CRASH_LOOP)
 ASKED = DeploymentView("chat", "a:1", 3, 1, None, {}, {}, None, 0, 5.0, {}, 2, False, LOOP, 100.0, etag="e")
+FAILING = replace(ASKED, reason=Reason(Code.SERVER_EXITED, "its replicas keep failing", KEEPS_FAILING))
 
 
-def wait(*last_failure_at: float) -> DeploymentView:
+def wait(*last_failure_at: float, asked: DeploymentView = ASKED) -> DeploymentView:
     """The deployment settles once it has been seen with each of these as its latest failure."""
-    views = iter([ASKED] * len(last_failure_at) + [replace(ASKED, settled=True)])
+    views = iter([asked] * len(last_failure_at) + [replace(asked, settled=True)])
     times = iter(last_failure_at)
 
     def starts(**_: object) -> Iterator[SimpleNamespace]:
         yield SimpleNamespace(ended_at=next(times))
 
     client = SimpleNamespace(get_deployment=lambda _: next(views), starts=starts)
-    return Client.wait_for_deployment(client, ASKED)
+    return Client.wait_for_deployment(client, asked)
 
 
 def test_a_crash_loop_from_before_the_change_does_not_fail_the_wait():
@@ -34,3 +35,16 @@ def test_a_crash_loop_from_before_the_change_does_not_fail_the_wait():
 def test_a_failure_since_the_change_does():
     with pytest.raises(WeightlineError, match="keep ending"):
         wait(40, 101)
+
+
+def test_a_crash_loop_since_the_last_change_but_before_the_wait_does_not():
+    assert wait(150, 150).settled
+
+
+def test_replicas_that_kept_failing_before_the_wait_do_not():
+    assert wait(40, 40, asked=FAILING).settled
+
+
+def test_replicas_that_go_on_failing_do():
+    with pytest.raises(WeightlineError, match="keep failing"):
+        wait(40, 101, asked=FAILING)

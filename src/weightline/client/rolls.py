@@ -23,9 +23,10 @@ def wait_until_settled(
 ) -> DeploymentView:
     """Somebody else may change the count meanwhile, as an autoscaler does, and the wait goes on.
 
-    A crash loop shows for ten minutes after its last failure, so it counts only with one since the change.
+    A reason that tells of failures outlasts them, so it counts only once a replica fails during the wait.
     """
     latest, has_failed = asked, False
+    past_failure_at: float | None = None
     began = read_at = time.monotonic()
     while True:
         if not latest.etag:
@@ -36,7 +37,7 @@ def wait_until_settled(
             raise WeightlineError(Code.CONFLICT, message)
         if latest.settled:
             return latest
-        if latest.reason and (latest.halted or has_failed or latest.reason.cause == KEEPS_FAILING):
+        if latest.reason and (latest.halted or has_failed):
             raise WeightlineError.of(latest.reason)
         on_poll(latest)
         if timeout_s is not None and time.monotonic() - began >= timeout_s:
@@ -46,8 +47,10 @@ def wait_until_settled(
         time.sleep(POLL_S)
         try:
             now = read(asked.name)
-            loops = not now.settled and now.reason is not None and now.reason.cause == CRASH_LOOP
-            has_failed = loops and (failed_at(asked.name) or 0) >= asked.updated_at
+            if not now.settled and past_failure_at is None:
+                past_failure_at = failed_at(asked.name) or 0.0
+            elif not now.settled and now.reason and now.reason.cause in (CRASH_LOOP, KEEPS_FAILING):
+                has_failed = (failed_at(asked.name) or 0.0) > (past_failure_at or 0.0)
             latest, read_at = now, time.monotonic()
         except WeightlineError as error:
             passing = error.reason.code in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
