@@ -1,7 +1,7 @@
 """Judges a release by how its replicas fail: when to pause, when to say so, and when to roll back."""
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -46,9 +46,16 @@ def _pause_s(rounds: int) -> float:
     return min(MAX_PAUSE_S, 0.5 * 2.0 ** min(rounds, 10))
 
 
-def suspects(deployment: Deployment) -> list[str]:
-    """Machines to try last, so that it shows whether the fault is theirs or the release's."""
-    return [*deployment.unsound, *(machine for machine, count in deployment.failed_on.items() if count > 1)]
+def suspects(deployment: Deployment) -> Iterator[list[str]]:
+    """Machines to try last, so that it shows whether the fault is theirs or the release's.
+
+    Each list is for when the one before leaves no room, and lets in those with the fewest failures.
+    """
+    failed_on = deployment.failed_on
+    for allowed in sorted({1, *failed_on.values()}):
+        worse = [machine for machine, count in failed_on.items() if count > allowed]
+        if worse or (allowed == 1 and deployment.unsound):
+            yield [*deployment.unsound, *worse]
 
 
 class Failures:

@@ -251,8 +251,10 @@ class Rollout:
         return refusal
 
     def _start_target(self) -> Reason | None:
-        if shunned := suspects(self._deployment):
+        for shunned in suspects(self._deployment):
             self._start(self.target, self._missing, self._census.current, shunned)
+            if self.unfinished:
+                break
         return None if self.unfinished else self._start(self.target, self._missing, self._census.current)
 
     def _lasting_refusal(self) -> Reason | None:
