@@ -1,6 +1,7 @@
 """Whether a new cluster may restore a lost one's backup."""
 
 import asyncio
+import errno
 import math
 import time
 from pathlib import Path
@@ -31,6 +32,30 @@ async def test_an_origin_that_is_away_does_not_make_the_backup_another_clusters(
     api = SimpleNamespace(state=Mock(versions={}), core=SimpleNamespace(origin=origin, recovery=recovery))
     with pytest.raises(WeightlineError, match="cannot use the origin"):
         await catalog._check_same_cluster(api, Mock(), BackupInfo(2, 1, 1, 0.0, "lost"))
+
+
+@pytest.mark.parametrize("is_away", [True, False])
+async def test_a_new_cluster_that_has_yet_to_open_needs_the_origins_list_too(monkeypatch, is_away):
+    away = WeightlineError(Code.ORIGIN_UNAVAILABLE, "cannot use the origin")
+    listing = AsyncMock(side_effect=away if is_away else None, return_value={})
+    monkeypatch.setattr("weightline.controller.recovery.whole_sizes", listing)
+    monkeypatch.setattr(catalog, "versions_in", lambda _: ())
+    origin = Mock(claims_beyond=listing)
+    recovery = Recovery(Mock(), Mock(**{"replica.rejoin.audible.return_value": {}}), origin, Mock())
+    replica = Mock(**{"describe.return_value": Mock(serial="ours", may_bootstrap=True)})
+    core = SimpleNamespace(origin=origin, recovery=recovery, replica=replica)
+    api, info = SimpleNamespace(state=Mock(versions={}), core=core), BackupInfo(2, 1, 1, 0.0, "lost")
+    with pytest.raises(WeightlineError, match="cannot use the origin" if is_away else "another cluster's"):
+        await catalog._check_same_cluster(api, Mock(), info)
+    # A copy of one of the backup's own controllers needs no origin, even if it was made too early.
+    await catalog._check_same_cluster(api, Mock(), replace(info, serials={"c0": "ours"}))
+
+
+async def test_a_backup_that_does_not_fit_on_the_disk_is_refused_with_the_cause(monkeypatch, tmp_path):
+    full = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr(catalog, "open", Mock(side_effect=full), raising=False)
+    with pytest.raises(WeightlineError, match=r"cannot restore.*No space left"):
+        await catalog.restore_catalog(Mock(**{"core.replica.disk.folder": tmp_path}), Mock(), Mock())
 
 
 async def test_a_backup_that_names_no_cluster_gets_the_facts_of_every_list():

@@ -59,6 +59,23 @@ async def test_a_restore_in_an_upgrade_keeps_the_format_that_all_can_read(replic
     assert catalog.format == 1
 
 
+@pytest.mark.parametrize("free", [0, 100_000_000])
+async def test_a_controller_without_room_refuses_a_restore_and_stops_nobody(
+    replicas: Replicas, monkeypatch: pytest.MonkeyPatch, free: int
+) -> None:
+    await replicas.write(note("w"))
+    path, catalog, usage = await back_up(replicas), replicas.catalogs["c0"], shutil.disk_usage
+    await replicas.notes("c0")
+    generation = catalog.generation
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda at: usage(at)._replace(free=free) if "c0" in at.parts else usage(at)
+    )
+    with pytest.raises(WeightlineError, match="c0 cannot restore, because its disk is full"):
+        await operations.restore(catalog, path, generation, ())
+    assert catalog.replica.rejoin.own.override is None
+    assert (await replicas.notes("c1"), replicas.catalogs["c1"].generation) == ({"w"}, generation)
+
+
 async def test_a_successor_that_never_started_can_be_replaced(replicas: Replicas) -> None:
     await replicas.write(note("w"))
     await replicas.kill("c1")

@@ -275,3 +275,66 @@ def test_a_refused_restore_does_not_tell_the_origin_that_the_backups_cluster_is_
         generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
         real.run("catalog", "restore", path, "--discard", generation)
         eventually(lambda: origin_has('"keys_since":[1-9]'))
+
+
+def restore_over(real: RealCluster, backup: Path) -> None:
+    generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
+    real.run("catalog", "restore", backup, "--discard", generation)
+
+
+def listed_at_origin(real: RealCluster, pattern: str) -> bool:
+    return subprocess.run(["grep", "-rqsE", pattern, real.root / "origin/data"]).returncode == 0
+
+
+def test_machines_that_a_new_cluster_forgot_stay_forgotten_when_the_lost_ones_backup_is_restored() -> None:
+    with real_cluster(controllers=1) as real:
+        for name in ("back", "gone", "stays"):
+            real.join(name)
+        real.await_ready("back", "gone", "stays")
+        real.run("catalog", "backup", path := real.root / "backup")
+        eventually(lambda: listed_at_origin(real, f'"cluster":"{backups.check_backup(path).cluster}"'))
+        real.stop("gone")
+        set_up_afresh(real)
+        restore_over(real, path)
+        enrol_again(real, "back")
+        real.stop("back")
+        real.run("forget", "back", "gone")
+        eventually(lambda: listed_at_origin(real, r'\["back",.*\["gone",|\["gone",.*\["back",'), 20)
+        restore_over(real, path)
+        with real.client() as client:
+            assert [each.name for each in client.machines()] == ["stays"]
+
+
+def test_a_controllers_copy_from_before_a_takeover_goes_on_under_the_id_that_the_takeover_gave() -> None:
+    with real_cluster(controllers=1) as real:
+        folder, copy = real.root / "c0", real.root / "copy"
+        real.run("publish", "m:1", write_model(real.root / "source", {"a.bin": 1000}, "m"), "--warm", 0)
+        real.run("catalog", "backup", first := real.root / "first")
+        cluster = backups.check_backup(first).cluster
+        eventually(lambda: listed_at_origin(real, f'"cluster":"{cluster}"'))
+        set_up_afresh(real)
+        eventually(lambda: any(folder.rglob("lasting.json")) and not any(folder.rglob("bootstrap")))
+        shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("data", ".*"))
+        restore_over(real, first)
+        real.join("gone")
+        real.await_ready("gone")
+        real.stop("gone")
+        real.run("forget", "gone")
+        eventually(lambda: listed_at_origin(real, r'\["gone",'))
+
+        real.stop("c0")
+        shutil.rmtree(folder)
+        copy.rename(folder)
+        real.start("controller", "c0")
+
+        def is_loss_accepted() -> bool:
+            with suppress(AssertionError):
+                real.run("catalog", "accept-loss", "c0")
+                return True
+            return False
+
+        eventually(is_loss_accepted)
+        real.run("catalog", "backup", second := real.root / "second")
+        assert backups.check_backup(second).cluster == cluster
+        eventually(lambda: '["gone",' in next(folder.rglob("lasting.json")).read_text())
+        restore_over(real, first)

@@ -54,6 +54,9 @@ async def restore(
     """
     replica = catalog.replica
     info = await asyncio.to_thread(check_backup, backup)
+    # Every member stops for a restore, and only this one may found.
+    if why := await replica.obstacle_to_restoring(backup):
+        raise cannot_restore(catalog, why)
     signs = await _knock(catalog, without)
 
     def check() -> None:
@@ -76,6 +79,12 @@ async def restore(
             Code.CONFLICT,
             f"another command began generation {catalog.generation}, so this backup was not restored",
         )
+
+
+def cannot_restore(catalog: Catalog, why: str) -> WeightlineError:
+    name = catalog.replica.rejoin.name
+    message = f"{name} cannot restore, because {why}; mend that, or send the backup to another controller"
+    return WeightlineError(Code.CONFLICT, message)
 
 
 def _check_replicas_give_way(catalog: Catalog, info: BackupInfo, discard: int | None) -> None:
@@ -155,6 +164,15 @@ async def end_recovery(catalog: Catalog, generation: int) -> None:
     await _change_header(
         catalog,
         lambda header: replace(header, recovering=False) if header.generation == generation else header,
+    )
+    await catalog.barrier()
+
+
+async def change_id(catalog: Catalog, generation: int, cluster: str) -> None:
+    """Has that generation of the catalog go on under another cluster id."""
+    await _change_header(
+        catalog,
+        lambda header: replace(header, cluster=cluster) if header.generation == generation else header,
     )
     await catalog.barrier()
 

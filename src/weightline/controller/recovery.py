@@ -148,7 +148,12 @@ class Recovery:
             self._origin.damaged_claims.clear()
             await leave_witness(self._origin.bucket)
             facts = await self.known_facts(catalog.cluster, need_origin=True) or Lasting()
-            anywhere = await self._facts_of_every_cluster()
+            lists = await self._every_list()
+            if later := _later_id(facts, lists, catalog.replica.describe().serial):
+                successor = await self.known_facts(later, need_origin=True) or Lasting(later)
+                facts = successor.merged(msgspec.structs.replace(facts, cluster=later))
+                await operations.change_id(catalog, generation, later)
+            anywhere = _together(lists)
             retired, were_purged = facts.retired | anywhere.retired, facts.purged | anywhere.purged
             for purged in (False, True):
                 for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
@@ -166,12 +171,12 @@ class Recovery:
             raise
         self._problem = ""
 
+    async def _every_list(self) -> list[Lasting]:
+        sizes = await whole_sizes(self._origin.bucket, _FOLDER)
+        return [await self._download(*listed) for listed in sizes.items()]
+
     async def _facts_of_every_cluster(self) -> Lasting:
-        """A version at the origin may have been retired by a cluster that is lost, or under an earlier id."""
-        facts = Lasting()
-        for listed in (await whole_sizes(self._origin.bucket, _FOLDER)).items():
-            facts = facts.merged(msgspec.structs.replace(await self._download(*listed), cluster=""))
-        return facts
+        return _together(await self._every_list())
 
     def _tell_others(self) -> None:
         own = self._lasting
@@ -280,6 +285,21 @@ class Recovery:
                     log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
                     self._to_upload.set()
                     await asyncio.sleep(_ORIGIN_RETRY_S)
+
+
+def _together(lists: list[Lasting]) -> Lasting:
+    """A version at the origin may have been retired by a cluster that is lost, or under an earlier id."""
+    return reduce(Lasting.merged, (msgspec.structs.replace(each, cluster="") for each in lists), Lasting())
+
+
+def _later_id(own: Lasting, lists: list[Lasting], serial: str) -> str:
+    """The id that this cluster got in a takeover, if its catalog has gone back to one from before that.
+
+    A list has a controller's `serial` only if that controller has run under the list's id.
+    """
+    ours = (each for each in lists if any(known.number == serial for known in each.serials.values()))
+    latest = max((own, *ours), key=lambda each: each.keys_since)
+    return "" if latest.cluster == own.cluster else latest.cluster
 
 
 def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:

@@ -132,6 +132,8 @@ class Enrolment(Data, tag="enrolment"):
     """The gate controller enrolled it, so it may register only as a Kubernetes node."""
     lost_key: str = ""
     """The key with which it enrolled in a lost cluster after that cluster's backup, until it enrols here."""
+    released_key: str = ""
+    """The key that it has in a lost cluster's backup, which must be revoked too when it is forgotten."""
 
     @property
     def is_locked_out(self) -> bool:

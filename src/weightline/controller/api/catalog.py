@@ -1,6 +1,7 @@
 """Looking after the catalog's replicas. Most of these calls work without a majority."""
 
 import asyncio
+import errno
 import secrets
 from contextlib import suppress
 from functools import partial
@@ -25,6 +26,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 _RECOVERY_S = 300.0
 _ORIGIN_PATIENCE_S = 10.0
+_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.EACCES)
 
 STALLED_BACKUP_S = 60.0
 """Compaction waits for a backup, so one that is not being read would let the catalog fill up."""
@@ -88,8 +90,12 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
             async for block in request.content.iter_any():
                 await asyncio.to_thread(file.write, block)
         _check_still_admin(api, request)
-    except BaseException:
-        upload.unlink(missing_ok=True)
+    except BaseException as error:
+        with suppress(OSError):
+            upload.unlink()
+        if isinstance(error, OSError) and error.errno in _DISK_ERRORS:
+            why = f"it cannot write to {upload.parent}: {error.strerror}"
+            raise operations.cannot_restore(api.core.catalog, why) from None
         raise
 
     async def restore() -> views.NewGeneration:
@@ -176,13 +182,14 @@ async def _check_same_cluster(api: Api, backup: Path, info: BackupInfo) -> tuple
     names = await asyncio.to_thread(_names_unless_conflicting, backup, saved)
     own = api.core.recovery.cluster
     # Only the origin can say whether this cluster may take over from another.
-    may_take_over = bool(info.cluster) and own not in ("", info.cluster) and not api.state.versions
+    is_other = bool(info.cluster) and (own != info.cluster if own else _is_new_cluster(api, info))
+    may_take_over = is_other and not api.state.versions
     facts = await api.core.recovery.known_facts(info.cluster, need_origin=may_take_over)
     if not info.cluster:
         foreign = knows_all and bool(names) and names.isdisjoint(saved)
     else:
         # A cluster that was set up afresh on the same origin may take over from the lost one.
-        foreign = own not in ("", info.cluster) and (facts is None or bool(api.state.versions))
+        foreign = is_other and (facts is None or bool(api.state.versions))
     if foreign:
         message = "the backup is another cluster's; restore it there, or onto a new cluster with that origin"
         raise WeightlineError(Code.CONFLICT, message, "other_cluster")

@@ -174,11 +174,12 @@ class ReplicaDisk:
             self.label = label
             self.tidy()
 
-    def shortage(self) -> str | None:
-        """Why a new copy may not fit."""
+    def shortage(self, size: int | None = None) -> str | None:
+        """Why a new copy may not fit. Unless `size` is given, it is as large as the present one."""
         try:
             free = shutil.disk_usage(self.folder).free
-            size = sum(path.stat().st_size for path in self.folder.glob("copy-*/member/snap/db"))
+            if size is None:
+                size = sum(path.stat().st_size for path in self.folder.glob("copy-*/member/snap/db"))
         except OSError:
             return None
         return f"its disk is full ({free:,} bytes free in {self.folder})" if free < size + _LOG_ROOM else None

@@ -103,7 +103,9 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
         revoked[name].append(credential)
     stored = await read_records(etcd, Enrolment, revoked, 0, 0)
     enrolments = [stored.get(name) or Enrolment(name, None) for name in revoked]
-    forgotten = {each.name for each in enrolments if each.credential in revoked[each.name]}
+    forgotten = {
+        each.name for each in enrolments if (each.credential or each.released_key) in revoked[each.name]
+    }
 
     changes: list[Change] = []
     async for start in _records(etcd, Start):
@@ -117,9 +119,8 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
     changes += [Deletion(kind, name) for name in forgotten for kind in (Inventory, Machine)]
     for each in enrolments:
         credentials = tuple(dict.fromkeys((*each.revoked, *revoked[each.name])))
-        changes.append(
-            replace(each, credential=None if each.name in forgotten else each.credential, revoked=credentials)
-        )
+        kept = replace(each, credential=None, released_key="") if each.name in forgotten else each
+        changes.append(replace(kept, revoked=credentials))
     async for deployment in _records(etcd, Deployment):
         # A trial would start its good release beside whatever serves today.
         changes.append(replace(deployment, restored=True, adopted=False, trial=None, unknown_since=time()))
@@ -155,7 +156,11 @@ async def _release_names(etcd: Etcd, lasting: Lasting) -> list[Change]:
             enrolments[name] = replace(known or Enrolment(name, None), lost_key=key)
     # The lost cluster's generations say nothing of which of this cluster's agents is the later.
     machines = [replace(each, generation=0) async for each in _records(etcd, Machine) if each.generation]
-    return [*machines, *(replace(each, credential=None) for each in enrolments.values())]
+    released = (
+        replace(each, credential=None, released_key=each.credential or each.released_key)
+        for each in enrolments.values()
+    )
+    return [*machines, *released]
 
 
 async def _records(etcd: Etcd, kind: Any) -> AsyncIterator[Any]:

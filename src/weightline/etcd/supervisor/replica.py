@@ -126,6 +126,12 @@ class Replica:
             self._wake.set()
         self.rejoin.hear(name, news, now)
 
+    async def obstacle_to_restoring(self, backup: Path) -> str | None:
+        """Why this disk could not hold a new generation that begins from `backup`."""
+        return await self._watch.obstacle() or await self._on_disk(
+            lambda: self.disk.shortage(backup.stat().st_size)
+        )
+
     def stretch_limits(self, factor: float) -> None:
         """Multiplies the time limits of the supervisor and of calls to etcd, while the host is starved."""
         self.rejoin.stretch = factor

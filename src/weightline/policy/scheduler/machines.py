@@ -56,6 +56,8 @@ def forget(cache: SchedulerCache, command: ForgetMachines) -> None:
             cache.write(_revoke(enrolment, enrolment.credential, cache.now))
         elif enrolment and enrolment.is_locked_out:
             cache.write(_revoke(enrolment, enrolment.lost_key, cache.now))
+        if (enrolment := state.enrolments.get(name)) and enrolment.released_key:
+            cache.write(replace(_revoke(enrolment, enrolment.released_key, cache.now), released_key=""))
 
 
 def _revoke(enrolment: Enrolment, credential: str, now: float) -> Enrolment:
