@@ -2,18 +2,19 @@
 
 import io
 import json
+import pickle
 import struct
 import zipfile
 
 import pytest
 
 from tests.publish.test_formats import check, hdf5
-from weightline.publish.formats import archives
+from weightline.publish.formats import Reader, archives
 from weightline.records.reasons import WeightlineError
 
 
-def zipped(members: dict[str, bytes]) -> bytes:
-    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
+def zipped(members: dict[str, bytes], compression: int = zipfile.ZIP_STORED) -> bytes:
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w", compression) as archive:
         for name, content in members.items():
             archive.writestr(name, content)
     return buffer.getvalue()
@@ -79,3 +80,81 @@ async def test_a_missing_shard_of_keras_is_refused(tmp_path, missing):
     (tmp_path / shards[missing]).unlink()
     with pytest.raises(WeightlineError, match=f"names the shard '{shards[missing]}', which is missing"):
         await check(tmp_path, {})
+
+
+def array(kind: str, shape: tuple[int, ...], size: int) -> bytes:
+    header = f"{{'descr': {kind}, 'fortran_order': False, 'shape': {shape}, }}".ljust(117) + "\n"
+    return b"\x93NUMPY\x01\0" + struct.pack("<H", len(header)) + header.encode() + bytes(size)
+
+
+PACKAGE_CLOSING = {"m/.data/version": b"6\n", "m/byteorder": b"little", "m/.data/serialization_id": b"1"}
+PACKAGE = {"m/.data/0.storage": bytes(8), "m/model/model.pkl": b"."} | PACKAGE_CLOSING
+EXPORT_CLOSING = {"m/archive_format": b"pt2", "m/archive_version": b"0"} | PACKAGE_CLOSING
+EXPORT = {"m/data/weights/weight_0": bytes(8), "m/data/constants/tensor_0": bytes(8)} | EXPORT_CLOSING
+NESTED = b"\x80\x02c__builtin__\ngetattr\nc__main__\nModel\nU\x06Config\x86R)\x810" + naming(b"0", b"1")[2:]
+"""An object of `Model.Config` stands before the tensors."""
+UNFINISHED = {
+    "export.pt2": zipped(EXPORT),
+    "empty.pt2": zipped(EXPORT_CLOSING),
+    "package.pt": zipped(PACKAGE),
+    "empty.pt": zipped(PACKAGE_CLOSING),
+    "nested.pt": zipped(TENSORS | {"m/data.pkl": NESTED} | CLOSING),
+    "stored.npz": zipped({"a.npy": array("'<f4'", (2,), 8), "b.npy": array("'<f4'", (3, 5), 59)}),
+    "compressed.npz": zipped({"a.npy": array("'<U3'", (9000,), 107_999)}, zipfile.ZIP_DEFLATED),
+    "before-its-header.npz": zipped({"a.npy": b""}),
+}
+
+
+@pytest.mark.parametrize("name", UNFINISHED)
+async def test_an_interrupted_export_is_refused(tmp_path, name):
+    with pytest.raises(WeightlineError, match=f"'{name}' is cut short: its save was interrupted"):
+        await check(tmp_path, {name: UNFINISHED[name]}, allow_incomplete=True)
+
+
+async def test_finished_exports_pass(tmp_path):
+    files = {
+        "export.pt2": zipped(EXPORT | {"m/models/model.json": b"{}"}),
+        "compiled.pt2": zipped(EXPORT | {"m/data/aotinductor/model/a.so": b"x"}),
+        "extras.pt2": zipped({"m/extra/notes": b"x"} | EXPORT_CLOSING),
+        "package.pt": zipped(PACKAGE | {"m/.data/extern_modules": b"torch\n"}),
+        "nested.pt": zipped(TENSORS | {"m/data.pkl": NESTED, "m/data/1": bytes(8)} | CLOSING),
+        "stored.npz": zipped({"a.npy": array("'<f4'", (3, 5), 60)}),
+        "compressed.npz": zipped({"a.npy": array("'<U3'", (9000,), 108_000)}, zipfile.ZIP_DEFLATED),
+        "bzip.npz": zipped({"a.npy": array("'<f4'", (), 4)}, zipfile.ZIP_BZIP2),
+        "no-elements.npz": zipped({"a.npy": array("'<f4'", (0, 5), 0)}),
+        "objects.npz": zipped({"a.npy": array("'|O'", (9000,), 10)}),
+        "records.npz": zipped({"a.npy": array("[('x', '<f4')]", (2,), 8)}),
+    }
+    await check(tmp_path, files)
+
+
+def sharded(numbers: list[int], named: int | None) -> dict[str, bytes]:
+    """Keras' files, with an index of the first few shards. An index of none is empty."""
+    shards = [f"model_{number:05}.weights.h5" for number in numbers]
+    files = {f"sub/{shard}": hdf5() for shard in shards}
+    if named is not None:
+        index = json.dumps({"weight_map": {"/layers/a/vars": shards[:named]}})
+        files["sub/model.weights.json"] = index.encode() if named else b""
+    return files
+
+
+@pytest.mark.parametrize(("numbers", "named"), [([0, 1, 2], 2), ([0, 1], 0), ([0], None)])
+async def test_an_interrupted_sharded_save_of_keras_is_refused(tmp_path, numbers, named):
+    with pytest.raises(WeightlineError, match=f"model_0000{named or 0}.weights.h5' is n.*--allow-incomplete"):
+        await check(tmp_path, sharded(numbers, named))
+    await check(tmp_path, {}, allow_incomplete=True)
+
+
+@pytest.mark.parametrize(
+    ("numbers", "named"), [([0], 1), ([0, 1, 2], 3), ([0, 1, 50], 2), ([1], None), ([0, 1, 2], None)]
+)
+async def test_finished_shards_and_numbered_checkpoints_of_keras_pass(tmp_path, numbers, named):
+    await check(tmp_path, sharded(numbers, named))
+
+
+def test_a_long_pickle_is_not_read_opcode_by_opcode(monkeypatch):
+    content = zipped({"m/data.pkl": pickle.dumps(list(range(100_000)), 2)} | CLOSING)
+    reads, read = [], Reader.read
+    monkeypatch.setattr(Reader, "read", lambda file, size=-1: reads.append(size) or read(file, size))
+    archives.check_zip(Reader(len(content), b"", lambda start, end: content[start:end]))
+    assert len(reads) < 1000

@@ -22,6 +22,7 @@ _NUMBER = re.compile(
 """As in consolidated.01.pth, mp_rank_01_model_states.pt, model.gguf.002 and __1_0.distcp."""
 _RANKS = ("mp_rank_", "pp_rank_", "model-rank-", "__")
 """What stands before a number that counts processes, from 0."""
+_KERAS_SHARD = re.compile(r"(.+)_(\d{5})\.weights\.h5")
 _DOCUMENTS = (".md", ".txt", ".pdf", ".png", ".jpg", ".jpeg", ".svg")
 _UNFINISHED = (".aria2", ".crdownload", ".download", ".gstmp", ".incomplete", ".part", ".partial", ".tmp")
 """What download tools add to the name of a file that they are still writing, or put beside it."""
@@ -76,6 +77,25 @@ class Completeness:
                 name = next((n for n in names if n in self._sizes or n in self._left_out), names[0])
                 lack = f"{shown(name)}, which is empty" if name in self._sizes else self._absent(name)
                 yield path, f"cannot be loaded without {lack}"
+
+    def of_keras(self) -> Iterator[tuple[str, str]]:
+        """Keras rewrites its index whenever it closes a shard, so an interrupted save leaves one unnamed.
+
+        Call it after `of_index`. Whole checkpoints may have such names too, but they have no index.
+        """
+        series: defaultdict[str, dict[int, str]] = defaultdict(dict)
+        for path in sorted({*self._sizes, *self._left_out}):
+            if found := _KERAS_SHARD.fullmatch(path):
+                series[found[1]][int(found[2])] = path
+        for base, shards in series.items():
+            index = f"{base}.weights.json"
+            named = [number for number, path in shards.items() if path in self._indexed]
+            if (path := shards.get(max(named, default=-1) + 1, "")) not in self._sizes:
+                continue
+            if index in self._sizes:
+                yield path, f"is not in {shown(index)}, as after an interrupted save{IF_LEFT_OVER}"
+            elif len(shards) == 1 and index not in self._left_out:
+                yield path, f"is named like the first shard of {self._absent(index)}"
 
     def of_names(self, weights: tuple[str, ...]) -> Iterator[tuple[str, str]]:
         """Finds missing shards by the files' names.

@@ -86,6 +86,7 @@ async def inspect(
     gaps += completeness.of_downloads(awaits)
     in_headers = list(completeness.of_headers(contents))
     gaps += [*completeness.of_names(WEIGHTS), *in_headers, *completeness.of_checkpoints(), *doubts]
+    gaps += completeness.of_keras()
     if not allow_incomplete:
         _refuse(gaps)
 

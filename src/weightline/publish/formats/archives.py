@@ -4,9 +4,11 @@ import io
 import pickle
 import struct
 import zipfile
+import zlib
 from contextlib import suppress
 from typing import Any
 
+from weightline.publish.formats import arrays
 from weightline.publish.formats.base import BrokenFile, Reader
 from weightline.publish.formats.pickles import Placeholder, Skimmer
 from weightline.records.names import shown
@@ -19,8 +21,12 @@ HDF5_MAGIC = b"\x89HDF\r\n\x1a\n"
 _ZIP_END_MAGIC, _ZIP_END_BYTES = b"PK\x05\x06", 22
 _LOCAL_HEADER = struct.Struct("<26x2H")
 """The lengths of the name and of the extra field, which stand between it and the member's bytes."""
-_TORCH_TRIMMINGS = {"version", "byteorder", ".data/serialization_id"}
+_TORCH_VERSIONS = {"version", ".data/version"}
+_TORCH_TRIMMINGS = {*_TORCH_VERSIONS, "byteorder", ".data/serialization_id"}
 """What PyTorch adds when it closes an archive."""
+_EXPORT_TRIMMINGS = {*_TORCH_TRIMMINGS, "archive_format", "archive_version"}
+_EXPORT_TENSORS = ("data/weights/", "data/constants/")
+_PACKAGE_MODULES = ".data/extern_modules"
 _MAX_PICKLE_BYTES = 64 * 1024 * 1024
 _KERAS_WEIGHTS = "model.weights.h5"
 _HDF5_OPEN_FLAGS = (1, 5)
@@ -33,8 +39,8 @@ _ELEMENT_BYTES = {
 """By the name of a PyTorch storage. Any other has at least one byte for each element."""
 
 
-def check_zip(file: Reader, is_keras: bool = False) -> None:
-    """PyTorch and Keras write the directory even after an exception, so their members are checked too."""
+def check_zip(file: Reader, name: str = "") -> None:
+    """PyTorch, Keras and NumPy write the directory even after an exception, so members are checked too."""
     try:
         with zipfile.ZipFile(file) as archive:
             members = {member.filename: member for member in archive.infolist()}
@@ -46,15 +52,17 @@ def check_zip(file: Reader, is_keras: bool = False) -> None:
     # zipfile shifts every offset by as much as the directory is out of place.
     if first != 0:
         raise BrokenFile("is a zip archive with bytes missing from, or added to, its middle")
-    (_check_keras if is_keras else _check_torch)(file, members)
+    if name.endswith(".npz"):
+        _check_numpy(file, members)
+    (_check_keras if name.endswith(".keras") else _check_torch)(file, members)
 
 
 def _check_torch(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
     """`torch.save` writes `data.pkl` first, and then each storage that it names, all in one folder."""
     folder, _, name = next(iter(members), "").partition("/")
     present = {path.removeprefix(f"{folder}/") for path in members}
-    if name and "version" in present and present <= _TORCH_TRIMMINGS:
-        raise _interrupted("data.pkl")
+    if name and present & _TORCH_VERSIONS:
+        _check_goes_past_tensors(present)
     storages: dict[object, int] = {}
     content = _stored(file, members[f"{folder}/{name}"]) if name == "data.pkl" else None
     if content and content.size <= _MAX_PICKLE_BYTES:
@@ -63,6 +71,29 @@ def _check_torch(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
     for key in storages:
         if f"data/{key}" not in present:
             raise _interrupted(f"data/{key}")
+
+
+def _check_goes_past_tensors(present: set[str]) -> None:
+    """`torch.export` and `torch.package` write the tensors first, and then the program that uses them."""
+    if present <= _TORCH_TRIMMINGS:
+        raise _interrupted("data.pkl" if "version" in present else _PACKAGE_MODULES)
+    if "archive_format" in present and all(
+        path.startswith(_EXPORT_TENSORS) for path in present - _EXPORT_TRIMMINGS
+    ):
+        raise _interrupted("models/model.json")
+    is_package = any(path.startswith(".data/") and path.endswith(".storage") for path in present)
+    if is_package and present.isdisjoint((_PACKAGE_MODULES, "extern_modules")):
+        raise _interrupted(_PACKAGE_MODULES)
+
+
+def _check_numpy(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
+    """The array that was being written is the last, and the directory gives the size that it had reached."""
+    last = max(members.values(), key=lambda member: member.header_offset, default=None)
+    if not last or not last.filename.endswith(".npy"):
+        return
+    if last.file_size < arrays.least_bytes(_beginning(file, last, arrays.HEAD_BYTES)):
+        name = shown(last.filename)
+        raise BrokenFile(f"is cut short: its save was interrupted, and it lacks the end of {name}")
 
 
 def _check_keras(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
@@ -78,8 +109,18 @@ def _interrupted(member: str) -> BrokenFile:
 
 def _stored(file: Reader, member: zipfile.ZipInfo) -> Reader | None:
     """A member's bytes, unless they are compressed. zipfile would insist on a CRC, which PyTorch may omit."""
-    if member.compress_type != zipfile.ZIP_STORED:
-        return None
+    return _raw(file, member) if member.compress_type == zipfile.ZIP_STORED else None
+
+
+def _beginning(file: Reader, member: zipfile.ZipInfo, size: int) -> bytes:
+    """Up to that many of a member's first bytes, or none if they cannot be unpacked."""
+    if member.compress_type == zipfile.ZIP_DEFLATED:
+        with suppress(zlib.error):
+            return zlib.decompressobj(-zlib.MAX_WBITS).decompress(_raw(file, member).read(size), size)
+    return content.read(size) if (content := _stored(file, member)) else b""
+
+
+def _raw(file: Reader, member: zipfile.ZipInfo) -> Reader:
     file.seek(member.header_offset)
     before = sum(_LOCAL_HEADER.unpack(file.take(_LOCAL_HEADER.size)))
     offset = file.tell() + before
@@ -88,7 +129,7 @@ def _stored(file: Reader, member: zipfile.ZipInfo) -> Reader | None:
         file.seek(offset + start)
         return file.take(end - start)
 
-    return Reader(member.file_size, b"", fetch)
+    return Reader(member.compress_size, b"", fetch)
 
 
 def check_zips(file: Reader) -> None:

@@ -6,6 +6,8 @@ from typing import Any
 from weightline.publish.formats.base import BrokenFile, Reader
 from weightline.records.reasons import WeightlineError
 
+_PEEK_BYTES = 4096
+
 
 class Placeholder:
     """Stands for every class and function that a pickle names."""
@@ -23,7 +25,9 @@ class Skimmer(pickle.Unpickler):
         super().__init__(exact, encoding="latin1")
         self._file, self._classes = file, classes
 
-    def find_class(self, module: str, name: str) -> type:
+    def find_class(self, module: str, name: str) -> Any:
+        if name == "getattr":  # Before protocol 4, this is how a pickle names a class inside a class.
+            return lambda *_: type(name, (Placeholder,), {})
         return self._classes.get(name) or type(name, (Placeholder,), {})
 
     def skim(self) -> bool:
@@ -40,8 +44,16 @@ class Skimmer(pickle.Unpickler):
 
 
 class _Exact:
-    """Offers only the two calls with which an unpickler reads nothing past its pickle's end."""
+    """Offers only the calls with which an unpickler leaves the file at its pickle's end."""
 
     def __init__(self, file: Reader) -> None:
         self.read = file.read
         self.readline = file.readline
+        self._file = file
+
+    def peek(self, size: int) -> bytes:
+        """Without this, the unpickler calls `read` for each opcode."""
+        at = self._file.tell()
+        data = self._file.read(min(size, _PEEK_BYTES))
+        self._file.seek(at)
+        return data
