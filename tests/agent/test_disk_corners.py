@@ -106,3 +106,8 @@ def test_a_linked_file_keeps_its_bytes_if_there_is_no_room_to_copy_it(tmp_path, 
     files.own_file(str(path), MIB, before_copying=lambda: None)
     assert sorted(os.listdir(tmp_path)) == ["other", "w"] and path.read_bytes() == content
     assert path.stat().st_nlink == 1
+
+
+def test_a_failure_at_a_name_that_is_not_text_can_be_reported(tmp_path):
+    error = PermissionError(errno.EACCES, "Permission denied", os.fsdecode(b"caf\xe9"))
+    assert b"caf" in Disk(Directory(str(tmp_path))).failure(1, error, None).reason.message.encode()

@@ -1,5 +1,6 @@
 """What real agents leave on the disk: links, modes and folders, and how they bear trouble with it."""
 
+import os
 import shutil
 import stat
 import subprocess
@@ -149,3 +150,35 @@ def test_another_store_in_the_place_of_the_first_is_noticed_and_used(agent_with,
     with cluster.client() as client:
         eventually(lambda: not list(client.copies()))
     assert serve(cluster, "later:1", source).is_relative_to(disk.resolve())
+
+
+@pytest.mark.parametrize("rotten", ["the repaired file", "its twin"])
+def test_a_repair_keeps_whichever_private_file_is_right_if_the_origin_has_none(agent_with, tmp_path, rotten):
+    cluster, copies = agent_with(), []
+    for tag in "12":
+        source = write_model(tmp_path / tag, {"tokenizer": 5000, tag: 10})
+        copies.append(serve(cluster, f"m:{tag}", source))
+    right = (source / "tokenizer").read_bytes()
+    (saved,) = (
+        p for p in cluster.layout.disk("origin").rglob("*") if p.is_file() and p.read_bytes() == right
+    )
+    saved.unlink()
+    (copies[rotten == "the repaired file"] / "tokenizer").write_bytes(bytes(len(right)))
+    (copies[1] / "stray").touch()
+    with cluster.client() as client:
+        client.verify(version="m:2")
+        client.stop(version="m:2")
+        eventually(lambda: not (copies[1] / "stray").exists())
+    run_replicas(cluster, "m:2", runtime="pin")
+    assert sha256_of_files(copies[1]) == sha256_of_files(source)
+
+
+def test_a_folder_whose_name_is_not_text_stops_no_agent(agent_with, tmp_path):
+    cluster = agent_with()
+    cluster.fault("kill", "m0")
+    (stray := cluster.layout.disk("m0") / "copies" / os.fsdecode(b"caf\xe9@1")).mkdir()
+    (stray / "w").write_bytes(bytes(5000))
+    cluster.fault("restart", "m0")
+    eventually(lambda: cluster.layout.log("m0").read_text().count("connected to the controller") > 2)
+    serve(cluster, "m:1", write_model(tmp_path / "source", {"weights": BIG}))
+    assert "Traceback" not in cluster.layout.log("m0").read_text()

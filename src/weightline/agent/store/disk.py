@@ -134,7 +134,9 @@ class Disk:
         """The event for a job that raised this while working on that staged folder."""
         if isinstance(error, OSError):
             code = Code.NO_DISK_SPACE if error.errno in _FULL else Code.DISK_ERROR
-            reason = Reason(code, f"cannot use {error.filename or self.path(folder or '')}: {error.strerror}")
+            message = f"cannot use {error.filename or self.path(folder or '')}: {error.strerror}"
+            # Others may have left a name here that is not text.
+            reason = Reason(code, message.encode(errors="backslashreplace").decode())
         else:
             reason = error.reason
         self.reclaimer.finish()

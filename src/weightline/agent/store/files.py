@@ -4,6 +4,7 @@ import os
 import stat
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from itertools import takewhile
 from typing import BinaryIO
 
 from weightline.agent import kernel
@@ -110,15 +111,15 @@ def remove_spare(path: str, twin: str, entry: FileEntry) -> None:
     own, other = status_of(path), status_of(twin)
     if not own:
         return
-    if own.st_size < entry.bytes or (other and os.path.samestat(own, other)) or _is_right(twin, entry):
+    if own.st_size < entry.bytes or (other and os.path.samestat(own, other)) or is_right(twin, entry):
         os.unlink(path)
         sync(os.path.dirname(path))
 
 
-def _is_right(path: str, entry: FileEntry) -> bool:
-    """A file that cannot be read is not."""
+def is_right(path: str, entry: FileEntry, go_on: Callable[[int], bool] = bool) -> bool:
+    """A file that cannot be read is not. `go_on` is told of each piece, and can stop it."""
     with suppress(OSError), open_file(path) as file:
-        chunks = iter(lambda: file.read(entry.chunk_bytes), b"")
+        chunks = takewhile(lambda chunk: go_on(len(chunk)), iter(lambda: file.read(entry.chunk_bytes), b""))
         is_whole = os.fstat(file.fileno()).st_size == entry.bytes
         return (
             is_whole

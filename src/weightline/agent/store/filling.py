@@ -20,6 +20,7 @@ from weightline.policy.agent import layout
 from weightline.policy.agent.actions import BeginFetch, SteerFetch
 from weightline.policy.agent.events import Fetched, Stamps
 from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
+from weightline.records.manifests import FileEntry
 from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.service import Fetch, Transfers
 
@@ -148,18 +149,30 @@ class Filling:
             path = disk.path(self._paths[digest])
             if self._cancelled:
                 return
-            if os.lstat(path).st_size:
+            if has_bytes := os.lstat(path).st_size:
                 files.uncache(path)
-            elif digest in local:
+            twin = [disk.path(each) for each in local[digest].paths] if digest in local else []
+            if twin and (not has_bytes or self._mends(twin, path, file)):
                 # The other copy may have been evicted or damaged since.
                 with suppress(OSError):
-                    self._copy([disk.path(each) for each in local[digest].paths], path, file.bytes)
+                    self._copy(twin, path, file.bytes)
                     continue
             wanted[path] = file
         import_files(self._import_dirs, wanted, self._go_on)
         sizes = {self._paths[digest]: file.bytes for digest, file in self._firsts.items()}
         self._leases = lease_largest(sizes, str(disk.root), writing=True)
         self._allocate(sizes)
+
+    def _mends(self, twin: list[str], path: str, file: FileEntry) -> bool:
+        """Only a twin that is right may overwrite what is staged, which may be the last good bytes."""
+        done_bytes = self._done_bytes
+
+        def is_right(each: str) -> bool:
+            verdict = files.is_right(each, file, self._go_on)
+            self._done_bytes = done_bytes
+            return verdict
+
+        return not is_right(path) and any(map(is_right, twin))
 
     def _allocate(self, sizes: dict[str, int]) -> None:
         """Writes to ext4 are twice as fast if the blocks are there.

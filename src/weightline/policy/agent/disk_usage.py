@@ -302,7 +302,8 @@ class DiskUsage:
         """Whether there is a leftover of this name that may have a whole file of some version."""
         if remains := self.remains.get(name):
             return remains.precious
-        return name in self.leftovers and ":" in layout.version_in(name)
+        # A name that is not text is no version's, and no message could carry it.
+        return name in self.leftovers and name.isprintable() and ":" in layout.version_in(name)
 
     def at_stake(self, eviction: Eviction) -> dict[str, Manifest | None]:
         """The versions of which it may delete good files, with their manifests where those are known."""
