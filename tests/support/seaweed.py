@@ -63,8 +63,21 @@ class S3Server:
 @contextmanager
 def s3_server(folder: Path) -> Iterator[S3Server]:
     with ExitStack() as held:
-        listeners = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in _PORT_FLAGS]
-        ports = dict(zip(_PORT_FLAGS, (one.getsockname()[1] for one in listeners), strict=True))
+        ports = {flag: held.enter_context(_reserved_port()) for flag in _PORT_FLAGS}
+        yield held.enter_context(_serving(folder, ports))
+
+
+@contextmanager
+def _reserved_port() -> Iterator[int]:
+    """The kernel gives it to nobody else, but a server that asks for it by number may listen on it."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        yield holder.getsockname()[1]
+
+
+@contextmanager
+def _serving(folder: Path, ports: dict[str, int]) -> Iterator[S3Server]:
     actions = ["Admin", "Read", "Write", "List"]
     identities = [
         {"name": "test", "credentials": [{"accessKey": _KEY_ID, "secretKey": _SECRET}], "actions": actions},
