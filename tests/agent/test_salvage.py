@@ -101,6 +101,24 @@ def test_the_catalog_is_told_of_what_remains(scene):
     assert (inventory.versions, inventory.remains) == ((), ("rare:1",))
 
 
+def test_the_catalog_is_told_for_as_long_as_the_store_cannot_be_listed(scene):
+    scene.agent.send = (sent := []).append
+
+    def partial() -> list[bool]:
+        return [message.partial for message in sent if isinstance(message, Inventory)]
+
+    scene.agent.disk_fails = lambda: True
+    scene.agent.tell(events.StoreReplaced())
+    for _ in range(3):
+        scene.settle()
+        scene.wait(6)
+    assert partial() == [True]
+    scene.agent.disk_fails = lambda: False
+    scene.wait(6)
+    scene.settle()
+    assert partial()[-1] is False
+
+
 def test_room_is_made_for_files_that_must_be_copied_to_be_moved(scene, monkeypatch):
     scene.agent.fetch_error, scene.agent.disk_is_full, move = None, lambda: True, scene.agent.disk._move_files
     scene.agent.cap_bytes = 2000 * MB

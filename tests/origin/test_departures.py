@@ -240,6 +240,24 @@ async def test_a_damaged_copy_counts_although_its_machine_has_not_reported_to_th
     assert (await fleet.refusal("m0")).cause == "last_copy"
 
 
+async def test_a_machine_that_cannot_list_its_store_goes_only_once_it_can_or_is_dead(fleet):
+    for name in ("m0", "m1"):
+        fleet.add(name)
+        fleet.cache.write(Inventory(name, 1, 2, (), "", partial=True))
+        reason = await fleet.refusal(name)
+        assert reason.cause == "last_copy" and f"{name} cannot list its store" in reason.message
+    fleet.add("m0", "m:1")
+    fleet.cache.write(replace(fleet.cache.state.machines["m1"], dead=True))
+    assert await fleet.departures.confirm(["m0", "m1", "only-enrolled"]) == ()
+
+
+@pytest.mark.parametrize(("condition", "cause"), [("sound", "last_copy_unchecked"), ("silent", "last_copy")])
+async def test_a_machine_that_has_never_listed_its_store_is_not_taken_for_empty(fleet, condition, cause):
+    fleet.add("m0", condition=condition)
+    del fleet.cache.state.inventories["m0"]
+    assert (await fleet.refusal("m0")).cause == cause
+
+
 async def test_what_remains_of_an_archived_version_counts_for_the_files_that_others_have(origin, fleet):
     old = await fleet.publish("old:1", w=WEIGHTS, c=b"its own")
     empty = replace(old.manifest, files=())

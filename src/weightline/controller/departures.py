@@ -84,6 +84,7 @@ class Departures:
         leaving, until = frozenset(machines), self._monotonic() + WAIT_S
         while True:
             verdicts, were_draining = await self._await_round(leaving, until)
+            self._require_listed(leaving)
             holders = {name: holder for name, holder in verdicts.items() if isinstance(holder, str)}
             must_drain = bool(verdicts if drain else holders)
             if must_drain and (staying := self._staying(leaving)):
@@ -98,6 +99,23 @@ class Departures:
                 and all(self._holders.still_counts(holder, name) for name, holder in holders.items())
             ):
                 return tuple(sorted({*holders.values()}))
+
+    def _require_listed(self, leaving: Collection[str]) -> None:
+        """What a machine has not been able to list cannot be confirmed to be elsewhere."""
+        state = self._catalog.state
+        for name in sorted(leaving):
+            if name not in state.machines or state.machines[name].dead:
+                continue
+            way_out = f"stop its agent and give its copies up with `weightline declare-dead {name}`"
+            if (inventory := state.inventories.get(name)) is None:
+                message = (
+                    f"{name} has not listed its store yet, so it may have last copies; wait, or {way_out}"
+                )
+                cause = "last_copy_unchecked" if self._holders.is_heard(name) else "last_copy"
+                raise WeightlineError(Code.CONFLICT, message, cause)
+            if inventory.partial:
+                message = f"{name} cannot list its store, which may have last copies; repair it, or {way_out}"
+                raise WeightlineError(Code.CONFLICT, message, "last_copy")
 
     def _staying(self, machines: Collection[str]) -> tuple[str, ...]:
         return tuple(sorted(name for name in machines if stays(self._catalog.state, name)))

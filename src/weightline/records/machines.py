@@ -109,6 +109,8 @@ class Inventory(Data, tag="inventory"):
     """Verified copies that are pinned before their write-back has ended. Nothing is planned on them."""
     remains: tuple[str, ...] = ()
     """Versions that may have good files there, but no listed copy. Reports say so too, but do not last."""
+    partial: bool = False
+    """Its store cannot be listed, so it may hold any other version too."""
 
 
 def copy_folder(version: str) -> str:

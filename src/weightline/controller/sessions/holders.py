@@ -151,8 +151,11 @@ class Holders:
 
     def still_counts(self, holder: str, version: str) -> bool:
         """Whether its word holds. It gives up its copy only on a confirmation of its own."""
-        state, is_heard = self._catalog.state, self._telemetry.presence(holder) is Presence.HEARD
-        return is_heard and holder in state.holders.get(version, ()) and stays(state, holder)
+        state = self._catalog.state
+        return self.is_heard(holder) and holder in state.holders.get(version, ()) and stays(state, holder)
+
+    def is_heard(self, machine: str) -> bool:
+        return self._telemetry.presence(machine) is Presence.HEARD
 
     def _read_so_far(self, machine: str) -> int:
         works = report.work if (report := self._telemetry.reports.get(machine)) else ()

@@ -76,7 +76,8 @@ class AgentState:
         self._versions: tuple[str, ...] = ()
         self._unsynced: tuple[str, ...] = ()
         self._remains: tuple[str, ...] = ()
-        self._sent_versions: tuple[tuple[str, ...], ...] | None = None
+        self._partial = False
+        self._sent_versions: tuple[object, ...] | None = None
         self._sent_report: Report | None = None
 
     def handle(self, event: events.Event, now: float) -> list[Action]:
@@ -93,14 +94,14 @@ class AgentState:
         # While the disk is being listed again, a running server's copy and pin must stay in the reports.
         if self.store.condition is Condition.SOUND:
             self._versions = tuple(sorted(copy.version for copy in copies))
-            self._remains = self.store.remains()
+            self._remains, self._partial = self.store.remains(), False
             pinned = self.holdings.pinned() | self.holdings.recorded()
             self._unsynced = tuple(sorted(filter(self.store.is_unsynced, pinned)))
         elif self.store.condition is Condition.BROKEN:
             in_use = self.holdings.pinned().keys() - self.store.damage.versions
-            self._versions, self._unsynced = tuple(sorted(in_use)), ()
+            self._versions, self._unsynced, self._partial = tuple(sorted(in_use)), (), True
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
-        if (lists := (versions, unsynced, self._remains)) != self._sent_versions:
+        if (lists := (versions, unsynced, self._remains, self._partial)) != self._sent_versions:
             self._sent_versions = lists
             self._sequence += 1
             news.append(Inventory(name, self.incarnation, self._sequence, versions, folder, *lists[1:]))
