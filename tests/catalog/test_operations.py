@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from tests.support.catalog import Replicas, note, retried, until
 from weightline.catalog import operations
 from weightline.etcd.backup import check_backup
+from weightline.etcd.lasting import Enrolled, Lasting
 from weightline.records.deployments import Deployment, RollLimits, Trial
+from weightline.records.machines import Enrolment
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
@@ -202,3 +204,17 @@ async def test_a_controller_that_never_returns_after_a_restore_can_still_be_revo
     await retried(lambda: operations.replace_controller(catalog, "c0", new))
     await until(lambda: "c0" in catalog.replica.describe().membership.replaced)
     assert catalog.replica.describe().membership.replaced["c0"] == serial
+
+
+async def test_a_restored_catalog_opens_with_the_names_of_machines_that_enrolled_since(
+    replicas: Replicas,
+) -> None:
+    await replicas.write(Enrolment("early", "first"))
+    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    generation = catalog.generation
+    enrolled = {"first": Enrolled("early", False, generation), "second": Enrolled("late", False, generation)}
+    await operations.restore(catalog, backup, generation, (), lasting=Lasting(enrolled=enrolled))
+    await until(lambda: catalog.generation > generation)
+    await replicas.notes("c0")
+    assert catalog.state.enrolments == {"early": Enrolment("early", "first"), "late": Enrolment("late", None)}

@@ -69,6 +69,7 @@ async def found(
         await _write(etcd, map(codec.write_of, changes))
         if restoration and restoration.of_lost_cluster:
             await _write(etcd, map(codec.write_of, await _release_names(etcd, lasting)))
+        await _write(etcd, map(codec.write_of, await _later_names(etcd, lasting, header.cluster)))
         writes += map(codec.write_of, await _call_off_drains(etcd))
         # No scheduler holds this fence, so none goes on from what it remembers.
         if stored := await etcd.get(codec.FENCE_KEY):
@@ -132,6 +133,13 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
         elif version.name in lasting.retired and not version.retired:
             changes.append(replace(version, retired=True, warm=0, keep=0))
     return changes
+
+
+async def _later_names(etcd: Etcd, lasting: Lasting, cluster: str) -> list[Change]:
+    """Names the machines whose enrolments were lost, so that deployments wait for them. Their keys follow."""
+    names = sorted({each.name for each in lasting.merged(Lasting(cluster)).enrolled.values()})
+    stored = await read_records(etcd, Enrolment, names, 0, 0)
+    return [Enrolment(name, None) for name in names if not stored.get(name)]
 
 
 async def _call_off_drains(etcd: Etcd) -> list[Change]:
