@@ -127,6 +127,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [alternating_proofs_never_end](bugs/alternating_proofs_never_end.md) | Two proofs that kept breaking off undid each other |
 | [archived_file_counts_as_present](bugs/archived_file_counts_as_present.md) | An archived or denied object counted as present |
 | [archived_source_is_called_changed](bugs/archived_source_is_called_changed.md) | An archived object in a source was said to have changed |
+| [autoscaler_after_restore_kills_all_replicas](bugs/autoscaler_after_restore_kills_all_replicas.md) | A count that was set just after a restore killed every serving replica, with no drain |
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
@@ -167,6 +168,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [controller_lost_in_a_rotation_cannot_be_replaced](bugs/controller_lost_in_a_rotation_cannot_be_replaced.md) | A controller that was lost between two steps of a rotation could not be replaced |
 | [controller_takes_the_origins_place](bugs/controller_takes_the_origins_place.md) | A new controller could be given the origin's address or name |
 | [controllers_cannot_be_scaled_to_zero](bugs/controllers_cannot_be_scaled_to_zero.md) | Scaling the controllers to zero left some of them running |
+| [copies_from_before_a_takeover_undo_revocations](bugs/copies_from_before_a_takeover_undo_revocations.md) | Folder copies from before a takeover undid revocations |
 | [crash_at_launch_fails_placed_start](bugs/crash_at_launch_fails_placed_start.md) | Two steps that should have been one |
 | [crossed_bursts_wait_on_each_other](bugs/crossed_bursts_wait_on_each_other.md) | Two bursts that shared a file waited on each other |
 | [ctrl_c_is_lost](bugs/ctrl_c_is_lost.md) | `weightline bench` could ignore a Ctrl-C |
@@ -186,6 +188,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
 | [deep_cache_folder_kills_the_agent](bugs/deep_cache_folder_kills_the_agent.md) | Deep folders in a cache crashed the agent |
 | [deep_version_stalls_every_controller](bugs/deep_version_stalls_every_controller.md) | Versions with very deep paths froze every controller |
+| [deleted_copy_keeps_its_pod](bugs/deleted_copy_keeps_its_pod.md) | A Pod whose copy was deleted stayed ready on an empty folder |
 | [deleted_deployment_returns_after_restore](bugs/deleted_deployment_returns_after_restore.md) | A deployment that was deleted after a restore came back |
 | [deleted_file_reads_as_empty_to_a_root_server](bugs/deleted_file_reads_as_empty_to_a_root_server.md) | A root server read a deleted file in a frozen folder as empty |
 | [deleted_node_keeps_its_key](bugs/deleted_node_keeps_its_key.md) | A deleted Node whose agent still ran kept its key |
@@ -201,6 +204,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
 | [drain_ends_a_commit_early](bugs/drain_ends_a_commit_early.md) | A drain could end one commit early |
 | [drain_omits_a_default_pin](bugs/drain_omits_a_default_pin.md) | `drain` did not name a replica whose runtime was `pin` by default |
+| [drain_passes_an_unlistable_store](bugs/drain_passes_an_unlistable_store.md) | `drain --wait` and `forget` passed a machine that could not list its store |
 | [drain_stacks_replicas](bugs/drain_stacks_replicas.md) | Replacements were stacked on one machine |
 | [drain_stops_pin_replica](bugs/drain_stops_pin_replica.md) | A drain stopped a deployment's pin |
 | [drain_wait_leaves_last_copy](bugs/drain_wait_leaves_last_copy.md) | `drain --wait` and `forget` let the only copies go |
@@ -208,7 +212,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [dropped_large_packets_stall_fetches](bugs/dropped_large_packets_stall_fetches.md) | Dropped large packets stalled fetches |
 | [early_eviction_drops_a_shared_file](bugs/early_eviction_drops_a_shared_file.md) | An early eviction dropped a file that the newcomer shared |
 | [early_server_loses_its_folder_on_xfs](bugs/early_server_loses_its_folder_on_xfs.md) | An early server lost its folder when XFS shut down |
+| [early_takeover_omits_later_machines](bugs/early_takeover_omits_later_machines.md) | A new cluster that had yet to open took a backup without the origin |
 | [emptied_allowance_stays_in_force](bugs/emptied_allowance_stays_in_force.md) | A withdrawn allowance stayed in force |
+| [emptied_store_keeps_pods_on_no_files](bugs/emptied_store_keeps_pods_on_no_files.md) | A budget kept Pods on an empty folder if the store was emptied under a running agent |
 | [enclave_devices_are_hidden_as_disks](bugs/enclave_devices_are_hidden_as_disks.md) | `/dev/sgx_enclave` was hidden as a disk |
 | [endless_rehash_without_leases](bugs/endless_rehash_without_leases.md) | An idle agent hashed one copy for ever |
 | [endpoints_404_after_restore](bugs/endpoints_404_after_restore.md) | A deployment made since the backup gave 404 |
@@ -222,12 +228,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [first_enrolment_as_root](bugs/first_enrolment_as_root.md) | A first run as root left an agent that its unit could not start |
 | [flood_expires_keys](bugs/flood_expires_keys.md) | A flood made keys expire within their day |
 | [flood_poses_as_many_programs](bugs/flood_poses_as_many_programs.md) | A flood with a new `User-Agent` for each call crowded out other programs |
+| [folder_name_that_is_not_text_kills_the_agent](bugs/folder_name_that_is_not_text_kills_the_agent.md) | A folder whose name is not UTF-8 killed the agent |
 | [foreign_blobs_folder_deleted](bugs/foreign_blobs_folder_deleted.md) | Another program's `blobs/` was deleted |
 | [forget_and_eviction_rely_on_each_other](bugs/forget_and_eviction_rely_on_each_other.md) | `forget` and an eviction relied on each other's copy |
 | [forget_misses_a_copy_that_arrives_late](bugs/forget_misses_a_copy_that_arrives_late.md) | `forget` took a copy that had arrived during its check |
 | [forget_overlooks_a_damaged_last_copy](bugs/forget_overlooks_a_damaged_last_copy.md) | `forget` and eviction overlooked what remained of a damaged copy |
 | [forget_trusts_a_word_from_before_an_uncordon](bugs/forget_trusts_a_word_from_before_an_uncordon.md) | `forget` relied on a holder's word from before an `uncordon` |
 | [forgets_drain_lands_late](bugs/forgets_drain_lands_late.md) | The drain of a `forget` could land after its key was used up |
+| [forgotten_machine_returns_in_new_cluster](bugs/forgotten_machine_returns_in_new_cluster.md) | A machine that a new cluster had forgotten came back at the next restore |
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |
 | [founder_outgrows_its_memory_request](bugs/founder_outgrows_its_memory_request.md) | A controller that founded a large catalog used more memory than the chart requested |
@@ -254,6 +262,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [import_dir_with_a_relative_stalls_start](bugs/import_dir_with_a_relative_stalls_start.md) | An import hashed a relative's shards N times N times |
 | [in_place_clashes_with_option_aliases](bugs/in_place_clashes_with_option_aliases.md) | `--in-place` failed if the origin's options used an alias |
 | [incomplete_models_pass](bugs/incomplete_models_pass.md) | Three kinds of model that lacked weights were saved |
+| [interrupted_export_is_published](bugs/interrupted_export_is_published.md) | An interrupted `torch.export.save`, `torch.package` or `numpy.savez` was saved as a version |
+| [interrupted_keras_shards_are_published](bugs/interrupted_keras_shards_are_published.md) | Keras' sharded save, stopped by Ctrl-C, was saved with its first few shards |
 | [interrupted_save_blocks_purge](bugs/interrupted_save_blocks_purge.md) | An interrupted publish kept `purge` from deleting files for ever |
 | [interrupted_save_is_published](bugs/interrupted_save_is_published.md) | A checkpoint whose save was interrupted was saved as a version |
 | [keep_short_beside_cordons_is_silent](bugs/keep_short_beside_cordons_is_silent.md) | `warm --keep` stayed short beside cordons, with no notice |
@@ -263,6 +273,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [keys_keep_whole_deployments](bugs/keys_keep_whole_deployments.md) | The key of each deployment write kept the whole deployment |
 | [killed_driver_bars_a_pod_after_a_rollback](bugs/killed_driver_bars_a_pod_after_a_rollback.md) | A Pod that a killed driver was holding stays barred after a rollback to 0.5.0 |
 | [known_clone_takes_idle_machines_name](bugs/known_clone_takes_idle_machines_name.md) | A clone that had been named took over while the original restarted |
+| [kubelet_restart_leaves_pods_unguarded](bugs/kubelet_restart_leaves_pods_unguarded.md) | A kubelet's restart during a burst of mounts left Pods with no check at their containers' starts |
 | [large_fleet_call_applies_twice](bugs/large_fleet_call_applies_twice.md) | A large fleet call could apply twice beside 0.5.0 |
 | [large_manifests_break_all_links](bugs/large_manifests_break_all_links.md) | Legal requests made a message of over 64 MiB |
 | [last_copy_evicted_beside_a_down_holder](bugs/last_copy_evicted_beside_a_down_holder.md) | The real last copy was evicted unasked |
@@ -270,16 +281,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [last_copy_is_never_rescued](bugs/last_copy_is_never_rescued.md) | Rescues and kept copies found no room among shared files |
 | [last_copy_without_a_record_is_never_used](bugs/last_copy_without_a_record_is_never_used.md) | A last copy whose record had rotted was kept, but never used |
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
+| [later_machines_empty_the_endpoints](bugs/later_machines_empty_the_endpoints.md) | In a new cluster, `endpoints` said 404 for a deployment on machines that enrolled after the backup |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
 | [lead_goes_to_a_paused_etcd](bugs/lead_goes_to_a_paused_etcd.md) | etcd's lead was offered to a paused member again and again |
 | [lead_returns_to_rotten_leader](bugs/lead_returns_to_rotten_leader.md) | A learner never voted once an election had brought the lead back to a rotten file |
 | [leaders_rot_crashes_every_learner](bugs/leaders_rot_crashes_every_learner.md) | A leader's file that no learner could open kept a controller out |
 | [leaving_controller_never_votes_again](bugs/leaving_controller_never_votes_again.md) | A controller that restarted while it was being replaced never voted again |
+| [leftover_part_refuses_a_copied_download](bugs/leftover_part_refuses_a_copied_download.md) | A finished download was refused in a bucket, and the part at fault was not named |
 | [library_half_loaded](bugs/library_half_loaded.md) | Two threads' first use of a bucket could fail |
 | [link_into_the_models_folder_saves_old_weights](bugs/link_into_the_models_folder_saves_old_weights.md) | An image's earlier weights were saved if a layer replaced them through a link |
 | [links_to_a_shared_file_starve_its_check](bugs/links_to_a_shared_file_starve_its_check.md) | Arriving versions voided a start's read |
 | [loading_old_replica_blocks_its_fix](bugs/loading_old_replica_blocks_its_fix.md) | An old replica that hung while loading kept out the release that should mend it |
 | [lone_replica_not_replaced_in_a_roll](bugs/lone_replica_not_replaced_in_a_roll.md) | A replica that was lost in a roll was not replaced |
+| [long_pickle_slows_a_publish](bugs/long_pickle_slows_a_publish.md) | A checkpoint with a long pickle took 19 s to publish |
 | [long_trial_holds_up_a_higher_count](bugs/long_trial_holds_up_a_higher_count.md) | A long trial held up a higher count |
 | [lost_controller_disks_cannot_be_started](bugs/lost_controller_disks_cannot_be_started.md) | The manual's recovery from lost disks did not fit its own layout |
 | [lost_revocation_of_a_reused_name](bugs/lost_revocation_of_a_reused_name.md) | A lost revocation was not repeated once the name had its next key |
@@ -300,6 +314,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [new_cluster_calls_running_starts_ended](bugs/new_cluster_calls_running_starts_ended.md) | In a new cluster, running starts were said to have ended |
 | [new_cluster_from_an_old_backup_drops_a_keep](bugs/new_cluster_from_an_old_backup_drops_a_keep.md) | A new cluster that restored a backup of 0.3.0 dropped `warm --keep` |
 | [new_cluster_from_an_old_backup_forgets_retirements](bugs/new_cluster_from_an_old_backup_forgets_retirements.md) | A backup of 0.3.0 brought retired versions back in a new cluster |
+| [new_cluster_gives_up_a_purged_versions_shared_file](bugs/new_cluster_gives_up_a_purged_versions_shared_file.md) | A new cluster gave up a saved version's last file in a purged version's copy |
 | [new_cluster_gives_up_last_copies](bugs/new_cluster_gives_up_last_copies.md) | A new cluster gave up the last copies of the lost cluster's versions |
 | [new_cluster_has_no_endpoints](bugs/new_cluster_has_no_endpoints.md) | After a restore into a new cluster, routers were told that no replica ran |
 | [new_cluster_lists_no_endpoints_once_replicas_have_moved](bugs/new_cluster_lists_no_endpoints_once_replicas_have_moved.md) | In a new cluster, the endpoints were still empty if replicas had moved since the backup |
@@ -312,6 +327,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [node_cannot_enrol_again](bugs/node_cannot_enrol_again.md) | A node with an emptied configuration, or an expired certificate and a revoked key, never came back |
 | [node_has_anothers_pod_evicted](bugs/node_has_anothers_pod_evicted.md) | One node could have a Pod on another node evicted |
 | [node_that_was_off_never_finds_moved_controllers](bugs/node_that_was_off_never_finds_moved_controllers.md) | A Kubernetes node that was off while the controllers moved never found them |
+| [notes_beside_a_prefix_slow_a_publish](bugs/notes_beside_a_prefix_slow_a_publish.md) | Another download's notes slowed a publish from a bucket |
 | [object_put_back_stays_unseen](bugs/object_put_back_stays_unseen.md) | A file that was put back stayed lost until a restart |
 | [odd_budget_stops_every_gate](bugs/odd_budget_stops_every_gate.md) | One odd disruption budget crashed the gate controllers, and one odd character made them list all Pods |
 | [old_agent_keeps_a_new_nodes_name](bugs/old_agent_keeps_a_new_nodes_name.md) | A new Node of an old name never enrolled while the old agent answered |
@@ -347,11 +363,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [param_runs_as_code_in_a_script](bugs/param_runs_as_code_in_a_script.md) | A param ran as code |
 | [passing_404_is_remembered_as_damage](bugs/passing_404_is_remembered_as_damage.md) | A passing 404 was remembered as wrong bytes |
 | [pause_fails_fetch_as_too_slow](bugs/pause_fails_fetch_as_too_slow.md) | A machine's own pause failed its fetch |
+| [paused_agent_dies_of_late_news](bugs/paused_agent_dies_of_late_news.md) | An agent that was paused while it confirmed an eviction crashed |
 | [paused_agent_evicts_on_an_old_word](bugs/paused_agent_evicts_on_an_old_word.md) | A paused agent evicted on an old word |
 | [pieces_are_not_added_up](bugs/pieces_are_not_added_up.md) | Sets of files that no loader could use were saved |
 | [pip_upgrade_fails_starts](bugs/pip_upgrade_fails_starts.md) | Starts failed between `pip install` and an old agent's restart |
 | [placed_start_has_no_reason](bugs/placed_start_has_no_reason.md) | A placed start showed no reason for over 10 s |
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
+| [private_folder_in_a_copy_stops_all_starts](bugs/private_folder_in_a_copy_stops_all_starts.md) | A private folder inside one copy stopped every start on the machine |
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
 | [purge_with_wrong_clock_deletes_new_version](bugs/purge_with_wrong_clock_deletes_new_version.md) | A controller's wrong clock purged a file that had just been saved |
@@ -368,6 +386,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rejoining_after_a_flood_is_slow](bugs/rejoining_after_a_flood_is_slow.md) | After many refused starts, a controller took most of a minute to rejoin |
 | [repair_drops_its_file_for_a_missing_link](bugs/repair_drops_its_file_for_a_missing_link.md) | A repair dropped its own file for a link that was not there |
 | [repair_fails_on_damaged_name_record](bugs/repair_fails_on_damaged_name_record.md) | A repair failed on the name's damaged record |
+| [repair_ignores_a_sound_twin](bugs/repair_ignores_a_sound_twin.md) | A repair ignored a sound file with the same bytes on its own disk |
+| [repair_on_a_full_disk_loses_a_last_file](bugs/repair_on_a_full_disk_loses_a_last_file.md) | A repair on a full disk lost the last bytes of a file |
 | [repaired_version_still_blocks_eviction](bugs/repaired_version_still_blocks_eviction.md) | Starts were refused for 30 s for a loss that had been repaired |
 | [repeated_revocation_hits_the_next_key](bugs/repeated_revocation_hits_the_next_key.md) | Repeating a lost revocation could revoke the machine's next key |
 | [repeated_stop_hits_newer_starts](bugs/repeated_stop_hits_newer_starts.md) | A repeated stop hit newer starts after the clock was set back |
@@ -378,7 +398,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restart_during_a_stop_falsifies_the_reason](bugs/restart_during_a_stop_falsifies_the_reason.md) | A restart during a stop falsified the reason |
 | [restart_keeps_a_pod_whose_files_are_gone](bugs/restart_keeps_a_pod_whose_files_are_gone.md) | After an agent's restart, a budget kept a Pod whose files had been deleted |
 | [restarted_peer_serves_a_forgotten_machine](bugs/restarted_peer_serves_a_forgotten_machine.md) | A restarted agent served a forgotten machine |
+| [restore_at_a_full_controller_closes_the_catalog](bugs/restore_at_a_full_controller_closes_the_catalog.md) | A restore at a controller with a full disk closed the catalog for a minute |
 | [restore_clears_origin_changed](bugs/restore_clears_origin_changed.md) | After a restore, a version that was known to be damaged showed as saved |
+| [restore_does_not_await_newer_machines](bugs/restore_does_not_await_newer_machines.md) | A restored deployment did not wait for machines that had enrolled since the backup |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
 | [restore_hides_the_cause_of_a_loss](bugs/restore_hides_the_cause_of_a_loss.md) | The fault suite missed an operator's word when a restore followed |
@@ -441,6 +463,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
 | [sound_images_are_refused](bugs/sound_images_are_refused.md) | An image was refused if its model's files were links to another folder |
+| [sound_machine_idles_beside_a_killer](bugs/sound_machine_idles_beside_a_killer.md) | A deployment stayed on a machine that ended every server, while a sound one idled |
 | [sound_roll_closes_idle_machines](bugs/sound_roll_closes_idle_machines.md) | A sound roll closed machines with idle GPUs to everybody else |
 | [source_is_read_from_the_origins_account](bugs/source_is_read_from_the_origins_account.md) | A source was read from the origin's account |
 | [source_that_keeps_breaking_never_fails](bugs/source_that_keeps_breaking_never_fails.md) | A source that kept breaking never counted as too slow |
@@ -453,6 +476,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stand_in_passes_max_surge](bugs/stand_in_passes_max_surge.md) | Stopping a roll's new replicas brought the old release back, beyond `max_surge` |
 | [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
 | [standby_locks_out_its_agents](bugs/standby_locks_out_its_agents.md) | A standby cluster locked out the agents that had enrolled in it |
+| [start_fails_as_its_holder_returns](bugs/start_fails_as_its_holder_returns.md) | A start failed with `origin_changed` just as its version's only holder returned |
 | [start_fails_beside_a_sound_holder](bugs/start_fails_beside_a_sound_holder.md) | Starts failed with `origin_changed` beside a sound holder |
 | [start_fails_while_the_holder_lists_its_disk](bugs/start_fails_while_the_holder_lists_its_disk.md) | A start failed while the only holder listed its disk |
 | [start_fails_while_the_holder_restarts](bugs/start_fails_while_the_holder_restarts.md) | A start failed with `origin_changed` while the only holder's agent restarted |
@@ -475,6 +499,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [successor_cannot_be_replaced](bugs/successor_cannot_be_replaced.md) | A mistyped or dead successor could not be corrected |
 | [swapped_folder_shows_until_covered](bugs/swapped_folder_shows_until_covered.md) | A folder that took a hidden name showed until it was covered |
 | [taint_lifted_on_the_old_hosts_word](bugs/taint_lifted_on_the_old_hosts_word.md) | A new host's taint was removed because the old host's agent answered |
+| [test_bucket_loses_its_port](bugs/test_bucket_loses_its_port.md) | The tests' S3 server lost one of its ports |
 | [threads_publishing_in_place_crash](bugs/threads_publishing_in_place_crash.md) | Threads that shared a client crashed, and so did `wait` after `forget` |
 | [three_broken_machines_roll_back](bugs/three_broken_machines_roll_back.md) | Broken machines still got a good release rolled back |
 | [timed_out_scale_undoes_later_one](bugs/timed_out_scale_undoes_later_one.md) | A call that had timed out undid a later, acknowledged one |
@@ -506,6 +531,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unit_cannot_read_the_boards_uuid](bugs/unit_cannot_read_the_boards_uuid.md) | Under the unit, a machine with bonded cards was refused after a reboot |
 | [unlabelled_node_loses_its_name](bugs/unlabelled_node_loses_its_name.md) | A second host could take the name of a Node that had enrolled under 0.5.0 |
 | [unread_replies_hold_memory](bugs/unread_replies_hold_memory.md) | Callers that did not read a long list filled a controller's memory |
+| [unreadable_note_fails_a_publish](bugs/unreadable_note_fails_a_publish.md) | A hidden note that could not be read failed the publish, whatever the options |
 | [unrenamable_copy_is_deleted_unconfirmed](bugs/unrenamable_copy_is_deleted_unconfirmed.md) | A damaged copy whose folder could not be renamed was deleted |
 | [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
 | [unused_with_is_refused](bugs/unused_with_is_refused.md) | A `--with` that 0.5.0 took was refused |
@@ -524,6 +550,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
 | [wait_fails_on_a_past_crash_loop](bugs/wait_fails_on_a_past_crash_loop.md) | `scale --wait` failed with a crash loop that was over |
+| [wait_fails_on_past_failures](bugs/wait_fails_on_past_failures.md) | `scale --wait` failed at once on failures that were long over |
 | [wait_succeeds_for_another_release](bugs/wait_succeeds_for_another_release.md) | A deployment write's reply showed another writer's state |
 | [waiting_start_counts_as_under_way](bugs/waiting_start_counts_as_under_way.md) | A comparison in the gate controller's evictions was always true |
 | [well_origin_is_called_unavailable](bugs/well_origin_is_called_unavailable.md) | A start was told `origin_unavailable` during a long look at a well origin |

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Keeping such a copy until the catalog knows its name, on paper. A cluster that is never restored would keep it for good.
 
-**Test.** `test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that_others_have` in `tests/origin/test_departures.py`.
+**Test.** `test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that_others_have` in `tests/origin/test_departures.py`. The next test there is an expected failure for the case below.
 
 **Cost.** Giving up such a copy costs a read of every record at the origin that the catalog lacks. A version that the new cluster itself has published and purged is still compared with its own catalog alone, so that its copies can go while the origin is away.
 

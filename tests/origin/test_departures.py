@@ -175,6 +175,16 @@ async def test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that
     assert sent == [Vouched(1, None)]
 
 
+@pytest.mark.xfail(strict=True, reason="a version that this catalog has purged is compared with it alone")
+async def test_before_a_restore_that_holds_for_a_version_that_the_new_cluster_purged_too(origin, fleet):
+    own = await fleet.publish("own:1", w=WEIGHTS)
+    fleet.cache.write(replace(own, retired=True, purged=True))
+    del fleet.cache.state.versions["m:1"]
+    fleet.add("m0", "own:1")
+    origin.holding(WEIGHTS).unlink()
+    await fleet.refusal("m0")
+
+
 def test_a_copy_that_another_machine_vouches_for_is_evicted_while_the_origin_is_away(up):
     cluster = up(machines=2, disk_bytes=50_000_000)
     publish(cluster, "old:1", 30_000_000, warm=2)

@@ -1,6 +1,7 @@
 """A start of a version that the origin has lost waits for a holder that may come back."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.scheduling import Fleet, holding
 from weightline.policy.scheduler.waiting import MAX_REJECTIONS
@@ -92,3 +93,10 @@ def test_the_only_machine_with_room_tries_again_if_it_gave_up_just_as_the_holder
 def test_it_does_not_try_for_ever_if_the_holder_never_feeds_it():
     start = run_without_origin(*sent_beside_a_cordoned_holder(), 20)
     assert (start.state, start.attempt) == (State.FAILED, MAX_REJECTIONS)
+
+
+@pytest.mark.xfail(strict=True, reason="start_fails_as_its_holder_returns: a Pod's start cannot move")
+def test_a_start_that_a_pod_has_claimed_tries_again_too():
+    fleet, start = sent_beside_a_cordoned_holder()
+    fleet.catalog.apply(replace(fleet.latest(start), claimed=True))
+    assert run_without_origin(fleet, start, 1).state is State.QUEUED
