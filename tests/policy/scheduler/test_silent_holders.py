@@ -9,7 +9,7 @@ from weightline.records.commands import RegisterAgent, SetDuty
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Presence
-from weightline.records.starts import Start, State
+from weightline.records.starts import Owner, Start, State
 
 
 def run_without_origin(fleet: Fleet, start: Start, seconds: int) -> Start:
@@ -98,5 +98,7 @@ def test_it_does_not_try_for_ever_if_the_holder_never_feeds_it():
 @pytest.mark.xfail(strict=True, reason="start_fails_as_its_holder_returns: a Pod's start cannot move")
 def test_a_start_that_a_pod_has_claimed_tries_again_too():
     fleet, start = sent_beside_a_cordoned_holder()
-    fleet.catalog.apply(replace(fleet.latest(start), claimed=True))
+    start = fleet.latest(start)
+    spec = replace(start.spec, machine=start.machine)
+    fleet.catalog.apply(replace(start, spec=spec, owner=Owner("serving", "chat", "uid")))
     assert run_without_origin(fleet, start, 1).state is State.QUEUED
