@@ -101,4 +101,5 @@ def test_a_start_that_a_pod_has_claimed_tries_again_too():
     start = fleet.latest(start)
     spec = replace(start.spec, machine=start.machine)
     fleet.catalog.apply(replace(start, spec=spec, owner=Owner("serving", "chat", "uid")))
+    fleet.fail_over()
     assert run_without_origin(fleet, start, 1).state is State.QUEUED
