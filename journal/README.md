@@ -150,6 +150,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
 | [chmod_hides_an_unfinished_rsync](bugs/chmod_hides_an_unfinished_rsync.md) | After a `chmod`, an unfinished rsync was saved as a mix of two checkpoints |
 | [cleared_release_is_still_called_a_crash_loop](bugs/cleared_release_is_still_called_a_crash_loop.md) | A release that its trial had cleared was still called a crash loop |
+| [closed_subfolder_counts_as_damage](bugs/closed_subfolder_counts_as_damage.md) | A sound copy with a closed subfolder was called damaged |
 | [cloud_debian_gets_old_etcd](bugs/cloud_debian_gets_old_etcd.md) | Debian with a list of mirrors got etcd 3.4 |
 | [comment_in_origin_token_file](bugs/comment_in_origin_token_file.md) | Each word of a comment in `origin-read.token` was a token |
 | [conda_python_loses_etcd_keepalive](bugs/conda_python_loses_etcd_keepalive.md) | On conda's Python the keepalive thread died |
@@ -230,6 +231,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [flood_poses_as_many_programs](bugs/flood_poses_as_many_programs.md) | A flood with a new `User-Agent` for each call crowded out other programs |
 | [folder_name_that_is_not_text_kills_the_agent](bugs/folder_name_that_is_not_text_kills_the_agent.md) | A folder whose name is not UTF-8 killed the agent |
 | [foreign_blobs_folder_deleted](bugs/foreign_blobs_folder_deleted.md) | Another program's `blobs/` was deleted |
+| [forget_after_restore_trusts_the_backup](bugs/forget_after_restore_trusts_the_backup.md) | After a restore, `forget` trusted the backup's list of a machine's copies |
 | [forget_and_eviction_rely_on_each_other](bugs/forget_and_eviction_rely_on_each_other.md) | `forget` and an eviction relied on each other's copy |
 | [forget_misses_a_copy_that_arrives_late](bugs/forget_misses_a_copy_that_arrives_late.md) | `forget` took a copy that had arrived during its check |
 | [forget_overlooks_a_damaged_last_copy](bugs/forget_overlooks_a_damaged_last_copy.md) | `forget` and eviction overlooked what remained of a damaged copy |

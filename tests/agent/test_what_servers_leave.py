@@ -112,6 +112,25 @@ def test_a_private_folder_inside_a_copy_fails_no_survey(home, top, mode):
 
 
 @needs_root
+@pytest.mark.parametrize("owner", [0, NOBODY])
+def test_a_closed_subfolder_of_a_copy_is_listed_if_it_is_the_agents_own(home, owner):
+    def make() -> bool:
+        Disk(Directory(str(home / "store"))).survey(1)
+        (home / "store/copies/m@1/sub").mkdir(parents=True)
+        (home / "store/copies/m@1/sub/w").touch()
+        return True
+
+    def survey() -> bool:
+        found = Disk(Directory(str(home / "store"))).survey(2)
+        return ("copies/m@1/sub/w" in found.files) == (owner == NOBODY)
+
+    assert as_user(NOBODY, home, make)
+    os.chown(home / "store/copies/m@1/sub", owner, owner)
+    (home / "store/copies/m@1/sub").chmod(0o600)
+    assert as_user(NOBODY, home, survey)
+
+
+@needs_root
 def test_a_removal_stops_at_a_folder_that_is_mounted_inside(home):
     for name in ("doomed/point", "theirs"):
         (home / name).mkdir(parents=True)

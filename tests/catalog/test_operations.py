@@ -11,7 +11,7 @@ from weightline.catalog import operations
 from weightline.etcd.backup import check_backup
 from weightline.etcd.lasting import Enrolled, Lasting
 from weightline.records.deployments import Deployment, RollLimits, Trial
-from weightline.records.machines import Enrolment
+from weightline.records.machines import Enrolment, Inventory
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
@@ -218,3 +218,14 @@ async def test_a_restored_catalog_opens_with_the_names_of_machines_that_enrolled
     await until(lambda: catalog.generation > generation)
     await replicas.notes("c0")
     assert catalog.state.enrolments == {"early": Enrolment("early", "first"), "late": Enrolment("late", None)}
+
+
+async def test_a_restored_catalog_does_not_vouch_for_what_its_machines_hold(replicas: Replicas) -> None:
+    await replicas.write(Inventory("m0", 1, 7, ("a:1",), ""))
+    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    generation = catalog.generation
+    await operations.restore(catalog, backup, generation, ())
+    await until(lambda: catalog.generation > generation)
+    await replicas.notes("c0")
+    assert catalog.state.inventories["m0"] == Inventory("m0", 1, 0, ("a:1",), "", partial=True)

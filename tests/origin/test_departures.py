@@ -18,7 +18,7 @@ from weightline.origin.layout import purged_key
 from weightline.policy.scheduler import machines
 from weightline.protocol.messages import Answer, GivingUp, HoldersReading, Needed, Vouched
 from weightline.records.commands import ForgetMachines, SetDuty
-from weightline.records.machines import Duty, Inventory, Machine, MachineSpec
+from weightline.records.machines import Duty, Enrolment, Inventory, Machine, MachineSpec
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import CopyWork, Phase, Presence, Report
 from weightline.records.versions import Archived, PurgedManifest
@@ -134,6 +134,20 @@ async def test_of_a_purged_or_unknown_version_only_the_files_that_others_have_ar
     assert await answers("later:1") == [Vouched(1, None)]
     fleet.add("m0", "later:1")
     assert "restored catalog" in (await fleet.refusal("m0")).message
+
+
+@pytest.mark.parametrize(("condition", "cause"), [("sound", "last_copy_unchecked"), ("silent", "last_copy")])
+async def test_a_list_from_before_a_restore_does_not_let_a_machine_go(fleet, condition, cause):
+    fleet.add("m0", condition=condition)
+    fleet.cache.write(Inventory("m0", 1, 0, (), "", partial=True))
+    reason = await fleet.refusal("m0")
+    assert reason.cause == cause and "has not listed its store" in reason.message
+
+
+@pytest.mark.xfail(strict=True, reason="forget_after_restore_trusts_the_backup: only its name is known")
+async def test_a_machine_that_enrolled_after_the_backup_is_not_forgotten_unheard(fleet):
+    fleet.cache.write(Enrolment("later", None, lost_key="key"))
+    await fleet.refusal("later")
 
 
 async def test_a_version_that_only_the_origin_remembers_is_checked_like_any_other(origin, fleet):

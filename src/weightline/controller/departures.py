@@ -107,7 +107,7 @@ class Departures:
             if name not in state.machines or state.machines[name].dead:
                 continue
             way_out = f"stop its agent and give its copies up with `weightline declare-dead {name}`"
-            if (inventory := state.inventories.get(name)) is None:
+            if (inventory := state.inventories.get(name)) is None or not inventory.sequence:
                 message = (
                     f"{name} has not listed its store yet, so it may have last copies; wait, or {way_out}"
                 )

@@ -110,7 +110,7 @@ class Inventory(Data, tag="inventory"):
     remains: tuple[str, ...] = ()
     """Versions that may have good files there, but no listed copy. Reports say so too, but do not last."""
     partial: bool = False
-    """Its store cannot be listed, so it may hold any other version too."""
+    """It may hold any other version too: its store is unlistable, or a restore set `sequence` to 0."""
 
 
 def copy_folder(version: str) -> str:

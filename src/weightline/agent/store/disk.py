@@ -37,6 +37,7 @@ from weightline.policy.footprint import Room, subfolders, total_of
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 
+_LISTABLE = stat.S_IRUSR | stat.S_IXUSR
 _UNCOUNTED = (layout.LOGS, layout.POD_PINS, "lost+found")
 _FULL = (errno.ENOSPC, errno.EDQUOT)
 
@@ -78,6 +79,9 @@ class Disk:
         for path, status in trees.walk(str(self.root), _is_excused, _UNCOUNTED):
             if stat.S_ISDIR(status.st_mode):
                 folders.append(path)
+                if status.st_mode & _LISTABLE != _LISTABLE and not _is_foreign(path):
+                    with suppress(OSError):
+                        trees.open_up(f"{self.root}/{path}")
                 continue
             stamps[path] = files.stamp_of(status)
             if _is_foreign(path):

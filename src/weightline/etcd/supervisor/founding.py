@@ -117,6 +117,10 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
             reason = Reason(Code.MACHINE_DEAD, f"the catalog was restored, and {start.machine} is forgotten")
             lost = replace(start, state=State.LOST, reason=reason, endpoint=None, ended_at=time())
             changes += [EndedStart(start.name, lost), Deletion(Start, start.name)]
+    async for inventory in _records(etcd, Inventory):
+        if inventory.name not in forgotten:
+            # Its machine may have got copies since, and any list that it sends is newer.
+            changes.append(replace(inventory, sequence=0, partial=True))
     changes += [Deletion(kind, name) for name in forgotten for kind in (Inventory, Machine)]
     for each in enrolments:
         credentials = tuple(dict.fromkeys((*each.revoked, *revoked[each.name])))
