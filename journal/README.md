@@ -237,6 +237,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forget_overlooks_a_damaged_last_copy](bugs/forget_overlooks_a_damaged_last_copy.md) | `forget` and eviction overlooked what remained of a damaged copy |
 | [forget_trusts_a_word_from_before_an_uncordon](bugs/forget_trusts_a_word_from_before_an_uncordon.md) | `forget` relied on a holder's word from before an `uncordon` |
 | [forgets_drain_lands_late](bugs/forgets_drain_lands_late.md) | The drain of a `forget` could land after its key was used up |
+| [forgotten_machine_is_awaited_after_a_second_takeover](bugs/forgotten_machine_is_awaited_after_a_second_takeover.md) | A forgotten machine was awaited after a second takeover |
 | [forgotten_machine_returns_in_new_cluster](bugs/forgotten_machine_returns_in_new_cluster.md) | A machine that a new cluster had forgotten came back at the next restore |
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |

@@ -135,7 +135,7 @@ class Enrolment(Data, tag="enrolment"):
     lost_key: str = ""
     """The key with which it enrolled in a lost cluster after that cluster's backup, until it enrols here."""
     released_key: str = ""
-    """The key that it has in a lost cluster's backup, which must be revoked too when it is forgotten."""
+    """The key that it had in a lost cluster, which must be revoked too when it is forgotten."""
 
     @property
     def is_locked_out(self) -> bool:

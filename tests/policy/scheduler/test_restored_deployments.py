@@ -95,3 +95,12 @@ def test_a_machine_that_enrolled_since_the_backup_is_awaited_unless_forgotten(en
     assert bool(fleet.catalog.starts) != is_awaited
     fleet.run(12)
     assert len(fleet.running("a:1")) == 1
+
+
+def test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too():
+    fleet = Fleet(1)
+    fleet.catalog.apply(Enrolment("later", None, lost_key="lost"))
+    fleet.fail_over()
+    fleet.submit(commands.EnrolMachine("later", "new"))
+    fleet.submit(commands.ForgetMachines(("later",)))
+    assert set(fleet.catalog.enrolments["later"].revoked) == {"lost", "new"}

@@ -23,7 +23,8 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
             "and enrol it again with a join token",
         )
     if known.credential is None:
-        cache.write(replace(known, credential=command.credential, for_pods=command.for_pods, lost_key=""))
+        known = replace(known, lost_key="", released_key=known.released_key or known.lost_key)
+        cache.write(replace(known, credential=command.credential, for_pods=command.for_pods))
     elif known.credential != command.credential:
         raise WeightlineError(
             Code.NAME_IN_USE,
