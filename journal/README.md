@@ -383,6 +383,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
 | [reboot_with_a_new_address_is_refused](bugs/reboot_with_a_new_address_is_refused.md) | A machine that rebooted with a new address, store or order of cards was refused |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
+| [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
 | [refused_restore_marks_the_cluster_lost](bugs/refused_restore_marks_the_cluster_lost.md) | A refused restore told the origin that the backup's cluster was lost |
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |

@@ -88,3 +88,10 @@ def test_the_freed_gpu_is_kept_when_another_server_on_its_machine_ends():
     crash(fleet, *fleet.running("other:1"))
     fleet.run(10)
     assert len(fleet.running("other:1")) == 1
+
+
+def test_a_refusal_names_the_machine_that_a_roll_keeps():
+    fleet = rolling_onto_a_new_machine(2, drain_s=0, load_s=100)
+    fleet.run(5)
+    (refused,) = fleet.start("other:1")
+    assert refused.state is State.REFUSED and "a roll keeps m" in refused.reason.message

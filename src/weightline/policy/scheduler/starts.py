@@ -47,9 +47,15 @@ class Starts:
         while len(admitted) < count:
             spot = self.load.refusal(1) or self.find_spot(spec, avoid, deployment)
             if isinstance(spot, Reason):
-                return admitted, spot
+                return admitted, spot if deployment else self._naming_claims(spot)
             admitted.append(self.attempt(self.new(spec, deployment), spot))
         return admitted, None
+
+    def _naming_claims(self, refusal: Reason) -> Reason:
+        """The caller may see free GPUs on a machine that is closed."""
+        if refusal.code is Code.NO_CAPACITY and (claimed := self.claims.against(None)):
+            return replace(refusal, message=f"{refusal.message}; a roll keeps {min(claimed)} for now")
+        return refusal
 
     def refuse(self, spec: StartSpec, reason: Reason, owner: Owner | None = None) -> Start:
         return self._cache.end(self.new(spec, owner=owner), State.REFUSED, reason)
