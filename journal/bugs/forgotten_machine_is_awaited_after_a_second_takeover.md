@@ -8,6 +8,8 @@
 
 **Fix.** The lost key is kept as the `released_key`, which `forget` revokes.
 
+**Still open.** A longer chain of takeovers still showed it in a random run, probably because only one such key is kept. The test's second case is an expected failure for that.
+
 **Test.** `test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too` in `tests/policy/scheduler/test_restored_deployments.py`.
 
 **Cost.** None.

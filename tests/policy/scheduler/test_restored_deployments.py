@@ -97,10 +97,14 @@ def test_a_machine_that_enrolled_since_the_backup_is_awaited_unless_forgotten(en
     assert len(fleet.running("a:1")) == 1
 
 
-def test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too():
+ONE_KEY = pytest.mark.xfail(strict=True, reason="only one key from earlier clusters is remembered")
+
+
+@pytest.mark.parametrize("older", ["", pytest.param("older", marks=ONE_KEY)])
+def test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too(older):
     fleet = Fleet(1)
-    fleet.catalog.apply(Enrolment("later", None, lost_key="lost"))
+    fleet.catalog.apply(Enrolment("later", None, lost_key="lost", released_key=older))
     fleet.fail_over()
     fleet.submit(commands.EnrolMachine("later", "new"))
     fleet.submit(commands.ForgetMachines(("later",)))
-    assert set(fleet.catalog.enrolments["later"].revoked) == {"lost", "new"}
+    assert set(fleet.catalog.enrolments["later"].revoked) == {"lost", "new", older} - {""}
