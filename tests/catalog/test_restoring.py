@@ -298,6 +298,7 @@ def test_machines_that_a_new_cluster_forgot_stay_forgotten_when_the_lost_ones_ba
         restore_over(real, path)
         enrol_again(real, "back")
         real.stop("back")
+        real.run("declare-dead", "gone")
         real.run("forget", "back", "gone")
         eventually(lambda: listed_at_origin(real, r'\["back",.*\["gone",|\["gone",.*\["back",'), 20)
         restore_over(real, path)
