@@ -11,7 +11,14 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, sha256_of_files
+from tests.support.clusters import (
+    PATIENCE_S,
+    eventually,
+    publish,
+    restart_agent,
+    run_replicas,
+    sha256_of_files,
+)
 from weightline.client import State
 from weightline.common import config
 from weightline.lab.disks import flip_byte, used_bytes
@@ -64,12 +71,7 @@ def cached(cluster, client, version) -> Path:
 
 
 def restart(cluster, client) -> None:
-    def greetings() -> int:
-        return cluster.layout.log("m0").read_text().count("connected to the controller")
-
-    before = greetings()
-    cluster.fault("restart", "m0")
-    eventually(lambda: greetings() > before and client.get_machine("m0").state == "ready")
+    restart_agent(cluster)
     eventually(lambda: client.get_machine("m0").fetched_bytes == 0)
 
 

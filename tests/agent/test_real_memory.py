@@ -12,7 +12,14 @@ import psutil
 import pytest
 import tomli_w
 
-from tests.support.clusters import PATIENCE_S, eventually, run_replicas, sha256_of_files, write_model
+from tests.support.clusters import (
+    PATIENCE_S,
+    eventually,
+    restart_agent,
+    run_replicas,
+    sha256_of_files,
+    write_model,
+)
 from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
 from weightline.agent.launcher import private_copy
 from weightline.agent.launcher.confinement import SERVER_HOME
@@ -70,12 +77,9 @@ class Machine:
         self.client.publish("m:1", str(self.source), warm=0)
 
     def restart(self) -> None:
-        connections = self.cluster.layout.log("m0").read_text().count("connected to the controller")
         with self._monkeypatch.context() as patch:
             patch.setenv("PYTHONPATH", str(self._folder))
-            self.cluster.fault("restart", "m0")
-        log = self.cluster.layout.log("m0")
-        eventually(lambda: log.read_text().count("connected to the controller") > connections)
+            restart_agent(self.cluster)
 
     def metric(self, name: str) -> float:
         with urlopen(f"{self.cluster.nodes('agent')[0].url}/metrics") as reply:

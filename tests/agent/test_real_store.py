@@ -8,7 +8,14 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.clusters import PATIENCE_S, eventually, run_replicas, sha256_of_files, write_model
+from tests.support.clusters import (
+    PATIENCE_S,
+    eventually,
+    restart_agent,
+    run_replicas,
+    sha256_of_files,
+    write_model,
+)
 from weightline.client import State
 
 BIG = 300_000
@@ -49,8 +56,7 @@ def agent_with(up, tmp_path, monkeypatch):
         cluster.layout.config("m0").write_text(f"{config}\n{cluster.layout.config('m0').read_text()}")
         with monkeypatch.context() as patch:
             patch.setenv("PYTHONPATH", str(tmp_path))
-            cluster.fault("restart", "m0")
-        eventually(lambda: cluster.layout.log("m0").read_text().count("connected to the controller") > 1)
+            restart_agent(cluster)
         return cluster
 
     return make
@@ -178,7 +184,6 @@ def test_a_folder_whose_name_is_not_text_stops_no_agent(agent_with, tmp_path):
     cluster.fault("kill", "m0")
     (stray := cluster.layout.disk("m0") / "copies" / os.fsdecode(b"caf\xe9@1")).mkdir()
     (stray / "w").write_bytes(bytes(5000))
-    cluster.fault("restart", "m0")
-    eventually(lambda: cluster.layout.log("m0").read_text().count("connected to the controller") > 2)
+    restart_agent(cluster)
     serve(cluster, "m:1", write_model(tmp_path / "source", {"weights": BIG}))
     assert "Traceback" not in cluster.layout.log("m0").read_text()

@@ -10,7 +10,14 @@ import psutil
 import pytest
 import tomli_w
 
-from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, sha256_of_files
+from tests.support.clusters import (
+    PATIENCE_S,
+    eventually,
+    publish,
+    restart_agent,
+    run_replicas,
+    sha256_of_files,
+)
 from weightline.client import State
 from weightline.common.config import AgentConfig, load
 from weightline.lab.addresses import is_listening
@@ -240,8 +247,7 @@ def test_a_start_placed_just_before_a_crash_runs_unless_the_machine_died(
     cluster.fault("crash", "m0")
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(tmp_path))
-        cluster.fault("restart", "m0")
-    eventually(lambda: client.get_machine("m0").state == "ready")
+        restart_agent(cluster)
     (start,) = client.start(version, runtime="env")
     eventually(lambda: client.get_start(start.id).state is State.PLACED)
     eventually(lambda: not is_listening(config_of(cluster).peer_address))

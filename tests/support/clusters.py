@@ -65,6 +65,19 @@ def publish(cluster: LocalCluster, version: str, size: int = 1_000_000, **option
     return source
 
 
+def restart_agent(cluster: LocalCluster, name: str = "m0") -> None:
+    """Returns once the new process takes work. Until it has registered, `ready` speaks of the one before."""
+
+    def greetings() -> int:
+        return cluster.layout.log(name).read_text().count("connected to the controller")
+
+    before = greetings()
+    cluster.fault("restart", name)
+    eventually(lambda: greetings() > before)
+    with cluster.client() as client:
+        eventually(lambda: client.get_machine(name).state == "ready")
+
+
 def run_replicas(cluster: LocalCluster, version: str, replicas: int = 1, **options: Any) -> list[StartView]:
     """Returns them once all are running."""
     with cluster.client() as client:
