@@ -5,7 +5,7 @@ import pytest
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import events
-from weightline.policy.agent.machine import GUIDANCE_WAIT_S
+from weightline.policy.agent.store import GUIDANCE_WAIT_S
 
 KEPT, SPARE = (manifest_of(f"{name}:1", **{name: 400 * MB}) for name in ("kept", "spare"))
 

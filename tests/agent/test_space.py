@@ -6,6 +6,7 @@ from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent.events import CapChanged, Failed, Welcomed
 from weightline.policy.agent.layout import DiskBudget
+from weightline.policy.agent.store import GUIDANCE_WAIT_S
 from weightline.policy.footprint import Room, footprint
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -97,6 +98,23 @@ def test_a_restarted_agent_evicts_nothing_before_it_has_heard_what_to_keep():
     scene.want(protect=("kept:1",))
     scene.settle()
     assert (scene.phase(start), scene.inventory) == (Phase.PINNED, ("kept:1", "x:1"))
+
+
+@pytest.mark.parametrize("advice", ["released", "still kept", "none"])
+def test_a_start_is_refused_for_a_kept_copy_only_by_advice_that_knows_of_it(advice):
+    scene, new = Scene(), model("new", 600)
+    scene.cache(model("old", 600))
+    scene.want(protect=("old:1",))
+    start = scene.queue(new)
+    scene.settle()
+    assert scene.phase(start) is Phase.WAITING
+    if advice == "none":
+        scene.wait(GUIDANCE_WAIT_S)
+    else:
+        scene.want(new, protect=("old:1",) * (advice == "still kept"))
+    scene.settle()
+    expected = (Phase.PINNED, ("new:1",)) if advice == "released" else (Phase.REJECTED, ("old:1",))
+    assert (scene.phase(start), scene.inventory) == expected
 
 
 def test_warming_evicts_only_what_it_is_allowed_to_and_says_when_that_is_too_little():

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.planning import GB, Bench
+from weightline.records.guidance import Wants
 from weightline.records.machines import Duty
 from weightline.records.reports import Report
 
@@ -93,3 +94,14 @@ def test_a_notice_says_that_a_rescue_has_no_room():
     bench.step()
     (notice,) = bench.planner.notices(bench.now)
     assert "a:1" in notice and "2 machines should keep it, but there is room on 1" in notice
+
+
+def test_a_new_leader_tells_a_machine_that_it_need_no_longer_keep_a_copy():
+    bench = Bench(2)
+    bench.publish("a:1", warm=0)
+    bench.hold("m0", "a:1")
+    bench.hold("m1", "a:1")
+    bench.planner.follow()
+    bench.planner.heard(Report("m0", 1, 1, 0, 0, protected=("a:1",)), bench.now)
+    bench.planner.lead(bench.now)
+    assert bench.planner.wants(bench.now).get("m0") == Wants()

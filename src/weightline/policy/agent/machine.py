@@ -14,7 +14,7 @@ from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.pins import Hold, Pin
-from weightline.policy.agent.store import Condition, Needs, Store
+from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Needs, Store
 from weightline.policy.agent.verifier import Verifier
 from weightline.policy.agent.vouching import Vouching
 from weightline.records.base import Data
@@ -25,8 +25,6 @@ from weightline.records.orders import Orders
 from weightline.records.reports import Phase, Report
 
 KEEP_MANIFESTS_S = 60.0
-GUIDANCE_WAIT_S = 8.0
-"""If no guidance has come this long after the first orders, the agent goes on without it."""
 READ_FIRST_BYTES = 256 * 1024 * 1024
 """The disk beneath a larger copy is read while its server loads, and not before."""
 _NO_GUIDANCE = Guidance(0, 0, Wants(), {})

@@ -35,6 +35,8 @@ from weightline.records.reports import CopyWork, Phase
 from weightline.records.units import format_bytes
 from weightline.records.versions import named_in
 
+GUIDANCE_WAIT_S = 8.0
+"""If no guidance has come this long after the orders that need it, the agent goes on without it."""
 RETRY_FETCH_S = 30.0
 RETRY_SURVEY_S = 5.0
 RETRY_REMOVAL_S = 600.0
@@ -436,6 +438,10 @@ class Store:
             return
         if urgent and self.last_copies.forget_losses(before=attempts[0].awaited_since):
             self._reserve(pin, attempts, needs, now)
+            return
+        # Orders can overtake the guidance that releases a kept copy. That guidance names the fetch.
+        may_be_stale = needs.wants.protect and group.keys().isdisjoint(needs.wants.fetch)
+        if urgent and may_be_stale and now < attempts[0].awaited_since + GUIDANCE_WAIT_S:
             return
         rest = "pinned, awaited by other starts or kept" if urgent else "worth more"
         if lost := self.last_copies.lost():

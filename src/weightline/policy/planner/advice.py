@@ -21,7 +21,9 @@ class Advisor:
         dirty, changes = self._index.dirty_machines, {}
         for host in list(islice(dirty, EFFORT_PER_CALL)):
             del dirty[host]
-            if (wants := self._wants(host, now)) != self.sent.get(host, Wants()):
+            # What an earlier leader told a machine to keep stays in force until it hears otherwise.
+            before = self.sent.get(host, None if host.report.protected else Wants())
+            if (wants := self._wants(host, now)) != before:
                 changes[host.name] = self.sent[host] = wants
         return changes
 
