@@ -100,7 +100,10 @@ def drain(
 
 def declare_dead(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Give up on machines now. Their placed starts become `lost`."""
-    _print(_manage("declare-dead", machines, cluster), json)
+    dead = _manage("declare-dead", machines, cluster)
+    _print(dead, json)
+    if unlisted := sorted({*machines} - {machine.name for machine in dead}):
+        _say(f"Gave up on {', '.join(unlisted)}, of which the catalog has only an enrolment.")
 
 
 def forget(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:

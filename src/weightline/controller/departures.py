@@ -11,7 +11,7 @@ from weightline.controller.sessions.holders import Holders
 from weightline.origin.examiner import Examiner
 from weightline.origin.proof import Prover
 from weightline.origin.tasks import in_parallel
-from weightline.policy.scheduler.machines import check_idle, last_copy_refusal, stays
+from weightline.policy.scheduler.machines import check_idle, is_unheard, last_copy_refusal, stays
 from weightline.policy.state import Transition
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, WeightlineError
@@ -104,9 +104,17 @@ class Departures:
         """What a machine has not been able to list cannot be confirmed to be elsewhere."""
         state = self._catalog.state
         for name in sorted(leaving):
+            way_out = f"stop its agent and give its copies up with `weightline declare-dead {name}`"
+            if is_unheard(state, name):
+                message = (
+                    f"{name} has not been back since the catalog was restored, so it may have last copies; "
+                    f"bring it back, or {way_out}"
+                )
+                is_back = name in state.machines and self._holders.is_heard(name)
+                cause = "last_copy_unchecked" if is_back else "last_copy"
+                raise WeightlineError(Code.CONFLICT, message, cause)
             if name not in state.machines or state.machines[name].dead:
                 continue
-            way_out = f"stop its agent and give its copies up with `weightline declare-dead {name}`"
             if (inventory := state.inventories.get(name)) is None or not inventory.sequence:
                 message = (
                     f"{name} has not listed its store yet, so it may have last copies; wait, or {way_out}"

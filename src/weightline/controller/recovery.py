@@ -325,7 +325,7 @@ def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Comm
     for credential, each in facts.enrolled.items():
         known = state.enrolments.get(each.name)
         if known is None or (known.credential is None and credential not in known.revoked):
-            yield commands.EnrolMachine(each.name, credential, each.for_pods)
+            yield commands.EnrolMachine(each.name, credential, each.for_pods, was_lost=True)
 
 
 def _commands_to_keep(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:

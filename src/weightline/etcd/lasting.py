@@ -72,6 +72,8 @@ class Lasting(Data):
     serials: dict[str, Serial] = {}
     lost_keys: dict[str, str] = {}
     """By credential, the machines of a lost cluster that have neither enrolled again nor been forgotten."""
+    replaced_keys: dict[str, str] = {}
+    """The same for those that have enrolled again. An older list still has these keys."""
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
@@ -86,6 +88,8 @@ class Lasting(Data):
         lost = self.lost_keys | newer.lost_keys
         lost |= {key: each.name for key, each in enrolled.items() if each.generation < since}
         back = {each.name for each in enrolled.values() if each.generation >= since} if lost else set()
+        replaced = self.replaced_keys | newer.replaced_keys
+        replaced |= {key: name for key, name in lost.items() if name in back}
         retired = self.retired | newer.retired
         return Lasting(
             newer.cluster or self.cluster,
@@ -97,6 +101,7 @@ class Lasting(Data):
             {name: each for name, each in _latest(self.kept, newer.kept).items() if name not in retired},
             _latest(self.serials, newer.serials),
             {key: name for key, name in lost.items() if name not in back and (name, key) not in revoked},
+            {key: name for key, name in replaced.items() if (name, key) not in revoked},
         )
 
 

@@ -112,6 +112,8 @@ class EnrolMachine(Data, tag=True):
     for_pods: bool = False
     revoking: str = ""
     """An earlier key of that name, whose revocation the catalog has lost. A leader of 0.5.0 ignores it."""
+    was_lost: bool = False
+    """It repeats an enrolment that the catalog has lost, so the machine may have copies."""
 
 
 class RegisterAgent(Data, tag=True):

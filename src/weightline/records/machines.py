@@ -136,7 +136,19 @@ class Enrolment(Data, tag="enrolment"):
     """The key with which it enrolled in a lost cluster after that cluster's backup, until it enrols here."""
     released_key: str = ""
     """The key that it had in a lost cluster, which must be revoked too when it is forgotten."""
+    older_keys: tuple[str, ...] = ()
+    """The same, for any other keys that it has had in lost clusters."""
+    unheard: bool = False
+    """A restored catalog had it as dead or not at all, and it has not been declared dead since.
+
+    It may have got copies after the backup. This says nothing while it has a record that is not dead.
+    """
 
     @property
     def is_locked_out(self) -> bool:
         return bool(self.lost_key) and self.lost_key not in self.revoked
+
+    @property
+    def is_forgotten(self) -> bool:
+        in_use = self.credential or self.released_key or self.is_locked_out or self.unheard
+        return bool(self.revoked) and not in_use

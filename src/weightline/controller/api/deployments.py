@@ -134,13 +134,12 @@ def _refuse_if_unknowable(api: Api, name: str) -> None:
     # Replicas that were started since the backup may be on any machine.
     may_be_anywhere = not hosts and (known is None or known.restored or known.replicas > 0)
     keyless = [each for each in (state.machines if may_be_anywhere else hosts) if is_keyless(each)]
-    remedy = "declare-dead" if keyless else "forget"
     if may_be_anywhere:
         keyless += (each.name for each in state.enrolments.values() if each.is_locked_out)
     if 2 * len(keyless) > len(hosts):
         message = (
             "the catalog was restored into a new cluster, and does not know the replicas of machines that "
-            f"have yet to enrol again, such as {keyless[0]}; enrol them, or `{remedy}` any that is gone"
+            f"have yet to enrol again, such as {keyless[0]}; enrol them, or `declare-dead` any that is gone"
         )
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "awaiting_enrolment")
     if known and known.is_unknown(time.time()):

@@ -12,7 +12,7 @@ from weightline.controller.api.refusals import final_under, partly_done, refuse_
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.origin.layout import new_id
-from weightline.policy.scheduler.machines import check_idle
+from weightline.policy.scheduler.machines import check_idle, is_only_enrolled
 from weightline.records import views
 from weightline.records.commands import DeclareDead, ForgetMachines, SetDuty
 from weightline.records.machines import Duty, Machine
@@ -167,7 +167,8 @@ async def _submit_in_slices(api: Api, command: SetDuty | DeclareDead, key: str |
     await api.catch_up()
     async with final_under(api, _key_of_slice(key, 0)):
         for name in command.machines:
-            api.machine(name)
+            if not (isinstance(command, DeclareDead) and is_only_enrolled(api.state, name)):
+                api.machine(name)
     # This changes nothing, but keeps a smaller call from having the same key.
     await api.core.submit(replace(command, machines=()), key)
     for first in range(0, len(command.machines), SLICE):

@@ -70,6 +70,7 @@ async def found(
         if restoration and restoration.of_lost_cluster:
             await _write(etcd, map(codec.write_of, await _release_names(etcd, lasting)))
         await _write(etcd, map(codec.write_of, await _later_names(etcd, lasting, header.cluster)))
+        await _write(etcd, map(codec.write_of, await _mark_unheard(etcd, lasting, header.cluster)))
         writes += map(codec.write_of, await _call_off_drains(etcd))
         # No scheduler holds this fence, so none goes on from what it remembers.
         if stored := await etcd.get(codec.FENCE_KEY):
@@ -146,6 +147,23 @@ async def _later_names(etcd: Etcd, lasting: Lasting, cluster: str) -> list[Chang
     return [Enrolment(name, None) for name in names if not stored.get(name)]
 
 
+async def _mark_unheard(etcd: Etcd, lasting: Lasting, cluster: str) -> list[Change]:
+    """Marks the machines that may have been at work since, but of which there is no live record."""
+    alive = {each.name async for each in _records(etcd, Machine) if not each.dead}
+    enrolments = {each.name: each async for each in _records(etcd, Enrolment)}
+    enrolled_again = {
+        each.name
+        for key, each in lasting.merged(Lasting(cluster)).enrolled.items()
+        if key not in enrolments[each.name].revoked
+    }
+    changes: list[Change] = []
+    for name, each in enrolments.items():
+        is_in_use = name in enrolled_again or not replace(each, unheard=False).is_forgotten
+        if (unheard := is_in_use and name not in alive) != each.unheard:
+            changes.append(replace(each, unheard=unheard))
+    return changes
+
+
 async def _call_off_drains(etcd: Etcd) -> list[Change]:
     """Makes each drain a cordon. It may have been ended since, and would stop the newer servers."""
     return [
@@ -168,11 +186,18 @@ async def _release_names(etcd: Etcd, lasting: Lasting) -> list[Change]:
             enrolments[name] = replace(known or Enrolment(name, None), lost_key=key)
     # The lost cluster's generations say nothing of which of this cluster's agents is the later.
     machines = [replace(each, generation=0) async for each in _records(etcd, Machine) if each.generation]
-    released = (
-        replace(each, credential=None, released_key=each.credential or each.released_key)
-        for each in enrolments.values()
-    )
-    return [*machines, *released]
+    keys: defaultdict[str, set[str]] = defaultdict(set)
+    for key, name in (lasting.lost_keys | lasting.replaced_keys).items():
+        keys[name].add(key)
+        enrolments.setdefault(name, Enrolment(name, None))
+    return [*machines, *(_released(each, keys[name]) for name, each in enrolments.items())]
+
+
+def _released(enrolment: Enrolment, other_keys: set[str]) -> Enrolment:
+    """Any list or backup that has one of its keys would bring the machine back, unless that is revoked."""
+    latest = enrolment.credential or enrolment.released_key
+    older = {*other_keys, *enrolment.older_keys, enrolment.released_key} - {*enrolment.revoked, latest, ""}
+    return replace(enrolment, credential=None, released_key=latest, older_keys=tuple(sorted(older)))
 
 
 async def _records(etcd: Etcd, kind: Any) -> AsyncIterator[Any]:

@@ -110,7 +110,8 @@ class Liveness:
         if self._locked_out:
             notices.append(
                 f"{_some_of(self._locked_out)} enrolled after the backup that was restored into this new "
-                "cluster, and must enrol again before their servers are listed; `forget` any that is gone"
+                "cluster, and must enrol again before their servers are listed; "
+                "`declare-dead` and `forget` any that is gone"
             )
         return notices
 
@@ -178,6 +179,7 @@ class Liveness:
         cache.write(
             replace(machine, dead=True, dead_revision=cache.revision, lost=lost_ids, set_aside_until=0.0)
         )
+        machines.stop_awaiting(cache, machine.name)
 
     def remove_long_dead(self) -> None:
         """Their keys stay valid, so a machine that returns from repair simply registers again."""

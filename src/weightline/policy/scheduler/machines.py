@@ -23,7 +23,7 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
             "and enrol it again with a join token",
         )
     if known.credential is None:
-        known = replace(known, lost_key="", released_key=known.released_key or known.lost_key)
+        known = replace(_without_lost_key(known), unheard=known.unheard or command.was_lost)
         cache.write(replace(known, credential=command.credential, for_pods=command.for_pods))
     elif known.credential != command.credential:
         raise WeightlineError(
@@ -33,6 +33,35 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
     elif command.revoking and command.revoking not in known.revoked:
         revoked = _revoke(known, command.revoking, cache.now)
         cache.write(replace(known, revoked=revoked.revoked, revoked_at=revoked.revoked_at))
+
+
+def _without_lost_key(enrolment: Enrolment) -> Enrolment:
+    """The machine is no longer awaited under that key, which `forget` must still revoke."""
+    if enrolment.is_locked_out and not enrolment.released_key:
+        enrolment = replace(enrolment, released_key=enrolment.lost_key)
+    elif enrolment.is_locked_out and enrolment.lost_key not in enrolment.older_keys:
+        enrolment = replace(enrolment, older_keys=(*enrolment.older_keys, enrolment.lost_key))
+    return replace(enrolment, lost_key="")
+
+
+def is_only_enrolled(state: CatalogState, name: str) -> bool:
+    enrolment = state.enrolments.get(name)
+    return name not in state.machines and enrolment is not None and not enrolment.is_forgotten
+
+
+def is_unheard(state: CatalogState, name: str) -> bool:
+    """Whether only a backup says that this machine is dead, or that it has never registered."""
+    machine, enrolment = state.machines.get(name), state.enrolments.get(name)
+    return bool(enrolment and (enrolment.unheard or enrolment.is_locked_out)) and (
+        machine is None or machine.dead
+    )
+
+
+def stop_awaiting(cache: SchedulerCache, name: str) -> None:
+    """Gives up whatever a machine has got since a backup."""
+    enrolment = cache.state.enrolments.get(name)
+    if enrolment and (enrolment.unheard or enrolment.is_locked_out):
+        cache.write(replace(_without_lost_key(enrolment), unheard=False))
 
 
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
@@ -53,12 +82,13 @@ def forget(cache: SchedulerCache, command: ForgetMachines) -> None:
     _check_no_last_copy(state, command)
     for name in command.machines:
         remove(cache, name)
-        if (enrolment := state.enrolments.get(name)) and enrolment.credential:
-            cache.write(_revoke(enrolment, enrolment.credential, cache.now))
-        elif enrolment and enrolment.is_locked_out:
-            cache.write(_revoke(enrolment, enrolment.lost_key, cache.now))
-        if (enrolment := state.enrolments.get(name)) and enrolment.released_key:
-            cache.write(replace(_revoke(enrolment, enrolment.released_key, cache.now), released_key=""))
+        if known := state.enrolments.get(name):
+            enrolment = replace(known, released_key="", older_keys=(), unheard=False)
+            for key in (known.credential, known.lost_key, known.released_key, *known.older_keys):
+                if key and key not in enrolment.revoked:
+                    enrolment = _revoke(enrolment, key, cache.now)
+            if (enrolment := replace(enrolment, credential=None)) != known:
+                cache.write(enrolment)
 
 
 def _revoke(enrolment: Enrolment, credential: str, now: float) -> Enrolment:

@@ -240,8 +240,7 @@ class Scheduler:
             case commands.DeclareDead() | commands.ForgetMachines() if machines.has_other_key(cache, command):
                 pass
             case commands.DeclareDead():
-                for machine in cache.machines(command.machines):
-                    self.liveness.declare_dead(machine, "was declared dead by an operator")
+                self._declare_dead(command.machines)
             case commands.ForgetMachines():
                 machines.forget(cache, command)
             case commands.EnrolMachine():
@@ -265,6 +264,13 @@ class Scheduler:
             case _:
                 assert_never(command)
         return None
+
+    def _declare_dead(self, names: tuple[str, ...]) -> None:
+        only_enrolled = {name: None for name in names if machines.is_only_enrolled(self.state, name)}
+        for machine in self._cache.machines(tuple(name for name in names if name not in only_enrolled)):
+            self.liveness.declare_dead(machine, "was declared dead by an operator")
+        for name in only_enrolled:
+            machines.stop_awaiting(self._cache, name)
 
     def _create(self, command: commands.CreateStarts) -> list[Start]:
         spec = self._starts.resolve(command.spec)
