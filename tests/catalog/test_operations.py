@@ -11,7 +11,7 @@ from weightline.catalog import operations
 from weightline.etcd.backup import check_backup
 from weightline.etcd.lasting import Enrolled, Lasting
 from weightline.records.deployments import Deployment, RollLimits, Trial
-from weightline.records.machines import Enrolment, Inventory
+from weightline.records.machines import Enrolment, Inventory, Machine, MachineSpec
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
@@ -217,7 +217,51 @@ async def test_a_restored_catalog_opens_with_the_names_of_machines_that_enrolled
     await operations.restore(catalog, backup, generation, (), lasting=Lasting(enrolled=enrolled))
     await until(lambda: catalog.generation > generation)
     await replicas.notes("c0")
-    assert catalog.state.enrolments == {"early": Enrolment("early", "first"), "late": Enrolment("late", None)}
+    assert catalog.state.enrolments == {
+        "early": Enrolment("early", "first", unheard=True),
+        "late": Enrolment("late", None, unheard=True),
+    }
+
+
+async def test_a_restore_marks_the_machines_that_may_have_been_at_work_unlisted(replicas: Replicas) -> None:
+    spec = MachineSpec("r0", 8, 0, 0, "", {})
+    await replicas.write(
+        *(Machine(name, spec, 1, "process", dead=name == "dead") for name in ("alive", "dead")),
+        *(
+            Enrolment(name, name, unheard=name == "forgotten since")
+            for name in ("alive", "dead", "forgotten since")
+        ),
+        *(Enrolment(name, None, (name,)) for name in ("forgotten", "reused")),
+    )
+    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    generation = catalog.generation
+    facts = Lasting(
+        revoked=frozenset({("forgotten since", "forgotten since")}),
+        enrolled={"new": Enrolled("reused", False, generation), "forgotten": Enrolled("forgotten", False, 0)},
+    )
+    await operations.restore(catalog, backup, generation, (), lasting=facts)
+    await until(lambda: catalog.generation > generation)
+    await replicas.notes("c0")
+    assert {name for name, each in catalog.state.enrolments.items() if each.unheard} == {"dead", "reused"}
+
+
+async def test_a_takeover_notes_every_key_that_a_machine_has_had(replicas: Replicas) -> None:
+    await replicas.write(Enrolment("old", "second", released_key="first"))
+    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    generation = catalog.generation
+    since, facts = generation + 10, Lasting()
+    for number, keys in enumerate(({"third": "old", "one": "new"}, {"fourth": "old", "two": "new"})):
+        enrolled = {key: Enrolled(name, False, generation + number) for key, name in keys.items()}
+        facts = facts.merged(Lasting(keys_since=generation + number, enrolled=enrolled))
+    facts = facts.merged(Lasting(keys_since=since, enrolled={"three": Enrolled("new", False, since)}))
+    await operations.restore(catalog, backup, generation, (), lasting=facts)
+    await until(lambda: catalog.generation > generation)
+    await replicas.notes("c0")
+    old, new = catalog.state.enrolments["old"], catalog.state.enrolments["new"]
+    assert (old.released_key, set(old.older_keys)) == ("second", {"first", "third", "fourth"})
+    assert set(new.older_keys) == {"one", "two"}
 
 
 async def test_a_restored_catalog_does_not_vouch_for_what_its_machines_hold(replicas: Replicas) -> None:

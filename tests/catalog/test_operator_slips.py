@@ -143,7 +143,9 @@ def test_a_machine_that_enrolled_since_the_backup_can_be_revoked_while_it_is_off
         real.await_ready("stolen")
         real.stop("stolen")
         real.run("catalog", "restore", real.root / "backup", "--discard", generation)
-        eventually(lambda: weightline("forget", "stolen", "--cluster", real.setup).returncode == 0)
+        eventually(lambda: "last copies" in weightline("forget", "stolen", "--cluster", real.setup).stderr)
+        real.run("declare-dead", "stolen")
+        real.run("forget", "stolen")
         real.start("agent", "stolen")
         assert "forgotten" in real.failure("stolen")
 

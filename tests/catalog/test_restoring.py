@@ -184,6 +184,9 @@ def test_a_new_cluster_names_the_machines_that_enrolled_since_the_backup() -> No
             eventually(lambda: named() == ["gone"])
             restore()
             eventually(lambda: named() == ["gone"])
+            with pytest.raises(AssertionError, match="may have last copies"):
+                real.run("forget", "gone")
+            real.run("declare-dead", "gone")
             real.run("forget", "gone")
             eventually(lambda: named() == [])
             eventually(lambda: '["gone",' in next((real.root / "c0").rglob("lasting.json")).read_text())

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tests.origin.test_known_damage import WEIGHTS, Controllers, rot
 from tests.support.clusters import eventually, publish, run_replicas, weightline
 from tests.support.origin import write_folder
+from tests.support.transfer import until
 from weightline.controller.departures import Departures
 from weightline.controller.sessions.holders import Holders
 from weightline.origin.examiner import Examiner
@@ -144,10 +145,23 @@ async def test_a_list_from_before_a_restore_does_not_let_a_machine_go(fleet, con
     assert reason.cause == cause and "has not listed its store" in reason.message
 
 
-@pytest.mark.xfail(strict=True, reason="forget_after_restore_trusts_the_backup: only its name is known")
 async def test_a_machine_that_enrolled_after_the_backup_is_not_forgotten_unheard(fleet):
     fleet.cache.write(Enrolment("later", None, lost_key="key"))
     await fleet.refusal("later")
+
+
+@pytest.mark.parametrize("condition", ["unlisted", "silent", "sound"])
+async def test_nor_is_one_that_was_dead_in_the_backup_until_it_is_given_up_anew(fleet, condition):
+    fleet.cache.write(Enrolment("m0", "key", unheard=True))
+    if condition != "unlisted":
+        fleet.add("m0", condition=condition)
+        assert await fleet.departures.confirm(["m0"]) == ()
+        fleet.cache.write(replace(fleet.cache.state.machines["m0"], dead=True))
+    reason = await fleet.refusal("m0")
+    assert reason.cause == ("last_copy_unchecked" if condition == "sound" else "last_copy")
+    assert "declare-dead m0" in reason.message
+    machines.stop_awaiting(fleet.cache, "m0")
+    assert await fleet.departures.confirm(["m0"]) == ()
 
 
 async def test_a_version_that_only_the_origin_remembers_is_checked_like_any_other(origin, fleet):
@@ -189,7 +203,6 @@ async def test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that
     assert sent == [Vouched(1, None)]
 
 
-@pytest.mark.xfail(strict=True, reason="a version that this catalog has purged is compared with it alone")
 async def test_before_a_restore_that_holds_for_a_version_that_the_new_cluster_purged_too(origin, fleet):
     own = await fleet.publish("own:1", w=WEIGHTS)
     fleet.cache.write(replace(own, retired=True, purged=True))
@@ -197,6 +210,32 @@ async def test_before_a_restore_that_holds_for_a_version_that_the_new_cluster_pu
     fleet.add("m0", "own:1")
     origin.holding(WEIGHTS).unlink()
     await fleet.refusal("m0")
+
+
+async def test_only_a_list_that_was_made_since_its_purge_lets_a_copy_go_without_the_origin(fleet):
+    async def purge(name: str, content: bytes) -> None:
+        version = replace(await fleet.publish(name, w=content), retired=True, purged=True)
+        fleet.cache.write(version)
+        others.catalog_changed([(None, version)])
+
+    async def answer(name: str) -> object:
+        sent = []
+        await fleet.holders.answer("m0", GivingUp(1, name, None), sent.append)
+        return sent[0]
+
+    others, shared = fleet.holders.other_versions, fleet.cache.state.versions.pop("m:1").manifest.files
+    await purge("shares:1", WEIGHTS)
+    await purge("alone:1", b"its own")
+    running = asyncio.create_task(others.run())
+    await until(lambda: others._good_for)
+    fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
+    await purge("later:1", b"later")
+    assert await answer("shares:1") == Needed(1, shared)
+    assert await answer("alone:1") == Needed(1, ())
+    assert await answer("later:1") == Vouched(1, None)
+    del fleet.origin.claims_beyond
+    assert await answer("later:1") == Needed(1, ())
+    running.cancel()
 
 
 def test_a_copy_that_another_machine_vouches_for_is_evicted_while_the_origin_is_away(up):

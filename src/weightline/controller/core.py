@@ -91,6 +91,7 @@ class Core:
         self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
         holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)
         self._sessions.on_giving_up = holders.answer
+        self._other_versions = holders.other_versions
         examiner = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         self.departures = Departures(
             catalog, holders, self.audit, examiner, self.telemetry.reports, clock.monotonic
@@ -121,6 +122,7 @@ class Core:
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.audit.run())
             tasks.create_task(self._origin_probe.run())
+            tasks.create_task(self._other_versions.run())
             tasks.create_task(self.origin_tokens.run())
 
     async def run_scheduling(self) -> None:
@@ -266,6 +268,7 @@ class Core:
         self.recovery.catalog_changed(others)
         self.audit.catalog_changed(others)
         self.departures.catalog_changed(others)
+        self._other_versions.catalog_changed(others)
         self.origin_tokens.catalog_changed(transitions)
         ended = self._ended.copy()
         self._ended.clear()

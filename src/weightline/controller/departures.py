@@ -197,11 +197,9 @@ class Departures:
                 return None
             files = version.manifest.files
             if version.purged:
-                files = await self._holders.needed_among(
-                    {file.sha256 for file in files}, ask_origin=not known
-                )
+                files = await self._holders.needed_among({file.sha256 for file in files}, version)
         except WeightlineError as error:
-            message = f"{machine} has {name}, and only the origin can say whether that is saved: {error}"
+            message = f"{machine} has {name}, and only the origin can say whether it is needed: {error}"
             return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
         if not files:
             return None

@@ -211,7 +211,9 @@ class Origin:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
         return None
 
-    async def claims_beyond(self, known: Collection[str], purged: bool = False) -> list[tuple[Manifest, int]]:
+    async def claims_beyond(
+        self, known: Collection[str], purged: bool = False, note_damage: bool = True
+    ) -> list[tuple[Manifest, int]]:
         """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
         listed = await whole_sizes(self.bucket, layout.VERSIONS)
         keys = {key for key in listed if key.endswith(".json")} - set(map(layout.version_key, known))
@@ -229,7 +231,7 @@ class Origin:
 
         async def read(key: str) -> Claim | None:
             content = await read_listed(self.bucket, key, listed[key])
-            if (claim := Claim.read(key, content or b"")) is None:
+            if (claim := Claim.read(key, content or b"")) is None and note_damage:
                 self.damaged_claims.add(key)
                 log.warning("the origin's record %s is damaged, so its version cannot be saved again", key)
             return claim if claim and await is_purged(claim.manifest) == purged else None

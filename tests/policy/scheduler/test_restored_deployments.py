@@ -5,6 +5,9 @@ from msgspec.structs import replace
 
 from tests.policy.scheduler.test_small_deployments import chat, crash, deployed
 from tests.support.scheduling import Fleet
+from weightline.controller.recovery import _commands_for
+from weightline.etcd.lasting import Enrolled, Lasting
+from weightline.policy.scheduler.machines import is_unheard
 from weightline.records import commands
 from weightline.records.machines import Enrolment
 from weightline.records.reports import Holding, Phase
@@ -97,10 +100,7 @@ def test_a_machine_that_enrolled_since_the_backup_is_awaited_unless_forgotten(en
     assert len(fleet.running("a:1")) == 1
 
 
-ONE_KEY = pytest.mark.xfail(strict=True, reason="only one key from earlier clusters is remembered")
-
-
-@pytest.mark.parametrize("older", ["", pytest.param("older", marks=ONE_KEY)])
+@pytest.mark.parametrize("older", ["", "older"])
 def test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too(older):
     fleet = Fleet(1)
     fleet.catalog.apply(Enrolment("later", None, lost_key="lost", released_key=older))
@@ -108,3 +108,42 @@ def test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too(older
     fleet.submit(commands.EnrolMachine("later", "new"))
     fleet.submit(commands.ForgetMachines(("later",)))
     assert set(fleet.catalog.enrolments["later"].revoked) == {"lost", "new", older} - {""}
+
+
+@pytest.mark.parametrize(
+    "enrolment",
+    [
+        Enrolment("later", "key", unheard=True),
+        Enrolment("later", None, ("first",), lost_key="key", unheard=True),
+        Enrolment("later", None, released_key="key", older_keys=("first",), unheard=True),
+    ],
+)
+def test_a_machine_of_which_only_the_name_is_known_can_be_declared_dead(enrolment):
+    fleet = Fleet(1)
+    fleet.catalog.apply(enrolment)
+    fleet.fail_over()
+    assert fleet.submit(commands.DeclareDead(("later", "unknown"))).refusal
+    assert is_unheard(fleet.catalog, "later")
+    for _ in range(2):
+        assert not fleet.submit(commands.DeclareDead(("later",))).refusal
+    assert not is_unheard(fleet.catalog, "later") and not fleet.scheduler.liveness.notices()
+    fleet.submit(commands.ForgetMachines(("later",)))
+    assert set(fleet.catalog.enrolments["later"].revoked) == {
+        "key",
+        *enrolment.revoked,
+        *enrolment.older_keys,
+    }
+    assert fleet.submit(commands.DeclareDead(("later",))).refusal
+
+
+def test_a_machine_that_comes_back_after_a_restore_and_then_dies_counts_as_heard():
+    fleet = Fleet(1, dead_after_s=30)
+    fleet.submit(commands.EnrolMachine("fresh", "fresh key"))
+    lost = Lasting(enrolled={"key-later": Enrolled("later", False, 1)})
+    for command in _commands_for(lost, fleet.catalog):
+        fleet.submit(command)
+    assert is_unheard(fleet.catalog, "later") and not is_unheard(fleet.catalog, "fresh")
+    fleet.join("later")
+    fleet.silence("later")
+    fleet.run(40)
+    assert fleet.catalog.machines["later"].dead and not is_unheard(fleet.catalog, "later")

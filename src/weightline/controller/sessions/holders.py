@@ -8,6 +8,7 @@ from heapq import nlargest
 from msgspec.structs import replace
 
 from weightline.catalog.catalog import Catalog
+from weightline.controller.sessions.other_versions import OtherVersions
 from weightline.origin.store import Origin
 from weightline.policy.keepers import keeper_rank
 from weightline.policy.scheduler.machines import stays
@@ -21,7 +22,7 @@ from weightline.protocol.messages import (
     VerifyCopies,
     Vouched,
 )
-from weightline.records.manifests import FileEntry
+from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase, Presence
 from weightline.records.versions import Archived, PurgedManifest, Version
@@ -48,6 +49,7 @@ class Holders:
         self._telemetry = telemetry
         self._ask = ask
         self._origin = origin
+        self.other_versions = OtherVersions(catalog, origin)
 
     async def answer(
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
@@ -55,14 +57,12 @@ class Holders:
         version, holder = self._catalog.state.versions.get(asked.version), None
         # Just after a restore, a version that the mirror lacks may be saved all the same.
         if self._catalog.loaded and ((version and not version.purged) or not self._catalog.recovering):
-            is_unknown = version is None
             try:
                 version = await (self.with_files(version) if version else self.only_at_origin(asked.version))
                 own = {file.sha256 for file in version.manifest.files} if version else set()
                 hashes = own if asked.hashes is None else set(asked.hashes)
                 saved = version.manifest if version and not version.purged and hashes == own else None
-                ask_origin = is_unknown and version is not None
-                files = saved.files if saved else await self.needed_among(hashes, ask_origin)
+                files = saved.files if saved else await self.needed_among(hashes, version)
             except WeightlineError:
                 return send(Vouched(asked.id, None))
             others = len(self._candidates(asked.version, [machine], machine))
@@ -88,20 +88,25 @@ class Holders:
             return replace(version, manifest=archived.manifest)
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
 
-    async def needed_among(self, hashes: Collection[str], ask_origin: bool = False) -> tuple[FileEntry, ...]:
-        """Those of these files that some version has which is not purged.
+    async def needed_among(self, hashes: Collection[str], held: Version | None) -> tuple[FileEntry, ...]:
+        """Those of a copy's files that some version has which is not purged.
 
-        With `ask_origin`, versions that only the origin remembers count too, and it raises if that is away.
+        Versions that only the origin remembers count too, so it may raise if that is away.
         """
         needed: dict[str, FileEntry] = {}
-        if ask_origin and hashes:
-            for manifest, _ in await self._origin.claims_beyond(set(self._catalog.state.versions)):
-                needed |= {file.sha256: file for file in manifest.files if file.sha256 in hashes}
+        for manifest in await self._beyond_catalog(held) if held and hashes else ():
+            needed |= {file.sha256: file for file in manifest.files if file.sha256 in hashes}
         for version in list(self._catalog.state.versions.values()) if hashes else ():
             if not version.purged:
                 needed |= {file.sha256: file for file in version.manifest.files if file.sha256 in hashes}
                 await asyncio.sleep(0)
         return tuple(needed.values())
+
+    async def _beyond_catalog(self, held: Version) -> list[Manifest]:
+        versions = self._catalog.state.versions
+        if held.name not in versions:
+            return [manifest for manifest, _ in await self._origin.claims_beyond(set(versions))]
+        return await self.other_versions.beside(held.name) if held.purged else []
 
     async def find(
         self,
