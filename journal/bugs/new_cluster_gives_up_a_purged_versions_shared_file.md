@@ -7,11 +7,12 @@
 **Cause.** The origin's record of a purged name was taken for no record, so the copy needed nothing. The files of other versions were looked for only in the catalog, which was empty.
 
 **Fix.** A name that only the origin remembers as purged is checked like any purged version, for eviction too. The versions that only the origin remembers count among those that may need its files.
+The same holds for a version that the new cluster itself has published and purged. Each controller lists the origin's other versions in the background once it sees a purge, and keeps the answer, so an outage of the origin that begins later holds no copy back.
 
-**Tried and dropped.** Keeping such a copy until the catalog knows its name, on paper. A cluster that is never restored would keep it for good.
+**Tried and dropped.** Keeping such a copy until the catalog knows its name, on paper. A cluster that is never restored would keep it for good. Also on paper: asking the origin at each eviction, which no purged copy would pass in an outage, and a mark made by `purge`, which versions purged by 0.5.0 would lack.
 
-**Test.** `test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that_others_have` in `tests/origin/test_departures.py`. The next test there is an expected failure for the case below.
+**Test.** `test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that_others_have` in `tests/origin/test_departures.py`. The next two tests there are for a version that the new cluster has purged.
 
-**Cost.** Giving up such a copy costs a read of every record at the origin that the catalog lacks. A version that the new cluster itself has published and purged is still compared with its own catalog alone, so that its copies can go while the origin is away.
+**Cost.** Giving up such a copy costs a read of every record at the origin that the catalog lacks. In any cluster, each controller lists the origin's versions after a purge, and at its start if any version is purged. If the origin is away just then, purged versions' copies stay until it is back.
 
-**Scripts.** `new_cluster_gives_up_a_purged_versions_shared_file.py`.
+**Scripts.** `new_cluster_gives_up_a_purged_versions_shared_file.py` and `new_cluster_gives_up_its_own_purged_versions_shared_file.py`.
