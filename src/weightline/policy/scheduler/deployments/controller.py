@@ -11,6 +11,7 @@ from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Rol
 from weightline.policy.scheduler.deployments.room import Room, lacks_room
 from weightline.policy.scheduler.deployments.stuck import Stuck
 from weightline.policy.scheduler.further_versions import refuse_unused
+from weightline.policy.scheduler.machines import is_only_enrolled
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, RollLimits
@@ -139,8 +140,7 @@ class Deployments:
 
     def _is_yet_to_register(self, enrolment: Enrolment) -> bool:
         """As is a machine that enrolled after the backup."""
-        is_forgotten = enrolment.revoked and not (enrolment.credential or enrolment.is_locked_out)
-        return enrolment.name not in self._cache.state.machines and not is_forgotten
+        return is_only_enrolled(self._cache.state, enrolment.name)
 
     def _is_unrecorded(self, held: Holding) -> bool:
         if (start := self._cache.state.starts.get(held.start_id)) is None:
