@@ -31,6 +31,8 @@ MERGED_SHARE = 1 / 48
 PAUSED = 1_000
 """The demotion of a machine whose link a more pressing fetch has taken."""
 USUAL_UPLINK_LINKS = 4.0
+TURN_S = 5.0
+"""A receiver with no source has this long to reach its stand-ins. By the clock, a retry meets others."""
 
 
 class Burst:
@@ -72,7 +74,7 @@ class Burst:
         now: float,
     ) -> None:
         """`paused` are receivers whose link a more pressing fetch has taken."""
-        gone = []
+        gone, turn = [], int(now / TURN_S)
         for name, member in tuple(self.members.items()):
             receiver = receivers.get(name)
             peer = receiver.peer if receiver else holders.get(name)
@@ -92,6 +94,9 @@ class Burst:
                 member.stripes, member.reported_at = detail.stripes, now
                 member.lacking = [float(stripe.lacking_bytes) for stripe in detail.stripes]
                 member.disk_bytes_per_s = detail.disk_bytes_per_s
+            if member.turn != turn and member.is_placed and member.is_stranded:
+                member.turn = turn
+                self.unrouted.append(member)
         for member in gone:
             self._repair.take_out(member)
             self._routes.pop(member, None)

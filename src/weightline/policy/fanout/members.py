@@ -49,10 +49,16 @@ class Member:
     stripes: tuple[StripeState, ...] = ()
     reported_at: float = 0.0
     disk_bytes_per_s: int = 0
+    turn: int = 0
+    """Which holders stand in for its sources. It moves on while none of them, nor the origin, feeds it."""
 
     @property
     def is_placed(self) -> bool:
         return self.holder or self.tier != NO_TIER
+
+    @property
+    def is_stranded(self) -> bool:
+        return any(feed.origin_fails and feed.lacking_bytes and not feed.source for feed in self.stripes)
 
     def attach(self, stripe: int, parent: "Member | None") -> None:
         if old := self.parents[stripe]:

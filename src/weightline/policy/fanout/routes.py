@@ -18,8 +18,7 @@ def routes_for(members: Iterable[Member], holders: Sequence[Member]) -> dict[Mem
     stand_ins: dict[Edge, Member | None] = {}
     routes = {}
     for member in members:
-        first = crc32(member.peer.name.encode())
-        spares = [holders[(first + index) % len(holders)] for index in range(min(HOLDERS, len(holders)))]
+        spares = _spares(member, holders)
         for stripe, parent in enumerate(member.parents):
             if parent and (member, stripe) not in stand_ins:
                 stand_ins |= successors(parent)
@@ -28,6 +27,14 @@ def routes_for(members: Iterable[Member], holders: Sequence[Member]) -> dict[Mem
             for stripe in range(len(member.parents))
         )
     return routes
+
+
+def _spares(member: Member, holders: Sequence[Member]) -> list[Member]:
+    first = crc32(member.peer.name.encode()) + HOLDERS * member.turn
+    spares = [holders[(first + index) % len(holders)] for index in range(min(HOLDERS, len(holders)))]
+    if member.turn and (in_use := {feed.source for feed in member.stripes if feed.source}):
+        spares += [holder for holder in holders if holder.peer.name in in_use and holder not in spares]
+    return spares
 
 
 def _route(member: Member, stripe: int, successor: Member | None, holders: list[Member]) -> Route:

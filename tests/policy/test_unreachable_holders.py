@@ -1,0 +1,51 @@
+"""A receiver that the origin fails is offered every holder in turn, since it may reach only some."""
+
+import pytest
+
+from tests.support.fanout import World
+from weightline.records.plans import StripeState
+
+HOLDERS = 12
+
+
+def offered(world: World, name: str, stripe: int = 0) -> set[str]:
+    route = world.plans[name].route(stripe)
+    return {peer.name for peer in (*route.peers, *route.last_resort)}
+
+
+def offered_in(seconds: int, world: World, name: str) -> list[set[str]]:
+    seen = []
+    for _ in range(seconds):
+        world.now += 1
+        world.plan()
+        seen.append(offered(world, name))
+    return seen
+
+
+def beside_holders(feed: StripeState) -> tuple[World, str]:
+    world = World(1)
+    world.add(HOLDERS, holders=True)
+    (name,) = world.add(1)
+    world.plan()
+    world.feeds[name] = (feed,) * world.stripes
+    return world, name
+
+
+def test_a_receiver_with_no_source_is_offered_every_holder() -> None:
+    world, name = beside_holders(StripeState(1000, origin_fails=True))
+    assert set().union(*offered_in(40, world, name)) == set(world.holders)
+
+
+@pytest.mark.parametrize("feed", [StripeState(1000), StripeState(0, origin_fails=True)])
+def test_one_that_reads_the_origin_or_has_its_stripe_keeps_its_plan(feed: StripeState) -> None:
+    world, name = beside_holders(feed)
+    first = offered(world, name)
+    assert offered_in(40, world, name) == [first] * 40
+
+
+def test_the_holder_that_it_has_found_stays_in_its_plan_while_another_stripe_looks_on() -> None:
+    world, name = beside_holders(stuck := StripeState(1000, origin_fails=True))
+    first = offered(world, name)
+    found = min(offered_in(7, world, name)[-1] - first)
+    world.feeds[name] = (StripeState(1000, found, origin_fails=True), stuck)
+    assert all(found in each for each in offered_in(40, world, name))
