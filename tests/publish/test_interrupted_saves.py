@@ -3,6 +3,7 @@
 import io
 import json
 import pickle
+import random
 import struct
 import zipfile
 
@@ -93,7 +94,10 @@ EXPORT_CLOSING = {"m/archive_format": b"pt2", "m/archive_version": b"0"} | PACKA
 EXPORT = {"m/data/weights/weight_0": bytes(8), "m/data/constants/tensor_0": bytes(8)} | EXPORT_CLOSING
 NESTED = b"\x80\x02c__builtin__\ngetattr\nc__main__\nModel\nU\x06Config\x86R)\x810" + naming(b"0", b"1")[2:]
 """An object of `Model.Config` stands before the tensors."""
+BY_VALUE = b"\x80\x02ccloudpickle\n_make_class\n)R)R)\x81}bK\x01K\x02sK\x03a0" + naming(b"0", b"1")[2:]
+"""What a call returns is called, makes an object, and is filled, as when cloudpickle stores a class."""
 UNFINISHED = {
+    "by-value.pt": zipped(TENSORS | {"m/data.pkl": BY_VALUE} | CLOSING),
     "export.pt2": zipped(EXPORT),
     "empty.pt2": zipped(EXPORT_CLOSING),
     "package.pt": zipped(PACKAGE),
@@ -111,13 +115,79 @@ async def test_an_interrupted_export_is_refused(tmp_path, name):
         await check(tmp_path, {name: UNFINISHED[name]}, allow_incomplete=True)
 
 
+def compiled(*names: str, beside: dict[str, bytes] = EXPORT_CLOSING) -> bytes:
+    """A package of AOTInductor's, with these files after its sources."""
+    names = ("a.wrapper.cpp", "a.wrapper_metadata.json", *names)
+    return zipped({f"m/data/aotinductor/model/{name}": b"x" for name in names} | beside)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        compiled(),
+        compiled("a.wrapper_weights.blob"),
+        compiled("CMakeLists.txt", "script.ld"),
+        compiled("a.so", beside=EXPORT),
+        compiled("a.so", beside=EXPORT_CLOSING | {"m/data/aotinductor/second/b.cpp": b"x"}),
+    ],
+    ids=["sources", "blob", "sources only", "weights", "second model"],
+)
+async def test_an_interrupted_compiled_package_is_refused(tmp_path, content):
+    with pytest.raises(WeightlineError, match=r"'m\.pt2' has .* interrupted save.*--allow-incomplete"):
+        await check(tmp_path, {"m.pt2": content})
+    await check(tmp_path, {}, allow_incomplete=True)
+
+
+@pytest.mark.xfail(strict=True, reason="a sound package whose user supplies the weights has the same members")
+async def test_a_compiled_package_that_stopped_before_its_first_weight_is_refused(tmp_path):
+    with pytest.raises(WeightlineError):
+        await check(tmp_path, {"m.pt2": compiled("without-constants.so")})
+
+
+async def test_finished_compiled_packages_pass(tmp_path):
+    files = {
+        "default.pt2": compiled("a.so"),
+        "windows.pt2": compiled("a.pyd"),
+        "sources.pt2": compiled("CMakeLists.txt", "consts.o"),
+        "mapped.pt2": compiled("CMakeLists.txt", "a.wrapper_serialized_weights.bin"),
+        "exported.pt2": compiled("a.so", beside=EXPORT | {"m/data/weights/model_weights_config.json": b"{}"}),
+    }
+    await check(tmp_path, files)
+
+
+@pytest.mark.parametrize("compression", [zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED])
+@pytest.mark.parametrize("name", ["m.npz", "m.keras"])
+async def test_an_archive_whose_last_write_was_counted_but_lost_is_refused(tmp_path, name, compression):
+    member, head = ("a.npy", array("'|u1'", (200_000,), 0)) if name == "m.npz" else ("m.h5", b"x")
+    body = random.Random(0).randbytes(200_000)
+
+    def save(write_body) -> bytes:
+        archive = zipfile.ZipFile(buffer := io.BytesIO(), "w", compression)
+        with archive, archive.open(member, "w", force_zip64=True) as out:
+            out.write(head + body[:100_000])
+            write_body(out, buffer)
+        return buffer.getvalue()
+
+    def lose(out, buffer):
+        at, packed = buffer.tell(), out._compress_size
+        out.write(body[100_000:])
+        # Ctrl-C takes effect when the checksum or the compressor returns, before their result is written.
+        buffer.truncate(buffer.seek(at))
+        out._compress_size = packed
+
+    await check(tmp_path, {name: save(lambda out, _: out.write(body[100_000:]))})
+    with pytest.raises(WeightlineError, match=f"lacks the end of '{member}'"):
+        await check(tmp_path, {name: save(lose)}, allow_incomplete=True)
+
+
 async def test_finished_exports_pass(tmp_path):
     files = {
         "export.pt2": zipped(EXPORT | {"m/models/model.json": b"{}"}),
-        "compiled.pt2": zipped(EXPORT | {"m/data/aotinductor/model/a.so": b"x"}),
+        "compiled.pt2": compiled("a.so", "weights_config.json", beside=EXPORT),
         "extras.pt2": zipped({"m/extra/notes": b"x"} | EXPORT_CLOSING),
         "package.pt": zipped(PACKAGE | {"m/.data/extern_modules": b"torch\n"}),
         "nested.pt": zipped(TENSORS | {"m/data.pkl": NESTED, "m/data/1": bytes(8)} | CLOSING),
+        "by-value.pt": zipped(TENSORS | {"m/data.pkl": BY_VALUE, "m/data/1": bytes(8)} | CLOSING),
         "stored.npz": zipped({"a.npy": array("'<f4'", (3, 5), 60)}),
         "compressed.npz": zipped({"a.npy": array("'<U3'", (9000,), 108_000)}, zipfile.ZIP_DEFLATED),
         "bzip.npz": zipped({"a.npy": array("'<f4'", (), 4)}, zipfile.ZIP_BZIP2),

@@ -53,7 +53,7 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
     if head.startswith(archives.ZIP_MAGIC) and name.endswith(".distcp"):
         archives.check_zips(file)
     elif head.startswith(archives.ZIP_MAGIC):
-        archives.check_zip(file, name)
+        return Contents(doubt=archives.check_zip(file, name))
     elif head.startswith(archives.TORCH_MAGICS):
         archives.check_legacy_torch(file)
     elif head.startswith(archives.HDF5_MAGIC):

@@ -8,7 +8,7 @@ import zlib
 from contextlib import suppress
 from typing import Any
 
-from weightline.publish.formats import arrays
+from weightline.publish.formats import arrays, compiled
 from weightline.publish.formats.base import BrokenFile, Reader
 from weightline.publish.formats.pickles import Placeholder, Skimmer
 from weightline.records.names import shown
@@ -28,6 +28,8 @@ _EXPORT_TRIMMINGS = {*_TORCH_TRIMMINGS, "archive_format", "archive_version"}
 _EXPORT_TENSORS = ("data/weights/", "data/constants/")
 _PACKAGE_MODULES = ".data/extern_modules"
 _MAX_PICKLE_BYTES = 64 * 1024 * 1024
+_PACKED_BLOCK_BYTES = 32 * 1024
+"""It unpacks to about a thousand times as much at most."""
 _KERAS_WEIGHTS = "model.weights.h5"
 _HDF5_OPEN_FLAGS = (1, 5)
 """Open for writing, without and with readers. Early releases left 3 in sound files."""
@@ -39,8 +41,11 @@ _ELEMENT_BYTES = {
 """By the name of a PyTorch storage. Any other has at least one byte for each element."""
 
 
-def check_zip(file: Reader, name: str = "") -> None:
-    """PyTorch, Keras and NumPy write the directory even after an exception, so members are checked too."""
+def check_zip(file: Reader, name: str = "") -> str | None:
+    """PyTorch, Keras and NumPy write the directory even after an exception, so members are checked too.
+
+    Returns what it lacks, if that could be meant.
+    """
     try:
         with zipfile.ZipFile(file) as archive:
             members = {member.filename: member for member in archive.infolist()}
@@ -48,13 +53,17 @@ def check_zip(file: Reader, name: str = "") -> None:
     except (zipfile.BadZipFile, ValueError):
         raise BrokenFile("is cut short: it is a zip archive, and lacks the directory at its end") from None
     except NotImplementedError:
-        return
+        return None
     # zipfile shifts every offset by as much as the directory is out of place.
     if first != 0:
         raise BrokenFile("is a zip archive with bytes missing from, or added to, its middle")
-    if name.endswith(".npz"):
-        _check_numpy(file, members)
+    if members and name.endswith((".npz", ".keras")):
+        last = max(members.values(), key=lambda member: member.header_offset)
+        if _lacks_its_last_write(file, last, archive.start_dir) or _is_part_of_an_array(file, last):
+            lost = shown(last.filename)
+            raise BrokenFile(f"is cut short: its save was interrupted, and it lacks the end of {lost}")
     (_check_keras if name.endswith(".keras") else _check_torch)(file, members)
+    return compiled.doubt({path.partition("/")[2] for path in members})
 
 
 def _check_torch(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
@@ -86,14 +95,29 @@ def _check_goes_past_tensors(present: set[str]) -> None:
         raise _interrupted(_PACKAGE_MODULES)
 
 
-def _check_numpy(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
+def _lacks_its_last_write(file: Reader, last: zipfile.ZipInfo, directory_at: int) -> bool:
+    """Python's zipfile counts bytes before it writes them, so the directory may claim some that are lost."""
+    if _start_of(file, last) + last.compress_size > directory_at:
+        return True
+    return last.compress_type == zipfile.ZIP_DEFLATED and not _inflates_to(_raw(file, last), last.file_size)
+
+
+def _inflates_to(packed: Reader, size: int) -> bool:
+    """Nothing short of unpacking it shows that a piece of the stream was dropped."""
+    inflater = zlib.decompressobj(-zlib.MAX_WBITS)
+    try:
+        while size >= 0 and not inflater.eof and (block := packed.read(_PACKED_BLOCK_BYTES)):
+            size -= len(inflater.decompress(block))
+    except zlib.error:
+        return False
+    return size == 0
+
+
+def _is_part_of_an_array(file: Reader, last: zipfile.ZipInfo) -> bool:
     """The array that was being written is the last, and the directory gives the size that it had reached."""
-    last = max(members.values(), key=lambda member: member.header_offset, default=None)
-    if not last or not last.filename.endswith(".npy"):
-        return
-    if last.file_size < arrays.least_bytes(_beginning(file, last, arrays.HEAD_BYTES)):
-        name = shown(last.filename)
-        raise BrokenFile(f"is cut short: its save was interrupted, and it lacks the end of {name}")
+    if not last.filename.endswith(".npy"):
+        return False
+    return last.file_size < arrays.least_bytes(_beginning(file, last, arrays.HEAD_BYTES))
 
 
 def _check_keras(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
@@ -120,10 +144,14 @@ def _beginning(file: Reader, member: zipfile.ZipInfo, size: int) -> bytes:
     return content.read(size) if (content := _stored(file, member)) else b""
 
 
-def _raw(file: Reader, member: zipfile.ZipInfo) -> Reader:
+def _start_of(file: Reader, member: zipfile.ZipInfo) -> int:
     file.seek(member.header_offset)
-    before = sum(_LOCAL_HEADER.unpack(file.take(_LOCAL_HEADER.size)))
-    offset = file.tell() + before
+    before: int = sum(_LOCAL_HEADER.unpack(file.take(_LOCAL_HEADER.size)))
+    return file.tell() + before
+
+
+def _raw(file: Reader, member: zipfile.ZipInfo) -> Reader:
+    offset = _start_of(file, member)
 
     def fetch(start: int, end: int) -> bytes:
         file.seek(offset + start)

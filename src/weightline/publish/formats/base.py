@@ -24,7 +24,7 @@ class Contents(Data):
     part: tuple[int, int] | None = None
     """Its number, from 0, and the number of parts, if the model is split."""
     doubt: str | None = None
-    """What is wrong with it, if it is weights under a name that does not say so."""
+    """What is wrong with it, if that could be meant, or if its name does not say that it is weights."""
 
 
 class Reader(io.RawIOBase):

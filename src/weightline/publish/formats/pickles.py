@@ -9,13 +9,21 @@ from weightline.records.reasons import WeightlineError
 _PEEK_BYTES = 4096
 
 
-class Placeholder:
-    """Stands for every class and function that a pickle names."""
-
-    def __init__(self, *_: object, **__: object) -> None:
+class _Fillable(type):
+    def _ignore(cls, *_: object) -> None:
         pass
 
-    __call__ = __setstate__ = __setitem__ = append = extend = add = __init__
+    __setstate__ = __setitem__ = append = extend = add = _ignore
+
+
+class Placeholder(metaclass=_Fillable):
+    """Stands for every class and function that a pickle names, and for all that they make.
+
+    What a call returns may be used as a class: `getattr` gives nested ones, and cloudpickle builds its own.
+    """
+
+    def __new__(cls, *_: object, **__: object) -> Any:
+        return cls
 
 
 class Skimmer(pickle.Unpickler):
@@ -26,9 +34,7 @@ class Skimmer(pickle.Unpickler):
         self._file, self._classes = file, classes
 
     def find_class(self, module: str, name: str) -> Any:
-        if name == "getattr":  # Before protocol 4, this is how a pickle names a class inside a class.
-            return lambda *_: type(name, (Placeholder,), {})
-        return self._classes.get(name) or type(name, (Placeholder,), {})
+        return self._classes.get(name) or _Fillable(name, (Placeholder,), {})
 
     def skim(self) -> bool:
         """Passes over the next pickle, and says whether it could be read."""

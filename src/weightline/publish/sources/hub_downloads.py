@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from weightline.publish.formats import WEIGHTS
+from weightline.publish.formats import WEIGHTS, is_named_like_a_model
 
 NOTE = re.compile(r"(^|/)(\.cache/huggingface|models--[^/]+)/(download/.+\.metadata|trees/[^/]+\.json)$")
 """The hub's downloader says in these what it has fetched, and what there is."""
@@ -23,6 +23,8 @@ _UNFINISHED = "shows that a download from the hub is unfinished"
 _IF_UNWANTED = " (exclude it if it is not wanted)"
 _MISSING = "is missing, since its download from the hub has not finished" + _IF_UNWANTED
 _NOT_DOWNLOADED = "is in the hub's repository, but no weights of its kind were downloaded" + _IF_UNWANTED
+_STOPPED = "has no weights, and a lock in the cache's .locks shows that a download from the hub was stopped"
+_USUAL_WEIGHTS = ("pytorch_model.bin", *(f"model{suffix}" for suffix in WEIGHTS if suffix.startswith(".")))
 _TRAINERS_STATE = re.compile(r"(^|/)(training_args|optimizer|scheduler|scaler|rng_state)[^/]*$")
 _SIZE = re.compile(r"\b(tiny|base|small|medium|large)\b.*")
 _LEAST_SHARE = 1 / 20
@@ -89,11 +91,33 @@ def _in_snapshot(folder: Path, model: Path, is_wanted: Callable[[Path], bool]) -
             yield str(folder / path), _UNFINISHED + _IF_UNWANTED
     # A download that fails deletes its part, but leaves its lock.
     begun = {lock.stem for lock in (model.parent / ".locks" / model.name).glob("*.lock")}
-    begun -= {blob.name for blob in model.glob("blobs/*")}
+    begun -= (blobs := {blob.name for blob in model.glob("blobs/*")})
     for path, etags in lacking.items():
         if etags & begun:
             yield str(folder / path), _MISSING
     yield from _without_weights(folder, listing, is_wanted)
+    if begun and not listing:
+        files = [file for file in folder.rglob("*") if not file.is_dir()]
+        # Where links cannot be made, each blob is moved into the snapshot, and leaves its lock too.
+        if blobs or len(begun) > len(files):
+            yield from _stopped_before_weights(folder, files, is_wanted)
+
+
+def _stopped_before_weights(
+    folder: Path, files: list[Path], is_wanted: Callable[[Path], bool]
+) -> Iterator[tuple[str, str]]:
+    """Downloads of single files keep no listing, so a lock does not tell which file or commit it is of.
+
+    It counts where a model, or a pipeline's part, has no weights, and the patterns would take some.
+    """
+    weights = [f for f in files if is_named_like_a_model(f.name) and not _TRAINERS_STATE.search(f.name)]
+    configured = {file.parent for file in files if file.name == "config.json"}
+    # A model's own subfolders, such as a pooling layer's, may have settings alone.
+    is_one_model = weights and folder in configured and not (folder / "model_index.json").exists()
+    for part in sorted({folder} if is_one_model else {folder, *configured}):
+        wanted = any(is_wanted(part / name) for name in _USUAL_WEIGHTS)
+        if wanted and not any(file.is_relative_to(part) for file in weights):
+            yield str(part), _STOPPED
 
 
 def _downloads(notes: Path) -> dict[str, _Finished]:
