@@ -131,5 +131,5 @@ async def test_a_stop_that_a_restore_overtook_is_not_acknowledged(adopted):
     api.read_starts.side_effect = [[running], [running] if adopted else []]
     api.core.submit.return_value = Outcome()
     with pytest.raises(WeightlineError, match="restored") as raised:
-        await stop_start(api, running.name)
+        await stop_start(api, running.name, None)
     assert raised.value.reason.code is Code.CATALOG_UNAVAILABLE

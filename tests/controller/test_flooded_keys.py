@@ -121,3 +121,11 @@ def test_a_key_gives_its_refused_starts_after_a_flood_has_pushed_them_out(up, mo
     again = http("POST", "/v1/starts", request)
     assert again.status == 200, again.body
     assert (again.body["items"][0]["id"], again.body["items"][1:]) == (queued["id"], refused)
+
+
+async def test_stops_by_id_go_on_when_keys_are_full_and_timed_ones_take_no_room():
+    leader, stop = await Leader().take_over(), StopStarts(("s-0",))
+    await leader.call(timed := keys.timed(leader.now(), 30, "a"), command=stop)
+    assert leader.store.tables[Request][f"once/{timed}"].brief
+    await leader.flood(keyless=False)
+    assert await leader.call("plain", command=stop) is None

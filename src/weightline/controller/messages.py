@@ -46,6 +46,8 @@ class Submit(Data, tag="submit"):
     """Its caller gave no key, so only this controller repeats it."""
     unless_used: str = ""
     """For a step before a call's own command: the call's key, whose use makes the step void."""
+    saving: str = ""
+    """For a step that only reserves `unless_used` for a save of this version. Release 0.5.0 ignores it."""
 
 
 class Decided(Data, tag="decided"):

@@ -35,7 +35,12 @@ class Submitter:
         self._term = (0, 0)
 
     async def submit(
-        self, command: Command, key: str | None = None, backlog: int = 0, unless_used: str | None = None
+        self,
+        command: Command,
+        key: str | None = None,
+        backlog: int = 0,
+        unless_used: str | None = None,
+        saving: str = "",
     ) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
         self._health.refuse_if_others_serve()
@@ -44,7 +49,7 @@ class Submitter:
         try:
             async with asyncio.timeout(self._health.hold_calls_s):
                 decided = await self._ask_leader(
-                    Submit(next(self._ids), name, command, backlog, not key, call)
+                    Submit(next(self._ids), name, command, backlog, not key, call, saving)
                 )
                 while True:
                     with suppress(WeightlineError):

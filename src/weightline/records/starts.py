@@ -186,6 +186,8 @@ class Request(Data, tag="request"):
     """The first of its starts that was refused. The later ones differ only in their ids."""
     brief: bool = False
     """No caller repeats it after some minutes, so it may be deleted early."""
+    saving: str = ""
+    """The version whose save took this key before it claimed the name at the origin."""
 
     @classmethod
     def of(cls, name: str, body_digest: str, starts: Sequence[Start], refusal: Reason | None) -> "Request":

@@ -24,6 +24,17 @@ async def use_up(api: Api, key: str) -> bool:
     return True
 
 
+@asynccontextmanager
+async def using_up(api: Api, key: str | None) -> AsyncIterator[None]:
+    """For checks whose refusal stands whatever another copy of the call has done. It uses the key up."""
+    try:
+        yield
+    except WeightlineError as error:
+        if key is not None and error.reason.code not in _NOT_FINAL:
+            await use_up(api, key)
+        raise
+
+
 async def refuse_if_used(api: Api, key: str | None) -> None:
     """For a step that a call takes before its command, and that a late copy of it must not take."""
     if key is not None and await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key]):

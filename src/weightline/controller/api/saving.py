@@ -1,7 +1,8 @@
 """Saving a new version: its name is claimed at the origin, and then its manifest is committed.
 
 A claim cannot be taken back, since it is what keeps a name's bytes through a restore. So whatever could
-refuse the version is checked before it, and whoever meets a claim that was never committed commits it.
+refuse the version is checked before it, the call's key is reserved at the leader, and whoever meets a claim
+that was never committed commits it.
 """
 
 import asyncio
@@ -13,7 +14,8 @@ from msgspec import msgpack
 from weightline.controller.api.context import Api
 from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.origin.layout import new_id
-from weightline.records.commands import SaveVersion
+from weightline.records.commands import SaveVersion, StopStarts
+from weightline.records.keys import OUT_OF_TIME
 from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Request
@@ -39,14 +41,37 @@ async def save_new(
             )
             raise WeightlineError(Code.VERSION_CONFLICT, message) from None
         raise
-    await origin.confirm_hold(version, hold)
     try:
-        await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
+        await origin.confirm_hold(version, hold)
+        await _commit(api, SaveVersion(manifest, body.gpus, body.warm), key)
     except WeightlineError as error:
-        if error.reason.code not in (Code.OVERLOADED, Code.KEY_CONFLICT):
+        if error.reason.code in (Code.VERSION_CONFLICT, Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE):
             raise
         message = f"{error}; the name is claimed, so the outcome is unknown; retry"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+
+
+async def _commit(api: Api, command: SaveVersion, key: str | None) -> None:
+    try:
+        await api.core.submit(command, key)
+    except WeightlineError as error:
+        # A leader of 0.5.0 neither makes nor honours a reservation, and the claim stands regardless.
+        if not _refuses_key(error):
+            raise
+        await api.core.submit(command)
+
+
+async def take_key(api: Api, version: str, key: str) -> None:
+    """For a save of a version that is saved already. Like any write, it leaves its key to no other."""
+    try:
+        await _reserve(api, version, key)
+    except WeightlineError as error:
+        if not _refuses_key(error):
+            raise
+
+
+def _refuses_key(error: WeightlineError) -> bool:
+    return error.reason.code is Code.KEY_CONFLICT or error.reason.cause == OUT_OF_TIME
 
 
 async def finish_save(api: Api, version: str) -> bool:
@@ -63,14 +88,28 @@ async def finish_save(api: Api, version: str) -> bool:
 
 
 async def _refuse_as_the_leader_would(api: Api, command: SaveVersion, key: str | None) -> None:
-    is_used = key is not None and await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key])
     await api.catch_up()
     if command.manifest.version in api.state.versions:
         return
-    if is_used:
-        message = "this key was already used for a different request, or for a refused one; choose a new key"
-        raise WeightlineError(Code.KEY_CONFLICT, message)
     if (size := len(msgpack.encode(command))) > MAX_COMMIT_BYTES:
         raise WeightlineError(Code.TOO_LARGE, f"this takes {size:,} bytes; the limit is {MAX_COMMIT_BYTES:,}")
     if shortage := api.core.catalog.shortage:
         raise WeightlineError(Code.OVERLOADED, shortage, "catalog_full")
+    if key is not None:
+        try:
+            await _reserve(api, command.manifest.version, key)
+        except WeightlineError:
+            # Another copy of the call may have got further.
+            if not await finish_save(api, command.manifest.version):
+                raise
+
+
+async def _reserve(api: Api, version: str, key: str) -> None:
+    """After this, no other write can use the key up, and the commit is not refused for its time."""
+    await api.core.submit(StopStarts(), f"{key}/{new_id()}", unless_used=key, saving=version)
+    # A leader of 0.5.0 reserves nothing, and takes the step for one that stops no start.
+    used = await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key])
+    if any(request.saving != version or request.refusal for request in used.values()):
+        await api.catch_up()
+        message = "this key was already used for a different request, or for a refused one; choose a new key"
+        raise WeightlineError(Code.KEY_CONFLICT, message)

@@ -2,14 +2,15 @@
 
 import asyncio
 from collections.abc import Iterator, Sequence
-from itertools import count, repeat
+from itertools import chain, count, repeat
 
 from weightline.controller.api.context import Api, check_could_exist
-from weightline.controller.api.refusals import partly_done
+from weightline.controller.api.refusals import partly_done, using_up
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.starts import known_starts, page_of
 from weightline.controller.leader.history import ONCE_KEY_PREFIX
+from weightline.origin.layout import new_id
 from weightline.policy.scheduler.scheduler import STOP_SLICE
 from weightline.records import views
 from weightline.records.commands import StopStarts
@@ -24,9 +25,9 @@ routes = Routes()
 
 
 @routes("DELETE /v1/starts/{id}", "start", Lane.WRITE)
-async def stop_start(api: Api, id: str) -> StartView:
+async def stop_start(api: Api, id: str, key: str | None) -> StartView:
     """Stop or cancel a start. One that has ended stays as it is."""
-    return (await stop_starts(api, views.StopBody((id,)), None)).items[0]
+    return (await stop_starts(api, views.StopBody((id,)), key)).items[0]
 
 
 @routes("POST /v1/stops", "start", Lane.WRITE)
@@ -35,18 +36,27 @@ async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[S
 
     Tens of thousands may take longer than a call may last. The stop then goes on after its 503.
     """
-    starts = {start.name: start for start in await known_starts(api, body.ids)}
+    async with using_up(api, key):
+        starts = {start.name: start for start in await known_starts(api, body.ids)}
+        if body.version is not None:
+            check_could_exist(body.version)
     live = [name for name, start in starts.items() if start.state not in ENDED_STATES]
     keys: Iterator[str | None] = repeat(None)
     if body.version is not None:
-        check_could_exist(body.version)
         newest, older = await _stop_newest(api, body.version, key)
+        # Which starts are left differs from copy to copy, so these keys only carry the call's time.
+        keys = (key and f"{key}/{new_id()}" for _ in count())
         if key and len(newest) >= STOP_SLICE:
             earlier, slices = await _earlier_slices(api, key)
             newest |= {start.name: start for start in await api.read_starts(earlier)}
             keys = (_slice_key(key, number) for number in count(slices))
         live = [name for name in dict.fromkeys((*live, *older)) if name not in newest]
         starts |= newest
+    elif key:
+        # Every copy of the call makes the same commands, whichever starts have ended since.
+        live, keys = sorted(starts), chain([key], (_slice_key(key, number) for number in count(1)))
+        if not live:
+            await api.core.submit(StopStarts(), key)
     if live:
         task = asyncio.create_task(_stop_in_slices(api, live, keys, begun=body.version is not None))
         _unfinished.add(task)
@@ -89,25 +99,35 @@ async def _earlier_slices(api: Api, key: str) -> tuple[list[str], int]:
 async def _stop_in_slices(
     api: Api, ids: Sequence[str], keys: Iterator[str | None], begun: bool
 ) -> dict[str, Start]:
-    """Stops starts by id, a slice at a time. A late repeat can undo nothing, so keys only record the ids."""
+    """Stops starts by id, a slice at a time. Each slice takes the next of `keys`."""
     stopped: dict[str, Start] = {}
     for first in range(0, len(ids), STOP_SLICE):
         part = tuple(ids[first : first + STOP_SLICE])
         try:
-            outcome = await api.core.submit(StopStarts(part), next(keys))
+            latest = await _stop(api, part, key := next(keys))
+            if key and _passed_over(part, latest):
+                # The key's record may be of a copy that met a restore, and would answer every retry.
+                latest = await _stop(api, part, None)
         except WeightlineError as error:
             if first or begun:
                 raise partly_done("only some were stopped", error) from None
             raise
-        latest = {start.name: start for start in outcome.starts}
-        latest.update((s.name, s) for s in await api.read_starts([id for id in part if id not in latest]))
-        # The leader passes over a start that a restored catalog lacks, although its server may be running.
-        if any(id not in latest or latest[id].state not in _STOPPED_OR_STOPPING for id in part):
+        if _passed_over(part, latest):
             raise WeightlineError(
                 Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry"
             )
         stopped |= latest
     return stopped
+
+
+async def _stop(api: Api, ids: tuple[str, ...], key: str | None) -> dict[str, Start]:
+    latest = {start.name: start for start in (await api.core.submit(StopStarts(ids), key)).starts}
+    return latest | {s.name: s for s in await api.read_starts([id for id in ids if id not in latest])}
+
+
+def _passed_over(ids: Sequence[str], latest: dict[str, Start]) -> bool:
+    """The leader passes over a start that a restored catalog lacks, although its server may be running."""
+    return any(id not in latest or latest[id].state not in _STOPPED_OR_STOPPING for id in ids)
 
 
 def _forget(task: asyncio.Task[dict[str, Start]]) -> None:

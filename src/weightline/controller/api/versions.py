@@ -13,7 +13,7 @@ from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.refusals import use_up
 from weightline.controller.api.routes import Lane, Routes
-from weightline.controller.api.saving import finish_save, save_new
+from weightline.controller.api.saving import finish_save, save_new, take_key
 from weightline.origin.store import name_taken
 from weightline.protocol.messages import VerifyCopies
 from weightline.publish.abandoned import abort_old_uploads
@@ -131,6 +131,8 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
     saved = await api.whole_version(version) if version in api.state.versions else None
     if not saved:
         api.require_all_versions()
+    elif key:
+        await take_key(api, version, key)
     if saved and files != sorted((file.path, file.bytes, file.sha256) for file in saved.manifest.files):
         raise name_taken(version)
     if body.bytes not in (None, total := sum(size for _, size, _ in files)):
@@ -149,7 +151,12 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         except WeightlineError as error:
             # A file is missing. Once it has been uploaded, a late copy of this call must not be saved.
             if key and error.reason.code is Code.CONFLICT:
-                await use_up(api, key)
+                try:
+                    await use_up(api, key)
+                except WeightlineError as other:
+                    raise WeightlineError(
+                        other.reason.code, f"{error}; {other}", other.reason.cause
+                    ) from None
             raise
     return api.render.version(await api.whole_version(version))
 

@@ -39,6 +39,7 @@ from weightline.records.commands import (
     SaveVersion,
     SetDeployment,
     SteerPods,
+    StopStarts,
 )
 from weightline.records.deployments import Deployment
 from weightline.records.guidance import Guidance
@@ -189,6 +190,8 @@ class Term:
         return _as_committed(outcomes, step.changes), changes + self._history.upkeep(changes)
 
     def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
+        if submit.saving:
+            return Outcome(refusal=self._reserve(submit.unless_used, submit.saving, used, changes))
         encoded = _canonical(_as_requested(submit.command))
         digest = blake3(encoded).hexdigest(16)
         keys = _keys_of(submit)
@@ -196,14 +199,17 @@ class Term:
             if earlier.body_digest == digest:
                 written = msgpack.decode(earlier.deployment, type=Deployment) if earlier.deployment else None
                 return Outcome(repeated=earlier.all_start_ids, refusal=earlier.refusal, deployment=written)
-            message = "this key was already used for a different request; choose a new key"
-            return Outcome(refusal=Reason(Code.KEY_CONFLICT, message))
+            if not _is_reserved_for(submit.command, earlier):
+                return Outcome(refusal=self._conflict_with(earlier))
         if submit.unless_used in used:
-            return Outcome(refusal=Reason(Code.KEY_CONFLICT, "this key was already used; choose a new key"))
+            return Outcome(refusal=self._conflict_with(used[submit.unless_used]))
         if refusal := self._refusal_for_room(submit.command, len(encoded)):
             return Outcome(refusal=refusal)
         now = self._clock.now()
-        brief = submit.keyless or not self._history.has_room_for_calls
+        if earlier:
+            # The name is claimed by now, so it is too late to refuse. Saving twice changes nothing.
+            return self._scheduler.submit(submit.command, now)
+        brief = _needs_no_lasting_key(submit, now) or not self._history.has_room_for_calls
         if brief and not _may_be_brief(submit, now):
             return Outcome(refusal=_KEYS_FULL)
         late = refusal_for_time(submit.key.removeprefix(ONCE_KEY_PREFIX), now)
@@ -223,6 +229,34 @@ class Term:
             used[key] = request.shortened() if self._catalog.format > 1 else request
             changes.append(used[key])
         return outcome
+
+    def _reserve(
+        self, key: str, version: str, used: dict[str, Request], changes: list[Change]
+    ) -> Reason | None:
+        """Judges a save's key before the save claims its name, since a claim cannot be taken back."""
+        late = refusal_for_time(key.removeprefix(ONCE_KEY_PREFIX), self._clock.now())
+        if (earlier := used.get(key)) is None:
+            used[key] = Request(key, "", (), late, brief=not self._history.has_room_for_calls, saving=version)
+            changes.append(used[key])
+            return late
+        if earlier.saving != version:
+            return self._conflict_with(earlier)
+        if late and not earlier.refusal:
+            message = f"an earlier copy of this call may have claimed the name: {late.message}"
+            return Reason(Code.CATALOG_UNAVAILABLE, message, late.cause)
+        return earlier.refusal
+
+    def _conflict_with(self, earlier: Request) -> Reason:
+        """A conflict tells the caller that the earlier call has landed or never will."""
+        if earlier.saving and not earlier.refusal and earlier.saving not in self._scheduler.state.versions:
+            message = (
+                f"a save of {earlier.saving} has begun under this key and can no longer be given up; "
+                "send that call again to learn its outcome"
+            )
+            return Reason(Code.CATALOG_UNAVAILABLE, message, "save_begun")
+        return Reason(
+            Code.KEY_CONFLICT, "this key was already used for a different request; choose a new key"
+        )
 
     def _refusal_for_room(self, command: Command, size: int) -> Reason | None:
         if refusal := refusal_for_size(command, size):
@@ -298,15 +332,31 @@ def _as_requested(command: Command) -> Command:
     return replace(command, relying_on=()) if isinstance(command, ForgetMachines) else command
 
 
+def _is_reserved_for(command: Command, earlier: Request) -> bool:
+    is_save = isinstance(command, SaveVersion) and command.manifest.version == earlier.saving
+    return is_save and not earlier.refusal
+
+
+def _stops_by_id(command: Command) -> bool:
+    return isinstance(command, StopStarts) and bool(command.ids) and command.version is None
+
+
+def _needs_no_lasting_key(submit: Submit, now: float) -> bool:
+    """Stops can be as many as starts, and would take the room of other calls' keys."""
+    key = submit.key.removeprefix(ONCE_KEY_PREFIX)
+    return submit.keyless or (_stops_by_id(submit.command) and is_void_by(key, now + BRIEF_S))
+
+
 def _may_be_brief(submit: Submit, now: float) -> bool:
     """Whether no repeat of the command can act twice if its call's key is kept only for `BRIEF_S`.
 
-    Starts have a key of their own, saving or enrolling twice changes nothing, and the gate controller gives
-    up a call within seconds.
+    Starts have a key of their own, saving, enrolling or stopping by id twice changes nothing, and the gate
+    controller gives up a call within seconds.
     """
     harmless = CreateStarts | SaveVersion | EnrolMachine | SteerPods | DescribeNodes | AllowVersions
     key = submit.key.removeprefix(ONCE_KEY_PREFIX)
-    return submit.keyless or isinstance(submit.command, harmless) or is_void_by(key, now + BRIEF_S)
+    is_harmless = isinstance(submit.command, harmless) or _stops_by_id(submit.command)
+    return submit.keyless or is_harmless or is_void_by(key, now + BRIEF_S)
 
 
 def _keys_read_for(submit: Submit) -> list[str]:
