@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from weightline.controller.api.fleet import forget
+from weightline.controller.api.kubernetes import forget_node
 from weightline.controller.clock import Clock
 from weightline.controller.leader.term import Term
 from weightline.controller.messages import Decided
@@ -47,3 +48,10 @@ async def test_a_forget_whose_key_was_used_up_meanwhile_drains_nothing():
     finally:
         leading.cancel()
     assert not any(isinstance(call.args[0], SetDuty) for call in scheduler.submit.call_args_list)
+
+
+async def test_the_leader_voids_the_first_step_of_a_nodes_removal_too():
+    api = AsyncMock(machine=Mock(), state=Mock(enrolments={}))
+    api.core.catalog.read.return_value = {}
+    await forget_node(api, "node", "key")
+    assert api.core.submit.call_args_list[0].kwargs == {"unless_used": "key"}

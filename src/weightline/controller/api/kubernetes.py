@@ -108,7 +108,7 @@ async def forget_node(api: Api, name: str, key: str | None) -> pods.Described:
             if not deleted and api.core.telemetry.presence(name) is not Presence.SILENT:
                 raise WeightlineError(Code.CONFLICT, f"machine {name} still answers")
             await refuse_if_used(api, key)
-            await api.core.submit(DeclareDead((name,)), key and f"{key}/dead")
+            await api.core.submit(DeclareDead((name,)), key and f"{key}/dead", unless_used=key)
     await api.core.submit(ForgetMachines((name,)), key)
     return pods.Described((name,))
 
