@@ -50,6 +50,7 @@ class Folder(Source):
         self._selection = selection
         self._listed: list[SourceFile] = []
         self._watched: set[str] = set()
+        self._noted: set[str] = set()
 
     async def files(self) -> list[SourceFile]:
         self.folders: list[str] = []
@@ -66,7 +67,8 @@ class Folder(Source):
 
     def _downloads(self) -> Iterable[tuple[str, str]]:
         root, paths = Path(self._root).resolve(), [file.path for file in self._listed]
-        found = () if self._only else hub_downloads.unfinished(root, paths, self._selection.wants)
+        wants = self._selection.wants
+        found = () if self._only else hub_downloads.unfinished(root, paths, wants, self._noted)
         return ((os.path.relpath(path, root), problem) for path, problem in found)
 
     def _hidden_parts(self) -> Iterator[tuple[str, str]]:
@@ -116,6 +118,8 @@ class Folder(Source):
                 names = os.listdir(full)
                 if path and not names:
                     self.folders.append(path)
+                if ".cache" in names:
+                    self._noted.add(path)
                 for name in names:
                     inner = f"{path}/{name}" if path else name
                     if not f"/{inner}".endswith(_BOOKKEEPING):

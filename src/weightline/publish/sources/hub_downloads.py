@@ -26,6 +26,10 @@ _NOT_DOWNLOADED = "is in the hub's repository, but no weights of its kind were d
 _STOPPED = "has no weights, and a lock in the cache's .locks shows that a download from the hub was stopped"
 _USUAL_WEIGHTS = ("pytorch_model.bin", *(f"model{suffix}" for suffix in WEIGHTS if suffix.startswith(".")))
 _TRAINERS_STATE = re.compile(r"(^|/)(training_args|optimizer|scheduler|scaler|rng_state)[^/]*$")
+_TOKENIZER = re.compile(
+    r"(token|vocab|merges|spiece|sentencepiece|chat_template|processor|generation_config)[^/]*$"
+)
+"""A download of a whole repository begins with other files."""
 _SIZE = re.compile(r"\b(tiny|base|small|medium|large)\b.*")
 _LEAST_SHARE = 1 / 20
 """Of the largest weights. The smallest quantisation is more, and a pooling layer is less."""
@@ -54,14 +58,21 @@ class _Finished(NamedTuple):
 
 
 def unfinished(
-    root: Path, listed: Collection[str], wants: Callable[[str], bool]
+    root: Path, listed: Collection[str], wants: Callable[[str], bool], noted: Collection[str] = ()
 ) -> Iterator[tuple[str, str]]:
-    """Paths and what they show, for the downloads that fill `root`, a folder in it, or one that holds it."""
+    """Paths and what they show, for the downloads that fill `root`, a folder in it, or one that holds it.
+
+    `noted` are folders in it that have the downloader's notes, though perhaps no file yet.
+    """
     inner = {root / above for path in listed for above in Path(path).parents[:-1]}
 
     def is_wanted(path: Path) -> bool:
         return path.is_relative_to(root) and wants(str(path.relative_to(root)))
 
+    for folder in sorted({root / path for path in noted} - {root, *inner}):
+        with suppress(OSError):
+            yield from _in_local_folder(folder, folder / ".cache/huggingface/download", root, is_wanted)
+    weights = {root / path for path in listed if _is_weights(path) and wants(path)}
     for folder in (root, *sorted(inner), *root.parents):
         # Other users' folders above this one may be unreadable.
         with suppress(OSError):
@@ -69,7 +80,9 @@ def unfinished(
                 yield from _in_local_folder(folder, notes / "download", root, is_wanted)
                 yield from _of_other_commits(folder, notes, is_wanted)
                 for tree in _trees(notes)[-1:]:
-                    yield from _without_weights(folder, _listing(tree), is_wanted)
+                    listing = _listing(tree)
+                    if not _has_own_weights(folder, listing, _downloads(notes), weights):
+                        yield from _without_weights(folder, listing, is_wanted)
             elif folder.parent.name == "snapshots" and folder.parent.parent.name.startswith("models--"):
                 yield from _in_snapshot(folder, folder.parent.parent, is_wanted)
 
@@ -175,8 +188,27 @@ def _in_local_folder(
             yield str(file), _MISSING
 
 
+def _has_own_weights(
+    folder: Path, listing: dict[str, _Listed], finished: dict[str, _Finished], weights: set[Path]
+) -> bool:
+    """Whether the source has weights that are not the hub's, and the hub's are absent by choice.
+
+    They are if only a tokenizer was fetched, or if they had arrived once, as before a resharding.
+    """
+    if not (own := weights - {folder / path for path in listing}):
+        return False
+    if finished and all(map(_TOKENIZER.search, finished)):
+        return True
+    arrived = {path for path, last in finished.items() if last.etag in listing.get(path, _Listed()).etags}
+    replaced = any(file.is_relative_to(folder) for file in own)
+    return replaced and not any(_without_weights(folder, listing, lambda _: True, arrived))
+
+
 def _without_weights(
-    folder: Path, listing: dict[str, _Listed], is_wanted: Callable[[Path], bool]
+    folder: Path,
+    listing: dict[str, _Listed],
+    is_wanted: Callable[[Path], bool],
+    arrived: Collection[str] = (),
 ) -> Iterator[tuple[str, str]]:
     """Which files were asked for is not recorded. But a model, or a pipeline's part, needs its weights."""
     weights = list(filter(_is_weights, sorted(listing)))
@@ -188,8 +220,9 @@ def _without_weights(
     for group in groups:
         if wanted := [path for path in group if is_wanted(folder / path)]:
             largest = max(wanted, key=lambda path: listing[path].size)
-            present = [listing[path].size for path in group if (folder / path).exists()]
-            sizes = [path for path in group if _series(path) == _series(largest) and (folder / path).exists()]
+            fetched = [path for path in group if path in arrived or (folder / path).exists()]
+            present = [listing[path].size for path in fetched]
+            sizes = [path for path in fetched if _series(path) == _series(largest)]
             if not sizes and (not present or sum(present) < _LEAST_SHARE * listing[largest].size):
                 yield str(folder / largest), _NOT_DOWNLOADED
 
