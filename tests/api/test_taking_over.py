@@ -15,7 +15,7 @@ from tests.support.catalog import until
 from tests.support.catalog_model import Model
 from weightline.controller.api import catalog
 from weightline.controller.recovery import Recovery
-from weightline.etcd import lasting
+from weightline.etcd import lasting, takeover
 from weightline.etcd.backup import BackupInfo
 from weightline.etcd.lasting import Enrolled, Kept, Lasting
 from weightline.etcd.supervisor.rejoin import Rejoin
@@ -59,29 +59,31 @@ async def test_a_backup_that_does_not_fit_on_the_disk_is_refused_with_the_cause(
 
 
 async def test_a_backup_that_names_no_cluster_gets_the_facts_of_every_list():
-    recovery, one = Recovery(Mock(), Mock(generation=1), Mock(), Mock()), frozenset({"a:1"})
-    listed = Lasting("", one, frozenset({("m0", "key")}), one, kept={"b:1": Kept(5.0, 2)})
-    recovery._facts_of_every_cluster = AsyncMock(return_value=listed)
-    assert await recovery.take_over(Lasting(), 1, is_named=False) == replace(listed, keys_since=2)
+    recovery, one = Recovery(Mock(), Mock(), Mock(), Mock()), frozenset({"a:1"})
+    listed = Lasting("other", one, frozenset({("m0", "key")}), one, kept={"b:1": Kept(5.0, 2)})
+    recovery._every_list = AsyncMock(return_value=[listed])
+    facts = await recovery.take_over(Lasting("new"), BackupInfo(1, 1, 1, 0.0))
+    assert facts.has_taken_over("") and replace(facts, took_over={}) == replace(listed, cluster="new")
 
 
-@pytest.mark.parametrize("is_listed", [True, False])
-async def test_a_standby_takes_over_from_generations_that_began_after_its_own(is_listed):
-    """The list at the origin may have missed the lost cluster's last generation, or a clock may be behind."""
-    last = int(time.time()) + (3600 if is_listed else -3600)
+@pytest.mark.parametrize("ahead_s", [3600, -3600])
+async def test_a_standby_takes_over_from_generations_that_began_after_its_own(ahead_s):
+    """The lost cluster's clock may have been ahead or behind."""
+    last = int(time.time()) + ahead_s
     recovery = Recovery(Mock(), Mock(generation=20), Mock(), Mock())
-    recovery._lasting = Lasting("standby", enrolled={"new key": Enrolled("m0", False, 20)})
-    lost = Lasting("lost", enrolled={"old key": Enrolled("m0", False, last if is_listed else 10)})
-    facts = await recovery.take_over(lost, 10, is_named=True)
-    assert facts.keys_since > last and (facts.enrolled.keys(), facts.lost_keys) == ({"new key"}, {})
+    own = Lasting("standby", enrolled={"new key": Enrolled("m0", False)})
+    lost = Lasting("lost", enrolled={"old key": Enrolled("m0", False)})
+    recovery._every_list = AsyncMock(return_value=[own, lost])
+    facts = await recovery.take_over(own, info := BackupInfo(2, last, 1, last, "lost"))
+    assert takeover.is_repeated(facts, info) and (facts.enrolled.keys(), facts.lost_keys) == ({"new key"}, {})
 
 
-def beside(*others: tuple[str, int], tmp_path: Path) -> Recovery:
-    """A controller of the cluster "ours" that hears others with these ids and `keys_since`. No origin."""
+def beside(*others: tuple[str, str], tmp_path: Path) -> Recovery:
+    """A controller of the cluster "ours" that hears others with these ids and predecessors. No origin."""
     rejoin = Rejoin("c0", Model(0, 3).membership, False, str)
     rejoin.stretch = math.inf
-    for number, (cluster, since) in enumerate(others, 1):
-        rejoin.hear(f"c{number}", replace(rejoin.own, cluster=cluster, keys_since=since), 0.0)
+    for number, (cluster, lost) in enumerate(others, 1):
+        rejoin.hear(f"c{number}", replace(rejoin.own, cluster=cluster, took_over={lost: 7.0}), 0.0)
     config = Mock(etcd_credentials=tmp_path)
     recovery = Recovery(config, Mock(replica=Mock(rejoin=rejoin), loaded=False), Mock(), Mock())
     lasting.remember(config, Lasting("ours"))
@@ -93,11 +95,17 @@ async def test_any_controller_knows_of_a_takeover_without_the_origin(monkeypatch
     """Otherwise a second restore of the lost cluster's backup brings its machines' old keys back."""
     away = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "cannot use the origin"))
     monkeypatch.setattr("weightline.controller.recovery.whole_sizes", away)
-    recovery = beside(("ours", 7), ("another", 9), tmp_path=tmp_path)
-    assert (await recovery.known_facts("ours")).keys_since == 7
+    recovery = beside(("ours", "lost"), ("another", "unrelated"), tmp_path=tmp_path)
+    assert (await recovery.known_facts("ours")).took_over == {"lost": 7.0}
     monkeypatch.setattr(recovery, "_keep_at_origin", AsyncMock())
     monkeypatch.setattr(recovery, "_recover_while_leading", AsyncMock())
     running = asyncio.create_task(recovery.run())
-    await until(lambda: lasting.recall(recovery._config).keys_since == 7)
+    await until(lambda: lasting.recall(recovery._config).took_over == {"lost": 7.0})
     running.cancel()
-    assert recovery._catalog.replica.rejoin.own.keys_since == 7
+    assert recovery._catalog.replica.rejoin.own.took_over == {"lost": 7.0}
+
+
+def test_a_controller_that_never_saw_the_id_has_that_of_the_others(tmp_path):
+    recovery = beside(("ours", "lost"), tmp_path=tmp_path)
+    recovery._lasting = Lasting()
+    assert recovery.cluster == "ours"

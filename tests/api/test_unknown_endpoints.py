@@ -74,3 +74,19 @@ def test_a_machine_that_enrolled_after_a_lost_clusters_backup_may_have_the_repli
         _refuse_if_unknowable(SimpleNamespace(state=state), "made since the backup")
     state.apply(replace(later, revoked=("key",)))
     _refuse_if_unknowable(SimpleNamespace(state=state), "made since the backup")
+
+
+@pytest.mark.parametrize("is_dead", [True, False])
+def test_so_may_one_that_was_dead_or_had_yet_to_register_at_that_backup(is_dead):
+    fleet = Fleet(2)
+    name = "m1" if is_dead else "unregistered"
+    if is_dead:
+        fleet.submit(commands.DeclareDead((name,)))
+    fleet.catalog.apply(Enrolment(name, None, released_key="key", unheard=True))
+    fleet.fail_over(rebuilt=True)
+    with pytest.raises(WeightlineError, match=f"such as {name}"):
+        _refuse_if_unknowable(SimpleNamespace(state=fleet.catalog), "made since the backup")
+    assert any(each.startswith(name) and "must enrol" in each for each in fleet.scheduler.liveness.notices())
+    fleet.submit(commands.DeclareDead((name,)))
+    _refuse_if_unknowable(SimpleNamespace(state=fleet.catalog), "made since the backup")
+    assert not fleet.scheduler.liveness.notices()

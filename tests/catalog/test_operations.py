@@ -213,7 +213,7 @@ async def test_a_restored_catalog_opens_with_the_names_of_machines_that_enrolled
     backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
     await replicas.notes("c0")
     generation = catalog.generation
-    enrolled = {"first": Enrolled("early", False, generation), "second": Enrolled("late", False, generation)}
+    enrolled = {"first": Enrolled("early", False), "second": Enrolled("late", False)}
     await operations.restore(catalog, backup, generation, (), lasting=Lasting(enrolled=enrolled))
     await until(lambda: catalog.generation > generation)
     await replicas.notes("c0")
@@ -238,7 +238,7 @@ async def test_a_restore_marks_the_machines_that_may_have_been_at_work_unlisted(
     generation = catalog.generation
     facts = Lasting(
         revoked=frozenset({("forgotten since", "forgotten since")}),
-        enrolled={"new": Enrolled("reused", False, generation), "forgotten": Enrolled("forgotten", False, 0)},
+        enrolled={"new": Enrolled("reused", False), "forgotten": Enrolled("forgotten", False)},
     )
     await operations.restore(catalog, backup, generation, (), lasting=facts)
     await until(lambda: catalog.generation > generation)
@@ -251,11 +251,10 @@ async def test_a_takeover_notes_every_key_that_a_machine_has_had(replicas: Repli
     backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
     await replicas.notes("c0")
     generation = catalog.generation
-    since, facts = generation + 10, Lasting()
-    for number, keys in enumerate(({"third": "old", "one": "new"}, {"fourth": "old", "two": "new"})):
-        enrolled = {key: Enrolled(name, False, generation + number) for key, name in keys.items()}
-        facts = facts.merged(Lasting(keys_since=generation + number, enrolled=enrolled))
-    facts = facts.merged(Lasting(keys_since=since, enrolled={"three": Enrolled("new", False, since)}))
+    facts = Lasting("new", took_over={catalog.cluster: 1.0})
+    for keys in ({"third": "old", "one": "new"}, {"fourth": "old", "two": "new"}):
+        facts = facts.merged(Lasting(lost_keys=keys))
+    facts = facts.merged(Lasting(enrolled={"three": Enrolled("new", False)}))
     await operations.restore(catalog, backup, generation, (), lasting=facts)
     await until(lambda: catalog.generation > generation)
     await replicas.notes("c0")

@@ -274,10 +274,10 @@ def test_a_refused_restore_does_not_tell_the_origin_that_the_backups_cluster_is_
         set_up_afresh(real)
         with pytest.raises(AssertionError, match="add --discard"):
             real.run("catalog", "restore", path)
-        assert not origin_has('"keys_since":[1-9]')
+        assert not origin_has('"took_over":')
         generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
         real.run("catalog", "restore", path, "--discard", generation)
-        eventually(lambda: origin_has('"keys_since":[1-9]'))
+        eventually(lambda: origin_has('"took_over":'))
 
 
 def restore_over(real: RealCluster, backup: Path) -> None:
@@ -309,7 +309,7 @@ def test_machines_that_a_new_cluster_forgot_stay_forgotten_when_the_lost_ones_ba
             assert [each.name for each in client.machines()] == ["stays"]
 
 
-def test_a_controllers_copy_from_before_a_takeover_goes_on_under_the_id_that_the_takeover_gave() -> None:
+def test_a_controllers_copy_from_before_a_takeover_knows_of_the_takeover_and_of_later_revocations() -> None:
     with real_cluster(controllers=1) as real:
         folder, copy = real.root / "c0", real.root / "copy"
         real.run("publish", "m:1", write_model(real.root / "source", {"a.bin": 1000}, "m"), "--warm", 0)
@@ -320,6 +320,7 @@ def test_a_controllers_copy_from_before_a_takeover_goes_on_under_the_id_that_the
         eventually(lambda: any(folder.rglob("lasting.json")) and not any(folder.rglob("bootstrap")))
         shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("data", ".*"))
         restore_over(real, first)
+        real.run("catalog", "backup", after := real.root / "after")
         real.join("gone")
         real.await_ready("gone")
         real.stop("gone")
@@ -339,6 +340,6 @@ def test_a_controllers_copy_from_before_a_takeover_goes_on_under_the_id_that_the
 
         eventually(is_loss_accepted)
         real.run("catalog", "backup", second := real.root / "second")
-        assert backups.check_backup(second).cluster == cluster
+        assert backups.check_backup(second).cluster == backups.check_backup(after).cluster
         eventually(lambda: '["gone",' in next(folder.rglob("lasting.json")).read_text())
         restore_over(real, first)

@@ -15,6 +15,6 @@ async def test_no_agent_is_held_to_a_lost_clusters_generation(replicas: Replicas
     """One that enrolled in the standby before the restore knows only an earlier one, and would be refused."""
     await replicas.write(Machine("m0", SPEC, 7, "process", generation=5))
     backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
-    facts = Lasting(catalog.cluster, keys_since=is_lost * (catalog.generation + 1))
+    facts = Lasting("standby", took_over={catalog.cluster: 1.0}) if is_lost else Lasting(catalog.cluster)
     await operations.restore(catalog, backup, catalog.generation, (), lasting=facts)
     assert catalog.state.machines["m0"].generation == (0 if is_lost else 5)

@@ -68,9 +68,10 @@ async def restore(
         await once_accepted()
     check()
     lasting = lasting or Lasting(info.cluster)
-    replica.restoration = Restoration(backup, lasting, info.serials, info.generation < lasting.keys_since)
+    is_lost = lasting.has_taken_over(info.cluster)
+    replica.restoration = Restoration(backup, lasting, {} if is_lost else info.serials, is_lost)
     try:
-        after = max(info.generation, lasting.keys_since, time())
+        after = max(info.generation, time())
         await _await_opening(catalog, replica.rejoin.order(tuple(sorted(without)), True, monotonic(), after))
     finally:
         replica.restoration = None

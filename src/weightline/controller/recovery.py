@@ -14,8 +14,10 @@ from weightline.catalog.catalog import Catalog
 from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.controller.submitter import Submitter
-from weightline.etcd import lasting
+from weightline.etcd import lasting, takeover
+from weightline.etcd.backup import BackupInfo
 from weightline.etcd.lasting import Kept, Lasting, Serial
+from weightline.etcd.supervisor.founding import new_cluster_id
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness, read_listed, whole_sizes
@@ -65,9 +67,7 @@ class Recovery:
         )
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
-        facts = lasting.facts_in(
-            self._catalog.cluster, (new for _, new in transitions), self._catalog.generation
-        )
+        facts = lasting.facts_in(self._catalog.cluster, (new for _, new in transitions))
         if (serials := (self._catalog.generation, self._catalog.serials)) != self._serials:
             self._serials, seen = serials, (self._catalog.generation, self._catalog.revision)
             facts = facts.merged(
@@ -95,37 +95,33 @@ class Recovery:
         """
         own = self._lasting
         known = own if cluster in ("", own.cluster) else None
-        if cluster := cluster or own.cluster:
-            if (heard := self._heard_of(cluster)).keys_since:
+        if cluster := cluster or self.cluster:
+            if (heard := self._heard_of(cluster)).took_over:
                 known = (known or Lasting()).merged(heard)
             with nullcontext() if need_origin else suppress(WeightlineError):
                 for listed in (await whole_sizes(self._origin.bucket, f"{_FOLDER}/{cluster}")).items():
                     known = (known or Lasting()).merged(await self._download(*listed))
         return known
 
-    async def take_over(self, facts: Lasting, generation: int, is_named: bool) -> Lasting:
-        """All facts that hold once this cluster goes on from a lost one's backup of that generation."""
-        since = max(self._catalog.generation, generation + 1)
-        if is_named:
-            # The lost cluster may have begun later generations, also since this one was founded.
-            since = max(since, int(time()), *(each.generation + 1 for each in facts.enrolled.values()))
-        else:
-            # The backup is from before the lost cluster had an id, so any list may be that cluster's.
-            anywhere = await self._facts_of_every_cluster()
-            facts = facts.merged(
-                Lasting("", anywhere.retired, anywhere.revoked, anywhere.purged, kept=anywhere.kept)
-            )
-        own = self._lasting
-        enrolled = {key: msgspec.structs.replace(e, generation=since) for key, e in own.enrolled.items()}
-        return facts.merged(Lasting(revoked=own.revoked, keys_since=since, enrolled=enrolled))
+    async def own_facts(self, beside: str) -> Lasting:
+        """This cluster's facts, as far as they bear on a backup that names the cluster `beside`."""
+        if beside == self.cluster:
+            return self._lasting
+        return (await self.known_facts("") or Lasting()).merged(Lasting(self.cluster))
+
+    async def take_over(self, own: Lasting, info: BackupInfo) -> Lasting:
+        """All facts that hold once this cluster goes on from a lost one's backup."""
+        return takeover.begin(own, await self._every_list(), info, time(), new_cluster_id())
 
     async def note_takeover(self, facts: Lasting) -> None:
         """Tells the origin first, so that it also holds if an old backup is restored again later."""
         key = f"{_FOLDER}/{facts.cluster}/{self._config.name}/{layout.new_id()}.json"
         # A restore must work without the origin too.
         with suppress(WeightlineError, Gone):
-            if facts.cluster:
-                await self._origin.bucket.put(key, checked_json.encode(facts))
+            # The restore may yet fail, and a serial would say that this controller has run under that id.
+            await self._origin.bucket.put(
+                key, checked_json.encode(msgspec.structs.replace(facts, serials={}))
+            )
 
     def remember(self, facts: Lasting) -> None:
         self._unsaved.append(facts)
@@ -133,8 +129,12 @@ class Recovery:
 
     @property
     def cluster(self) -> str:
-        """The id that this controller last saw, even if the catalog is closed."""
-        return self._lasting.cluster
+        """The id that this controller last saw, even if the catalog is closed, or else the others' id."""
+        if self._lasting.cluster:
+            return self._lasting.cluster
+        heard = self._catalog.replica.rejoin.audible(monotonic()).values()
+        known = [Lasting(news.cluster, took_over=news.took_over) for news in heard if news.cluster]
+        return max(known, key=lambda each: each.last_takeover, default=Lasting()).cluster
 
     async def recover(self) -> None:
         """Tries once to save again what was lost.
@@ -175,25 +175,22 @@ class Recovery:
         sizes = await whole_sizes(self._origin.bucket, _FOLDER)
         return [await self._download(*listed) for listed in sizes.items()]
 
-    async def _facts_of_every_cluster(self) -> Lasting:
-        return _together(await self._every_list())
-
     def _tell_others(self) -> None:
         own = self._lasting
-        self._catalog.replica.rejoin.update(cluster=own.cluster, keys_since=own.keys_since)
+        self._catalog.replica.rejoin.update(cluster=own.cluster, took_over=own.took_over)
 
     def _heard_of(self, cluster: str) -> Lasting:
         """What the controllers say of a takeover under that id."""
         heard = self._catalog.replica.rejoin.audible(monotonic()).values()
-        since = max((news.keys_since for news in heard if news.cluster == cluster), default=0)
-        return Lasting(cluster, keys_since=since)
+        said = (Lasting(took_over=news.took_over) for news in heard if news.cluster == cluster)
+        return reduce(Lasting.merged, said, Lasting(cluster))
 
     async def _learn_from_others(self) -> None:
         while True:
             await asyncio.sleep(RETRY_S)
             heard = self._heard_of(self._lasting.cluster)
             # What is unsaved may be about to change the cluster's id.
-            if heard.keys_since > self._lasting.keys_since and not self._unsaved:
+            if heard.took_over.keys() - self._lasting.took_over.keys() and not self._unsaved:
                 self.remember(heard)
 
     async def _repeat_own_facts(self) -> None:
@@ -298,7 +295,7 @@ def _later_id(own: Lasting, lists: list[Lasting], serial: str) -> str:
     A list has a controller's `serial` only if that controller has run under the list's id.
     """
     ours = (each for each in lists if any(known.number == serial for known in each.serials.values()))
-    latest = max((own, *ours), key=lambda each: each.keys_since)
+    latest = max((own, *ours), key=lambda each: each.last_takeover)
     return "" if latest.cluster == own.cluster else latest.cluster
 
 

@@ -140,7 +140,7 @@ class ReplicaNews(Data, tag="replica"):
     """The series that it last ran, or that wrote its disk. 0.5.0 does not say."""
     cluster: str = ""
     """The id that its controller last saw, which outlasts the disk."""
-    keys_since: int = 0
+    took_over: dict[str, float] = {}
     """As in that cluster's lasting facts. The catalog lacks it, so the controllers tell each other."""
     lag_s: float = 0.0
     """How long a write through it takes, while that is slow."""

@@ -22,8 +22,6 @@ log = logging.getLogger(__name__)
 class Enrolled(Data):
     name: str
     for_pods: bool
-    generation: int
-    """The latest in which the catalog was seen to have it."""
 
 
 class Kept(Data, order=True):
@@ -52,7 +50,7 @@ class Serial(Data, order=True):
     number: str
 
 
-_Dated = TypeVar("_Dated", Kept, Serial)
+_Dated = TypeVar("_Dated", Kept, Serial, float)
 
 
 class Lasting(Data):
@@ -64,8 +62,8 @@ class Lasting(Data):
     revoked: frozenset[tuple[str, str]] = frozenset()
     """Pairs of a machine's name and a credential."""
     purged: frozenset[str] = frozenset()
-    keys_since: int = 0
-    """Earlier generations were those of a lost cluster, whose machines enrol again with new keys."""
+    took_over: dict[str, float] = {}
+    """When it took over from each lost cluster, by id. Those had other authorities, and other keys."""
     enrolled: dict[str, Enrolled] = {}
     """By credential. A key that the catalog has lost still works, and could not be revoked."""
     kept: dict[str, Kept] = {}
@@ -74,20 +72,29 @@ class Lasting(Data):
     """By credential, the machines of a lost cluster that have neither enrolled again nor been forgotten."""
     replaced_keys: dict[str, str] = {}
     """The same for those that have enrolled again. An older list still has these keys."""
+    former_keys: frozenset[str] = frozenset()
+    """Those of the revoked keys that were enrolled in this cluster, and not in a lost one."""
+
+    def has_taken_over(self, cluster: str) -> bool:
+        """Of a backup's cluster. A backup that names none is older than any cluster that has taken over."""
+        return cluster in self.took_over and cluster != self.cluster if cluster else bool(self.took_over)
+
+    @property
+    def last_takeover(self) -> float:
+        return max(self.took_over.values(), default=0.0)
+
+    @property
+    def has_had_machines(self) -> bool:
+        return bool(self.enrolled or self.former_keys)
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
         if self.cluster and newer.cluster and self.cluster != newer.cluster:
             return newer
-        revoked, since = self.revoked | newer.revoked, max(self.keys_since, newer.keys_since)
-        enrolled = self.enrolled | {
-            key: each
-            for key, each in newer.enrolled.items()
-            if each.generation >= self.enrolled.get(key, each).generation
-        }
+        revoked, enrolled = self.revoked | newer.revoked, self.enrolled | newer.enrolled
+        former = {key for key, each in enrolled.items() if (each.name, key) in revoked}
         lost = self.lost_keys | newer.lost_keys
-        lost |= {key: each.name for key, each in enrolled.items() if each.generation < since}
-        back = {each.name for each in enrolled.values() if each.generation >= since} if lost else set()
+        back = {each.name for each in enrolled.values()} if lost else set()
         replaced = self.replaced_keys | newer.replaced_keys
         replaced |= {key: name for key, name in lost.items() if name in back}
         retired = self.retired | newer.retired
@@ -96,12 +103,13 @@ class Lasting(Data):
             retired,
             revoked,
             self.purged | newer.purged,
-            since,
-            {key: e for key, e in enrolled.items() if e.generation >= since and (e.name, key) not in revoked},
+            _latest(self.took_over, newer.took_over),
+            {key: each for key, each in enrolled.items() if key not in former},
             {name: each for name, each in _latest(self.kept, newer.kept).items() if name not in retired},
             _latest(self.serials, newer.serials),
             {key: name for key, name in lost.items() if name not in back and (name, key) not in revoked},
             {key: name for key, name in replaced.items() if (name, key) not in revoked},
+            self.former_keys | newer.former_keys | former,
         )
 
 
@@ -109,7 +117,7 @@ def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Da
     return some | {name: max(each, some.get(name, each)) for name, each in others.items()}
 
 
-def facts_in(cluster: str, records: Iterable[object], generation: int = 0) -> Lasting:
+def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     enrolled: dict[str, Enrolled] = {}
     kept: dict[str, Kept] = {}
     lost: dict[str, str] = {}
@@ -124,11 +132,11 @@ def facts_in(cluster: str, records: Iterable[object], generation: int = 0) -> La
         elif type(record) is Enrolment:
             revoked.update((record.name, credential) for credential in record.revoked)
             if record.credential:
-                enrolled[record.credential] = Enrolled(record.name, record.for_pods, generation)
+                enrolled[record.credential] = Enrolled(record.name, record.for_pods)
             elif record.is_locked_out:
                 lost[record.lost_key] = record.name
     return Lasting(
-        cluster, frozenset(retired), frozenset(revoked), frozenset(purged), 0, enrolled, kept, lost_keys=lost
+        cluster, frozenset(retired), frozenset(revoked), frozenset(purged), {}, enrolled, kept, lost_keys=lost
     )
 
 

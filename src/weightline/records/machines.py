@@ -149,6 +149,11 @@ class Enrolment(Data, tag="enrolment"):
         return bool(self.lost_key) and self.lost_key not in self.revoked
 
     @property
+    def is_awaited(self) -> bool:
+        """It has yet to enrol in this new cluster, and the lost one's backup says nothing of its servers."""
+        return self.is_locked_out or (self.unheard and self.credential is None and bool(self.released_key))
+
+    @property
     def is_forgotten(self) -> bool:
         in_use = self.credential or self.released_key or self.is_locked_out or self.unheard
         return bool(self.revoked) and not in_use

@@ -8,7 +8,7 @@ from weightline.records.commands import RegisterAgent
 
 def test_a_late_repeat_spares_the_key_that_has_the_name_since():
     fleet = Fleet(1)
-    facts = Lasting(revoked=frozenset({("m0", "key-m0")}), enrolled={"new": Enrolled("m0", False, 1)})
+    facts = Lasting(revoked=frozenset({("m0", "key-m0")}), enrolled={"new": Enrolled("m0", False)})
     late = list(_commands_for(facts, fleet.catalog))
     for command in _commands_for(facts, fleet.catalog):
         assert fleet.submit(command).refusal is None

@@ -139,7 +139,7 @@ def test_a_machine_of_which_only_the_name_is_known_can_be_declared_dead(enrolmen
 def test_a_machine_that_comes_back_after_a_restore_and_then_dies_counts_as_heard():
     fleet = Fleet(1, dead_after_s=30)
     fleet.submit(commands.EnrolMachine("fresh", "fresh key"))
-    lost = Lasting(enrolled={"key-later": Enrolled("later", False, 1)})
+    lost = Lasting(enrolled={"key-later": Enrolled("later", False)})
     for command in _commands_for(lost, fleet.catalog):
         fleet.submit(command)
     assert is_unheard(fleet.catalog, "later") and not is_unheard(fleet.catalog, "fresh")

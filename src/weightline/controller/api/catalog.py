@@ -17,6 +17,7 @@ from weightline.common import config
 from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.recovery import RETRY_S
+from weightline.etcd import takeover
 from weightline.etcd.backup import BackupInfo, check_backup, versions_in
 from weightline.etcd.lasting import Lasting
 from weightline.records import replicas as views
@@ -103,13 +104,17 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
             without = [name for name in query.without.split(",") if name]
             answered = query.answered.split(",") if query.probed or query.answered else None
             info = await asyncio.to_thread(check_backup, upload)
-            in_backup, facts = await _check_same_cluster(api, upload, info)
-            note = None
-            if _is_new_cluster(api, info):
-                facts = await api.core.recovery.take_over(facts, info.generation, bool(info.cluster))
-                note = partial(api.core.recovery.note_takeover, facts)
+            recovery, note = api.core.recovery, None
+            own = await recovery.own_facts(info.cluster)
+            is_successor = own.has_taken_over(info.cluster)
+            in_backup, facts = await _check_same_cluster(api, upload, info, is_successor)
+            if takeover.is_repeated(own, info):
+                facts = takeover.repeat(own, facts, info)
+            elif is_successor or _is_new_cluster(api, info):
+                facts = await recovery.take_over(own, info)
+                note = partial(recovery.note_takeover, facts)
             await operations.restore(api.core.catalog, upload, query.discard, without, answered, facts, note)
-            api.core.recovery.remember(facts)
+            recovery.remember(facts)
         finally:
             upload.unlink()
         return await _recover_versions(api, in_backup)
@@ -169,7 +174,9 @@ def _member(body: views.ReplacementBody) -> config.MemberConfig:
         raise WeightlineError(Code.BAD_REQUEST, str(error)) from None
 
 
-async def _check_same_cluster(api: Api, backup: Path, info: BackupInfo) -> tuple[set[str], Lasting]:
+async def _check_same_cluster(
+    api: Api, backup: Path, info: BackupInfo, is_successor: bool = False
+) -> tuple[set[str], Lasting]:
     """Refuses another cluster's backup. Returns the names of its versions, and what must outlast it."""
     saved = {name: version.manifest for name, version in api.state.versions.items()}
     knows_all = bool(saved)
@@ -183,6 +190,7 @@ async def _check_same_cluster(api: Api, backup: Path, info: BackupInfo) -> tuple
     own = api.core.recovery.cluster
     # Only the origin can say whether this cluster may take over from another.
     is_other = bool(info.cluster) and (own != info.cluster if own else _is_new_cluster(api, info))
+    is_other = is_other and not is_successor
     may_take_over = is_other and not api.state.versions
     facts = await api.core.recovery.known_facts(info.cluster, need_origin=may_take_over)
     if not info.cluster:

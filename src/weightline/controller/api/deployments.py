@@ -135,7 +135,7 @@ def _refuse_if_unknowable(api: Api, name: str) -> None:
     may_be_anywhere = not hosts and (known is None or known.restored or known.replicas > 0)
     keyless = [each for each in (state.machines if may_be_anywhere else hosts) if is_keyless(each)]
     if may_be_anywhere:
-        keyless += (each.name for each in state.enrolments.values() if each.is_locked_out)
+        keyless += (each.name for each in state.enrolments.values() if each.is_awaited)
     if 2 * len(keyless) > len(hosts):
         message = (
             "the catalog was restored into a new cluster, and does not know the replicas of machines that "

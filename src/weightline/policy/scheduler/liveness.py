@@ -110,7 +110,7 @@ class Liveness:
         if self._locked_out:
             notices.append(
                 f"{_some_of(self._locked_out)} enrolled after the backup that was restored into this new "
-                "cluster, and must enrol again before their servers are listed; "
+                "cluster, or were not at work then, and must enrol again before their servers are listed; "
                 "`declare-dead` and `forget` any that is gone"
             )
         return notices
@@ -203,7 +203,7 @@ class Liveness:
 
     def _enrolment_changed(self, old: Enrolment | None, new: Enrolment | None) -> None:
         if either := new or old:
-            _set_member(self._locked_out, either.name, new is not None and new.is_locked_out)
+            _set_member(self._locked_out, either.name, new is not None and new.is_awaited)
         if new and new.name in self._cache.state.machines:
             if new.name in self._keyless:
                 self._silent_since.pop(new.name, None)
