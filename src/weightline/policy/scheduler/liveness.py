@@ -110,7 +110,7 @@ class Liveness:
         if self._locked_out:
             notices.append(
                 f"{_some_of(self._locked_out)} enrolled after the backup that was restored into this new "
-                "cluster, or were not at work then, and must enrol again before their servers are listed; "
+                "cluster, or may have come up since, and must enrol again before their servers are listed; "
                 "`declare-dead` and `forget` any that is gone"
             )
         return notices
