@@ -37,8 +37,9 @@ def test_only_a_backup_that_is_older_than_the_takeover_repeats_it():
 
 @pytest.mark.parametrize(("at", "had_machine"), [(10, True), (10, False), (30, True)])
 def test_another_successors_revocations_hold_unless_it_was_a_drill(at, had_machine):
+    lost = LOST.merged(enrolled("m1", "old"))
     other = standby().merged(FORGET).merged(enrolled("m1", "second") if had_machine else Lasting())
-    facts = takeover.begin(Lasting("new"), [LOST, other], backup(at), 40, "fresh")
+    facts = takeover.begin(Lasting("new"), [lost, other], backup(at), 40, "fresh")
     was_real = at == 10 and had_machine
     assert (bool(facts.revoked), "first" in facts.lost_keys) == (was_real, not was_real)
     assert ("second" in facts.lost_keys, facts.enrolled) == (was_real, {})
@@ -62,3 +63,9 @@ def test_a_cluster_that_takes_over_from_its_successor_gives_up_its_own_keys():
 def test_a_repeated_takeover_learns_what_the_lost_cluster_did_since():
     facts = takeover.repeat(standby(), replace(LOST.merged(FORGET), retired=frozenset({"a:1"})), backup(10))
     assert (facts.cluster, facts.lost_keys, facts.retired) == ("standby", {}, {"a:1"})
+
+
+@pytest.mark.xfail(strict=True, reason="any machine that enrols makes a drill count as a real takeover")
+def test_a_drill_with_a_trial_machine_revokes_nothing_in_a_cluster_that_restores_an_older_backup():
+    drill = standby().merged(FORGET).merged(enrolled("trial", "second"))
+    assert not takeover.begin(Lasting("new"), [LOST, drill], backup(10), 40, "fresh").revoked
