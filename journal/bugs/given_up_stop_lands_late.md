@@ -8,9 +8,11 @@
 
 **Fix.** The first slice is committed under the call's key, and later ones under `KEY/N`. The slices hold the sorted ids, whether or not they have ended, so every repeat makes the same commands and gets 200. A 404 uses the key up. If the leader passed over a start because of a restore, the retry stops it without the key, whose record would answer for ever. The ids that come with a `version` are bound by the key's time.
 
+Two siblings are fixed too. A deployment's write ignored its `Idempotency-Key` header if its body had a `key`, and now the leader judges and records both. The step that declares a Kubernetes node dead before its removal is now void once the call's key is used up.
+
 **Tried and dropped.** Making a request for starts use up its key for other writes too. Under 0.5.0 a program can give a start and its later stop one key, and it would then get 409. The API's page now says that a request for starts gives up no other call.
 
-**Test.** `tests/api/test_given_up_keys.py`, and the last test of `tests/controller/test_flooded_keys.py`.
+**Test.** `tests/api/test_given_up_keys.py`, and the last tests of `tests/api/test_late_steps.py` and `tests/controller/test_flooded_keys.py`.
 
 **Cost.** Two stops of different ids under one key get 409, like any other two writes. A stop with a key needs a commit even if its starts have ended. Its record is a brief one if the key is timed or the keys are full, so that stops neither fill that room nor wait for it. A controller of 0.5.0 still ignores the key.
 

@@ -155,3 +155,22 @@ async def test_a_stop_that_met_a_restore_is_finished_under_the_same_key():
     api = api_with(running(1))
     await stops.stop_starts(api, StopBody(("s-00000",)), "met a restore")
     assert (await api.read_starts(["s-00000"]))[0].state is State.STOPPED
+
+
+@pytest.mark.parametrize("method", ["PUT", "PATCH"])
+def test_a_key_in_a_deployments_body_does_not_hide_the_headers(http, method):
+    def write(key: str):
+        path = f"/v1/deployments/{name}" + "?create=true" * (method == "PATCH")
+        return http(method, path, {"version": "a:1", "replicas": 0, "key": name}, Idempotency_Key=key)
+
+    name = method.lower()
+    assert give_up(http, f"{name}-void").status == 404
+    assert write(f"{name}-void").refusal == (409, "key_conflict")
+    late = timed(time.time() - 70, 9, name)
+    assert [write(late).body["reason"]["cause"] for _ in range(2)] == ["out_of_time"] * 2
+    assert http("GET", f"/v1/deployments/{name}").status == 404
+    assert write(f"{name}-good").status == 200
+    assert give_up(http, f"{name}-good").refusal == (409, "key_conflict")
+    assert http("DELETE", f"/v1/deployments/{name}").status == 200
+    assert write(f"{name}-retry").status == 200
+    assert http("GET", f"/v1/deployments/{name}").status == 404

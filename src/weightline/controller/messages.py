@@ -45,7 +45,10 @@ class Submit(Data, tag="submit"):
     keyless: bool = False
     """Its caller gave no key, so only this controller repeats it."""
     unless_used: str = ""
-    """For a step before a call's own command: the call's key, whose use makes the step void."""
+    """For a step before a call's own command: the call's key, whose use makes the step void.
+
+    For a deployment's write that has one key in its body and another in its header, it is the header's.
+    """
     saving: str = ""
     """For a step that only reserves `unless_used` for a save of this version. Release 0.5.0 ignores it."""
 

@@ -65,7 +65,7 @@ async def set_deployment(
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s)
     limits.check()
     command = SetDeployment(name, await spec_of(api, body), body.replicas, limits, _if_match(request))
-    return await _write(api, command, body.key or key)
+    return await _write(api, command, body.key, key)
 
 
 @routes("PATCH /v1/deployments/{name}", "start", Lane.WRITE)
@@ -85,7 +85,7 @@ async def change_deployment(
             param: None if value is None else str(value) for param, value in body.params.items()
         }
     command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, _if_match(request))
-    return await _write(api, command, body.key or key)
+    return await _write(api, command, body.key, key)
 
 
 @routes("DELETE /v1/deployments/{name}", "start", Lane.WRITE)
@@ -95,9 +95,13 @@ async def delete_deployment(api: Api, name: str, key: str | None, request: web.R
     return Page(await api.pacer.collect(map(api.render.start, outcome.starts)))
 
 
-async def _write(api: Api, command: SetDeployment | ChangeDeployment, key: str | None) -> DeploymentView:
+async def _write(
+    api: Api, command: SetDeployment | ChangeDeployment, in_body: str | None, in_header: str | None
+) -> DeploymentView:
     """The reply shows this write, even if another has followed it. A wait or an If-Match rests on that."""
-    written = (await api.core.submit(command, key)).deployment
+    key = in_body or in_header
+    second = None if in_header == key else in_header
+    written = (await api.core.submit(command, key, unless_used=second)).deployment
     present = api.state.deployments.get(command.name)
     if present and (written is None or written.etag == present.etag):
         return replace(

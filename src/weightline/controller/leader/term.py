@@ -212,22 +212,25 @@ class Term:
         brief = _needs_no_lasting_key(submit, now) or not self._history.has_room_for_calls
         if brief and not _may_be_brief(submit, now):
             return Outcome(refusal=_KEYS_FULL)
-        late = refusal_for_time(submit.key.removeprefix(ONCE_KEY_PREFIX), now)
+        call_keys = keys[keys.index(submit.key) :]
+        times = {key: refusal_for_time(key.removeprefix(ONCE_KEY_PREFIX), now) for key in call_keys}
+        late = next(filter(None, times.values()), None)
         outcome = Outcome(refusal=late) if late else self._scheduler.submit(submit.command, now)
         refusal = outcome.refusal
         if refusal and refusal.code is Code.UNKNOWN_VERSION and self._catalog.recovering:
             return Outcome(refusal=STILL_RECOVERING)
         if refusal is None or refusal.code is not Code.OVERLOADED:
-            key = keys[-1] if refusal else keys[0]
-            request = Request.of(key, digest, outcome.starts, refusal)
-            if brief and key == submit.key:
-                request = replace(request, brief=True)
+            names = keys[:1] if refusal is None and isinstance(submit.command, CreateStarts) else call_keys
+            request = Request.of(names[0], digest, outcome.starts, refusal)
             if refusal is None and isinstance(submit.command, SetDeployment | ChangeDeployment):
                 written = self._scheduler.state.deployments[submit.command.name]
                 outcome = replace(outcome, deployment=written.as_shown)
                 request = replace(request, deployment=msgpack.encode(outcome.deployment))
-            used[key] = request.shortened() if self._catalog.format > 1 else request
-            changes.append(used[key])
+            request = request.shortened() if self._catalog.format > 1 else request
+            # A key that is not the one out of time stays free, for a retry with a new one beside it.
+            for key in (name for name in names if not late or times[name]):
+                used[key] = replace(request, name=key, brief=brief and key in call_keys)
+                changes.append(used[key])
         return outcome
 
     def _reserve(
@@ -366,9 +369,11 @@ def _keys_read_for(submit: Submit) -> list[str]:
 def _keys_of(submit: Submit) -> list[str]:
     """The keys under which a command's outcome is recorded.
 
-    A refusal is kept only under the last, the call's key, so that a late copy of the call is refused too.
+    A start's refusal is kept only under the call's key, so that a late copy of the call is refused too.
     That leaves a start's own key free, so the same request can be made again once the cause is mended.
     """
     if isinstance(submit.command, CreateStarts):
         return [START_KEY_PREFIX + submit.command.key, submit.key]
+    if submit.unless_used and isinstance(submit.command, SetDeployment | ChangeDeployment):
+        return [submit.key, submit.unless_used]
     return [submit.key]
