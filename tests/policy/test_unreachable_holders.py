@@ -49,3 +49,19 @@ def test_the_holder_that_it_has_found_stays_in_its_plan_while_another_stripe_loo
     found = min(offered_in(7, world, name)[-1] - first)
     world.feeds[name] = (StripeState(1000, found, origin_fails=True), stuck)
     assert all(found in each for each in offered_in(40, world, name))
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+def test_nobody_is_left_waiting_behind_a_receiver_that_reaches_no_source(depth: int) -> None:
+    world = World(1)
+    world.add(1, holders=True)
+    everyone = world.add(12)
+    world.plan()
+    parents = {world.parent(name, 0) for name in everyone}
+    walled = next(name for name in everyone if name in parents and world.depth(name, 0) == depth)
+    for name in everyone:
+        sources = (world.parent(name, stripe) for stripe in range(world.stripes))
+        feeds = tuple(StripeState(2**26, source) for source in sources)
+        world.feeds[name] = (StripeState(2**26, origin_fails=True),) * len(feeds) if name == walled else feeds
+    offered_in(2, world, walled)
+    assert walled not in {parent for parent, _ in world.edges()}

@@ -165,22 +165,28 @@ class StragglerTracker:
         return {name: found for name, found in feeds.items() if self._measured_since[name] <= warm_at}
 
     def _rotate_origin_readers(self, members: Collection[Member], now: float) -> None:
-        """Has another machine read the origin in place of one that fails to.
+        """Has another machine take the place of one that fails to read the origin, and has no other source.
 
-        The fault may be the reader's own, such as a stale credential. If all of them fail, they are replaced
-        less and less often.
+        The fault may be the reader's own, such as a stale credential or a firewall. If all of them fail,
+        they are replaced less and less often.
         """
         failing = [
             member.peer.name
             for member in members
-            if member.reported_at > member.placed_at
-            and any(
-                feed.origin_fails and not p for feed, p in zip(member.stripes, member.parents, strict=False)
-            )
+            if member.reported_at > member.placed_at and _is_first_to_fail(member)
         ]
         if failing and now >= self._rotate_at:
             self.origin_strikes.update(failing)
             self._rotate_at = now + min(self.origin_strikes.total(), 30)
+
+
+def _is_first_to_fail(member: Member) -> bool:
+    """Whether the origin fails it in a stripe that it has no parent for, or cannot get from a sound one."""
+    for stripe, (feed, parent) in enumerate(zip(member.stripes, member.parents, strict=False)):
+        above_fails = parent and parent.stripes and parent.stripes[stripe].origin_fails
+        if feed.origin_fails and (not parent or (feed.lacking_bytes and not (feed.source or above_fails))):
+            return True
+    return False
 
 
 def _quantile(values: Collection[int], share: float) -> float:
