@@ -62,6 +62,7 @@ async def restore(
     def check() -> None:
         _check_absent(catalog, without, signs, answered)
         _check_replicas_give_way(catalog, info, discard)
+        _check_room(catalog, backup.stat().st_size)
 
     if once_accepted:
         check()
@@ -103,6 +104,12 @@ def _check_replicas_give_way(catalog: Catalog, info: BackupInfo, discard: int | 
         )
 
 
+def _check_room(catalog: Catalog, size: int | None = None) -> None:
+    """A generation cannot be called off once it is founded, and stays closed until enough have copied it."""
+    if why := catalog.replica.lack_of_room(size):
+        raise WeightlineError(Code.CONFLICT, why)
+
+
 async def accept_loss(
     catalog: Catalog, without: Collection[str], answered: Collection[str] | None = None
 ) -> None:
@@ -120,6 +127,7 @@ async def accept_loss(
             f"{rejoin.name} is waiting for {', '.join(blockers)}; to go on without, name exactly those",
         )
     _check_absent(catalog, rejoin.waiting_for, signs, answered)
+    _check_room(catalog)
     await _await_opening(catalog, rejoin.order(rejoin.waiting_for, False, monotonic(), time()))
 
 

@@ -109,6 +109,16 @@ class Lead(Data):
     invitation: Invitation | None = None
 
 
+class Room(Data):
+    """What a replica's disk could take, in bytes."""
+
+    spare: int
+    """The largest new copy that fits beside its log. It is negative if not even the log does."""
+    held: int
+    """The size of the present copy."""
+    read_only: bool = False
+
+
 class ReplicaNews(Data, tag="replica"):
     phase: ReplicaPhase
     run_id: str = field(name="spell")
@@ -160,8 +170,10 @@ class ReplicaNews(Data, tag="replica"):
     """Its member knows of a leader, whose own news may not reach everyone."""
     sidelined: bool = False
     """Its disk hangs or cannot be read. Nobody knows what it holds, so the replica counts as absent."""
+    room: Room | None = None
+    """0.5.0 does not say."""
 
     @property
     def gist(self) -> "ReplicaNews":
         """The news without its measurements. They change most when a controller has the least time."""
-        return replace(self, lag_s=float(self.lag_s > 0), reading=0)
+        return replace(self, lag_s=float(self.lag_s > 0), reading=0, room=None)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from weightline.common.files import write_secret
 from weightline.etcd import codec
-from weightline.etcd.gossip import EMPTY, LogPosition, Membership, StoppedMember
+from weightline.etcd.gossip import EMPTY, LogPosition, Membership, Room, StoppedMember
 from weightline.etcd.supervisor import wal
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
@@ -183,6 +183,21 @@ class ReplicaDisk:
         except OSError:
             return None
         return f"its disk is full ({free:,} bytes free in {self.folder})" if free < size + _LOG_ROOM else None
+
+    def room(self) -> Room | None:
+        """None if the disk cannot be measured just now."""
+        current = self.current
+        try:
+            free = shutil.disk_usage(self.folder).free
+            held = sum(path.stat().st_size for path in current.glob("member/snap/db")) if current else 0
+            if not os.access(self.folder, os.W_OK):
+                return Room(-_LOG_ROOM, held, read_only=True)
+            # These are deleted before a new copy is begun.
+            unfinished = (copy for copy in self.folder.glob("copy-*") if copy != current)
+            free += sum(path.stat().st_size for copy in unfinished for path in copy.rglob("*"))
+        except OSError:
+            return None
+        return Room(free - _LOG_ROOM, held)
 
     def promise(self, era: int) -> None:
         try:

@@ -10,6 +10,7 @@ from weightline.etcd.supervisor.rejoin import Rejoin
 
 HUNG_S = 10.0
 PROBE_S = 5.0
+_MEASURE_S = 1.0
 
 T = TypeVar("T")
 
@@ -49,6 +50,13 @@ class DiskWatch:
         if not self._probe.done():
             return f"its disk takes no writes in {self._disk.folder}"
         return self._probe.result()
+
+    async def tell_room(self) -> None:
+        """Keeps the disk's room in the news until it is cancelled. A look that fails leaves the last."""
+        while True:
+            if room := await in_thread("room", self._disk.room):
+                self._rejoin.update(room=room)
+            await asyncio.sleep(_MEASURE_S)
 
     async def _ends(self, outcome: "asyncio.Future[T]", seconds: float) -> bool:
         # Counted in turns, since a pause of this process says nothing about the disk.

@@ -35,6 +35,7 @@ from weightline.etcd.supervisor.rejoin import (
     Stop,
     Survey,
 )
+from weightline.etcd.supervisor.room import lack_of_room
 from weightline.etcd.supervisor.slowness import LagWatch, slow_minority
 from weightline.etcd.supervisor.surveyor import REVIEW_S, Surveyor
 from weightline.etcd.supervisor.upkeep import Limits, keep_up
@@ -131,6 +132,10 @@ class Replica:
         return await self._watch.obstacle() or await self._on_disk(
             lambda: self.disk.shortage(backup.stat().st_size)
         )
+
+    def lack_of_room(self, size: int | None = None) -> str | None:
+        """Why too few of the replicas that are present could copy a new generation."""
+        return lack_of_room(self.rejoin.recent(monotonic()), len(self.rejoin.own.membership.members), size)
 
     def stretch_limits(self, factor: float) -> None:
         """Multiplies the time limits of the supervisor and of calls to etcd, while the host is starved."""
@@ -245,6 +250,7 @@ class Replica:
 
     async def run(self) -> None:
         rejoin = self.rejoin
+        measuring = asyncio.create_task(self._watch.tell_room())
         try:
             await self._on_disk(self.disk.open)
             if label := self.disk.label:
@@ -269,6 +275,7 @@ class Replica:
                         await self._surveyor.review()
                         await self._pause(_TICK_S)
         finally:
+            measuring.cancel()
             self.disk.close()
 
     def _step(self) -> Action | None:
