@@ -9,7 +9,7 @@ from aetcd import rpc
 from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
 from weightline.etcd import staging
 from weightline.etcd.client import UnavailableError
-from weightline.etcd.supervisor import member, wal
+from weightline.etcd.supervisor import founding, member, wal
 from weightline.etcd.supervisor.upkeep import Limits
 from weightline.records.catalog import Deletion
 from weightline.records.demand import Demand
@@ -43,6 +43,8 @@ async def meet_damage(replicas: Replicas, text: bytes, how: str) -> None:
         replicas.start(follower)
     else:
         await replicas.kill(*replicas.names)
+        if how == "founding":
+            replicas.forbid_resuming()
         wal.commit_tail(wal.read_tail(database(replicas, leader).parents[2]), 1_000)
         rot(database(replicas, leader), text)
         replicas.start(*replicas.names)
@@ -98,3 +100,22 @@ async def test_a_deletion_that_an_older_release_made_is_no_damage(replicas: Repl
     replicas.forbid_resuming()
     replicas.start(*replicas.names)
     assert await replicas.notes("c0") == {"web-1"}
+
+
+async def test_a_founder_takes_no_census_before_its_copy_is_checked(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def check_slowly(etcd) -> None:
+        await asyncio.sleep(3)
+        await check(etcd)
+
+    async with running_replicas(tmp_path, 3, Limits(history_s=1.0, every_s=0.2)) as replicas:
+        await replicas.write(note("web-0"))
+        revision = await replicas.write(note("web-1"))
+        async with asyncio.timeout(60):
+            while not all([await is_compacted(replicas, name, revision) for name in replicas.names]):
+                await replicas.write()
+        check = founding.check_keys_and_values
+        monkeypatch.setattr(founding, "check_keys_and_values", check_slowly)
+        await meet_damage(replicas, RECORD, "founding")
+        assert [await replicas.notes(name) for name in replicas.names] == [{"web-0", "web-1"}] * 3

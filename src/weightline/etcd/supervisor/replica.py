@@ -401,7 +401,7 @@ class Replica:
         )
         self.process, self.member = process, member
         chores = [
-            asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read)),
+            asyncio.create_task(keep_up(etcd, self.limits, self._place, self._being_read, self._is_checked)),
             asyncio.create_task(LagWatch(etcd, process, self.rejoin, lambda: self.lossy).run()),
             asyncio.create_task(member.compare_copy()),
             asyncio.create_task(member.check_copy()),
@@ -556,6 +556,9 @@ class Replica:
         if self.config.name in states and set(states.values()) == {"voting"}:
             return sorted(states).index(self.config.name), len(states)
         return None
+
+    def _is_checked(self) -> bool:
+        return bool(self.member and self.member.trusted) and self.rejoin.own.phase != ReplicaPhase.FOUNDING
 
     def _being_read(self) -> list[int]:
         return [news.reading for news in self.rejoin.recent(monotonic()).values() if news.reading]

@@ -50,10 +50,12 @@ async def keep_up(
     limits: Limits,
     place: Callable[[], tuple[int, int] | None],
     being_read: Callable[[], Iterable[int]],
+    is_checked: Callable[[], bool] = lambda: True,
 ) -> None:
     """`place` gives this member's rank and the number of members, while all of them vote.
 
     `being_read` gives the revisions that any replica is reading, for a backup or to load its mirror.
+    Until the copy `is_checked`, a census or a compaction would wipe out the signs of its damage.
     """
     revisions: deque[tuple[float, int]] = deque()
     scrubbed_at = monotonic()
@@ -76,7 +78,7 @@ async def keep_up(
                 oldest = revisions.popleft()[1]
             if not full and status.dbSizeInUse < limits.quota_bytes:
                 oldest = min([oldest, *being_read()])
-            if oldest and status.leader == own_id:
+            if oldest and status.leader == own_id and is_checked():
                 with suppress(UnavailableError, DamagedError):
                     await take_census(etcd, status.header.revision)
                 # Fails harmlessly if nothing was written since the last time.
