@@ -13,6 +13,6 @@ The same holds for a version that the new cluster itself has published and purge
 
 **Test.** `test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that_others_have` in `tests/origin/test_departures.py`. The next two tests there are for a version that the new cluster has purged.
 
-**Cost.** Giving up such a copy costs a read of every record at the origin that the catalog lacks. In any cluster, each controller lists the origin's versions after a purge, and at its start if any version is purged. If the origin is away just then, purged versions' copies stay until it is back.
+**Cost.** Giving up such a copy costs a read of every record at the origin that the catalog lacks. In any cluster, each controller lists the origin's versions after a purge, and at its start if any version is purged. If the origin is away just after a purge, that version's copies stay until it is back. See `purged_copy_blocks_a_start_in_an_outage.md` for restarts.
 
 **Scripts.** `new_cluster_gives_up_a_purged_versions_shared_file.py` and `new_cluster_gives_up_its_own_purged_versions_shared_file.py`.

@@ -14,6 +14,7 @@ from tests.support.origin import write_folder
 from tests.support.transfer import until
 from weightline.controller.departures import Departures
 from weightline.controller.sessions.holders import Holders
+from weightline.controller.sessions.other_versions import OtherVersions
 from weightline.origin.examiner import Examiner
 from weightline.origin.layout import purged_key
 from weightline.policy.scheduler import machines
@@ -22,7 +23,7 @@ from weightline.records.commands import ForgetMachines, SetDuty
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine, MachineSpec
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import CopyWork, Phase, Presence, Report
-from weightline.records.versions import Archived, PurgedManifest
+from weightline.records.versions import Archived, PurgedManifest, Version
 
 
 class Fleet(Controllers):
@@ -32,7 +33,12 @@ class Fleet(Controllers):
         super().__init__(origin, folder)
         self.conditions: dict[str, str] = {}
         self.catalog = SimpleNamespace(
-            state=self.cache.state, loaded=True, recovering=False, barrier=AsyncMock()
+            state=self.cache.state,
+            loaded=True,
+            recovering=False,
+            barrier=AsyncMock(),
+            cluster="a",
+            generation=1,
         )
         telemetry = SimpleNamespace(reports=self.reports, presence=self._presence)
         self.holders = Holders(self.catalog, telemetry, self._ask, origin)
@@ -212,7 +218,7 @@ async def test_before_a_restore_that_holds_for_a_version_that_the_new_cluster_pu
     await fleet.refusal("m0")
 
 
-async def test_only_a_list_that_was_made_since_its_purge_lets_a_copy_go_without_the_origin(fleet):
+async def test_only_a_list_that_was_made_since_its_purge_lets_a_copy_go_without_the_origin(fleet, tmp_path):
     async def purge(name: str, content: bytes) -> None:
         version = replace(await fleet.publish(name, w=content), retired=True, purged=True)
         fleet.cache.write(version)
@@ -226,8 +232,8 @@ async def test_only_a_list_that_was_made_since_its_purge_lets_a_copy_go_without_
     others, shared = fleet.holders.other_versions, fleet.cache.state.versions.pop("m:1").manifest.files
     await purge("shares:1", WEIGHTS)
     await purge("alone:1", b"its own")
-    running = asyncio.create_task(others.run())
-    await until(lambda: others._good_for)
+    running = asyncio.create_task(others.run(tmp_path / "note"))
+    await until(lambda: others._latest.good_for)
     fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
     await purge("later:1", b"later")
     assert await answer("shares:1") == Needed(1, shared)
@@ -235,6 +241,49 @@ async def test_only_a_list_that_was_made_since_its_purge_lets_a_copy_go_without_
     assert await answer("later:1") == Vouched(1, None)
     del fleet.origin.claims_beyond
     assert await answer("later:1") == Needed(1, ())
+    running.cancel()
+
+
+@pytest.mark.parametrize(
+    "trouble", ["", "missing", "rot", "no checksum", "cut", "cluster", "generation", "unwritable", "restored"]
+)
+async def test_that_list_outlasts_a_restart_if_it_is_whole_and_of_this_catalog(fleet, tmp_path, trouble):
+    manifest, note = fleet.cache.state.versions.pop("m:1").manifest, tmp_path / "note"
+    purged = replace(await fleet.publish("shares:1", w=WEIGHTS), retired=True, purged=True)
+    fleet.cache.write(purged)
+
+    async def start() -> tuple[OtherVersions, asyncio.Task]:
+        others = OtherVersions(fleet.catalog, fleet.origin)
+        others.catalog_changed([(None, purged)])
+        running = asyncio.create_task(others.run(note))
+        await until(lambda: others._listing)
+        return others, running
+
+    if trouble == "unwritable":
+        note.mkdir()
+    others, running = await start()
+    await until(lambda: not others._due.is_set())
+    if trouble == "restored":
+        before, fleet.catalog.generation = note.read_bytes(), 2
+        others.catalog_changed([])
+        await until(lambda: note.read_bytes() != before)
+    assert await others.beside("shares:1") == [manifest] and not running.done()
+    running.cancel()
+
+    damage = {"rot": (b"m:1", b"m:2"), "no checksum": (b"crc32", b"crc33"), "cut": (b"}", b"")}
+    if trouble in damage:
+        note.write_bytes(note.read_bytes().replace(*damage[trouble]))
+    elif trouble == "missing":
+        note.unlink()
+    elif trouble in ("cluster", "generation"):
+        setattr(fleet.catalog, trouble, 2 * getattr(fleet.catalog, trouble))
+    fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
+    fleet.cache.write(Version("later:1", manifest, 1, 0.0, retired=True, purged=True))
+    others, running = await start()
+    if trouble in ("", "restored"):
+        assert await others.beside("shares:1") == [manifest]
+    with pytest.raises(WeightlineError, match="it is away"):
+        await others.beside("later:1" if trouble in ("", "restored") else "shares:1")
     running.cancel()
 
 

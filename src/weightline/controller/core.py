@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from functools import cached_property
+from pathlib import Path
 from typing import Any
 
 from weightline.common.config import ControllerConfig
@@ -122,7 +123,9 @@ class Core:
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.audit.run())
             tasks.create_task(self._origin_probe.run())
-            tasks.create_task(self._other_versions.run())
+            tasks.create_task(
+                self._other_versions.run(Path(self.config.etcd_credentials) / "other-versions.json")
+            )
             tasks.create_task(self.origin_tokens.run())
 
     async def run_scheduling(self) -> None:

@@ -1,16 +1,32 @@
 """The versions that only the origin remembers, whose files may lie in a purged version's copy."""
 
 import asyncio
+import logging
+from pathlib import Path
 
 from weightline.catalog.catalog import Catalog
+from weightline.common import checked_json
+from weightline.common.files import write_secret
 from weightline.origin.store import Origin
 from weightline.policy.state import Transition
+from weightline.records.base import Data
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
 
 PAUSE_S = 1.0
 RETRY_S = 5.0
+log = logging.getLogger(__name__)
+
+
+class Listing(Data):
+    """What the origin had beyond one generation of one cluster's catalog."""
+
+    cluster: str = ""
+    generation: int = 0
+    good_for: frozenset[str] = frozenset()
+    """The versions that were purged before it began."""
+    manifests: tuple[Manifest, ...] = ()
 
 
 class OtherVersions:
@@ -22,35 +38,53 @@ class OtherVersions:
     def __init__(self, catalog: Catalog, origin: Origin) -> None:
         self._catalog = catalog
         self._origin = origin
-        self._manifests: list[Manifest] = []
-        self._good_for: set[str] = set()
+        self._latest = self._recalled = Listing()
         self._listing: asyncio.Task[str] | None = None
         self._due = asyncio.Event()
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
-        if any(type(new) is Version and new.purged for _, new in transitions):
+        is_outdated = self._latest.good_for and not self._is_of_this_catalog(self._latest)
+        if is_outdated or any(type(new) is Version and new.purged for _, new in transitions):
             self._due.set()
 
-    async def run(self) -> None:
+    async def run(self, note: Path) -> None:
+        """Keeps the latest listing in `note`, which serves after a restart until the origin answers."""
+        self._recalled = noted = await asyncio.to_thread(_recall, note)
         while await self._due.wait():
-            if self._purged() <= self._good_for:
+            if self._is_of_this_catalog(self._latest) and self._purged() <= self._latest.good_for:
                 self._due.clear()
-                continue
-            try:
-                if self._catalog.loaded and not self._catalog.recovering:
+            elif self._catalog.loaded and not self._catalog.recovering:
+                try:
                     await self._list()
-            except WeightlineError:
-                await asyncio.sleep(RETRY_S)
-            await asyncio.sleep(PAUSE_S)
+                except WeightlineError:
+                    await asyncio.sleep(RETRY_S)
+            if self._latest.cluster and self._latest is not noted:
+                await asyncio.to_thread(_remember, note, noted := self._latest)
+            if self._due.is_set():
+                await asyncio.sleep(PAUSE_S)
 
     async def beside(self, purged: str) -> list[Manifest]:
         """Raises if the origin has not answered since the catalog has had that version as purged."""
         versions = self._catalog.state.versions
-        while purged not in self._good_for:
+        while (listing := self._listing_for(purged)) is None:
             if purged not in versions or not versions[purged].purged:
                 raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored meanwhile; retry")
             await self._list()
-        return [each for each in self._manifests if each.version not in versions]
+        return [each for each in listing.manifests if each.version not in versions]
+
+    def _listing_for(self, purged: str) -> Listing | None:
+        if purged in self._latest.good_for:
+            return self._latest
+        if purged in self._recalled.good_for and self._is_of_this_catalog(self._recalled):
+            return self._recalled
+        return None
+
+    def _is_of_this_catalog(self, listing: Listing) -> bool:
+        catalog = self._catalog
+        return catalog.loaded and (listing.cluster, listing.generation) == (
+            catalog.cluster,
+            catalog.generation,
+        )
 
     def _purged(self) -> set[str]:
         return {name for name, version in self._catalog.state.versions.items() if version.purged}
@@ -63,10 +97,32 @@ class OtherVersions:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, problem)
 
     async def _read(self) -> str:
-        purged = self._purged()
+        catalog, purged = self._catalog, frozenset(self._purged())
+        cluster, generation = catalog.cluster if catalog.loaded else "", catalog.generation
         try:
-            claims = await self._origin.claims_beyond(set(self._catalog.state.versions), note_damage=False)
+            claims = await self._origin.claims_beyond(set(catalog.state.versions), note_damage=False)
         except Exception as error:  # Nothing that the origin answers may stop the controller.
             return str(error) or repr(error)
-        self._manifests, self._good_for = [manifest for manifest, _ in claims], purged
+        self._latest = Listing(cluster, generation, purged, tuple(manifest for manifest, _ in claims))
         return ""
+
+
+def _recall(note: Path) -> Listing:
+    """Blocks. A note that is missing or damaged is good for no version."""
+    try:
+        if checked_json.has_checksum(text := note.read_bytes()):
+            return checked_json.decode(text, Listing)
+    except FileNotFoundError:
+        return Listing()
+    except (ValueError, OSError, WeightlineError):
+        pass
+    log.warning("%s is damaged or unreadable, and counts as missing", note)
+    return Listing()
+
+
+def _remember(note: Path, listing: Listing) -> None:
+    """Blocks."""
+    try:
+        write_secret(note, checked_json.encode(listing), durable=True)
+    except OSError as error:
+        log.warning("cannot write %s: %s", note, error.strerror)
