@@ -219,7 +219,7 @@ async def test_a_restored_catalog_opens_with_the_names_of_machines_that_enrolled
     await replicas.notes("c0")
     assert catalog.state.enrolments == {
         "early": Enrolment("early", "first", unheard=True),
-        "late": Enrolment("late", None, unheard=True),
+        "late": Enrolment("late", "second", unheard=True),
     }
 
 

@@ -19,6 +19,7 @@ from weightline.etcd.lasting import Lasting
 from weightline.etcd.reads import read_records
 from weightline.etcd.supervisor.rejoin import Bootstrap, Rejoin
 from weightline.etcd.supervisor.upkeep import make_room
+from weightline.policy.scheduler.machines import without_lost_key
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine
@@ -71,6 +72,7 @@ async def found(
             await _write(etcd, map(codec.write_of, await _release_names(etcd, lasting)))
         await _write(etcd, map(codec.write_of, await _later_names(etcd, lasting, header.cluster)))
         await _write(etcd, map(codec.write_of, await _mark_unheard(etcd, lasting, header.cluster)))
+        await _write(etcd, map(codec.write_of, await _later_keys(etcd, lasting, header.cluster)))
         writes += map(codec.write_of, await _call_off_drains(etcd))
         # No scheduler holds this fence, so none goes on from what it remembers.
         if stored := await etcd.get(codec.FENCE_KEY):
@@ -141,7 +143,7 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
 
 
 async def _later_names(etcd: Etcd, lasting: Lasting, cluster: str) -> list[Change]:
-    """Names the machines whose enrolments were lost, so that deployments wait for them. Their keys follow."""
+    """Names the machines whose enrolments were lost, so that deployments wait for them."""
     names = sorted({each.name for each in lasting.merged(Lasting(cluster)).enrolled.values()})
     stored = await read_records(etcd, Enrolment, names, 0, 0)
     return [Enrolment(name, None) for name in names if not stored.get(name)]
@@ -162,6 +164,18 @@ async def _mark_unheard(etcd: Etcd, lasting: Lasting, cluster: str) -> list[Chan
         if (unheard := is_in_use and name not in alive) != each.unheard:
             changes.append(replace(each, unheard=unheard))
     return changes
+
+
+async def _later_keys(etcd: Etcd, lasting: Lasting, cluster: str) -> list[Change]:
+    """Repeats the lost enrolments before the catalog opens, so that `forget` finds a key to revoke."""
+    enrolments = {each.name: each async for each in _records(etcd, Enrolment)}
+    repeated: dict[str, Change] = {}
+    for key, each in lasting.merged(Lasting(cluster)).enrolled.items():
+        known = enrolments[each.name]
+        if known.credential is None and key not in known.revoked and each.name not in repeated:
+            known = without_lost_key(known)
+            repeated[each.name] = replace(known, credential=key, for_pods=each.for_pods, unheard=True)
+    return list(repeated.values())
 
 
 async def _call_off_drains(etcd: Etcd) -> list[Change]:

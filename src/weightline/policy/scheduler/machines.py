@@ -23,7 +23,7 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
             "and enrol it again with a join token",
         )
     if known.credential is None:
-        known = replace(_without_lost_key(known), unheard=known.unheard or command.was_lost)
+        known = replace(without_lost_key(known), unheard=known.unheard or command.was_lost)
         cache.write(replace(known, credential=command.credential, for_pods=command.for_pods))
     elif known.credential != command.credential:
         raise WeightlineError(
@@ -35,7 +35,7 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
         cache.write(replace(known, revoked=revoked.revoked, revoked_at=revoked.revoked_at))
 
 
-def _without_lost_key(enrolment: Enrolment) -> Enrolment:
+def without_lost_key(enrolment: Enrolment) -> Enrolment:
     """The machine is no longer awaited under that key, which `forget` must still revoke."""
     if enrolment.is_locked_out and not enrolment.released_key:
         enrolment = replace(enrolment, released_key=enrolment.lost_key)
@@ -61,7 +61,7 @@ def stop_awaiting(cache: SchedulerCache, name: str) -> None:
     """Gives up whatever a machine has got since a backup."""
     enrolment = cache.state.enrolments.get(name)
     if enrolment and (enrolment.unheard or enrolment.is_locked_out):
-        cache.write(replace(_without_lost_key(enrolment), unheard=False))
+        cache.write(replace(without_lost_key(enrolment), unheard=False))
 
 
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:

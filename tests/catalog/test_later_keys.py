@@ -1,0 +1,44 @@
+"""A restored catalog opens with the keys that enrolled since its backup, so that `forget` revokes them."""
+
+import pytest
+
+from tests.catalog.test_operations import back_up
+from tests.support.catalog import Replicas, until
+from tests.support.scheduling import Fleet
+from weightline.catalog import operations
+from weightline.etcd.lasting import facts_in
+from weightline.records import commands
+from weightline.records.machines import Enrolment
+
+
+@pytest.mark.parametrize(
+    ("in_backup", "revoked"),
+    [
+        (Enrolment("another", "key"), ()),
+        (Enrolment("late", None, ("first",)), ("first",)),
+        (Enrolment("late", "first"), ("first",)),
+        (Enrolment("late", None, lost_key="first"), ()),
+    ],
+)
+async def test_forget_revokes_a_later_key_as_soon_as_the_catalog_opens(
+    replicas: Replicas, in_backup: Enrolment, revoked: tuple[str, ...]
+) -> None:
+    await replicas.write(in_backup)
+    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    generation = catalog.generation
+    facts = facts_in("", [Enrolment("late", "second", revoked, for_pods=True)])
+    await operations.restore(catalog, backup, generation, (), lasting=facts)
+    await until(lambda: catalog.generation > generation)
+    await replicas.notes("c0")
+    opened = catalog.state.enrolments["late"]
+    assert opened.for_pods and opened.unheard and not opened.is_locked_out
+
+    fleet = Fleet(1)
+    fleet.catalog.apply(opened)
+    fleet.fail_over()
+    assert not fleet.submit(commands.DeclareDead(("late",))).refusal
+    assert not fleet.submit(commands.ForgetMachines(("late",))).refusal
+    expected = {"first", "second"} if in_backup.name == "late" else {"second"}
+    assert set(fleet.catalog.enrolments["late"].revoked) == expected
+    assert fleet.submit(commands.EnrolMachine("late", "second", was_lost=True)).refusal
