@@ -20,6 +20,8 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 from weightline.records.views import StopBody, VersionBody
 
+PIN = {"version": "a:1", "replicas": 1, "runtime": "pin", "gpus": 0}
+
 
 @pytest.fixture(scope="module")
 def http(shared_up):
@@ -41,8 +43,7 @@ def give_up(http, key: str):
 
 
 def start(http) -> str:
-    body = {"version": "a:1", "replicas": 1, "runtime": "pin", "gpus": 0}
-    return http("POST", "/v1/starts", body).body["items"][0]["id"]
+    return http("POST", "/v1/starts", PIN).body["items"][0]["id"]
 
 
 def stop(http, method: str, id: str, key: str):
@@ -111,16 +112,24 @@ def test_a_stop_can_be_repeated_whatever_has_ended_since(http):
         assert {item["state"] for item in reply.body["items"]} <= {"stopping", "stopped"}
 
 
-@pytest.mark.parametrize("write", ["stop", "unknown", "empty", "saved", "taken"])
+KEPT_APART = pytest.mark.xfail(strict=True, reason="given_up_stop_lands_late: starts have keys of their own")
+
+
+@pytest.mark.parametrize(
+    "write", ["stop", "unknown", "empty", "saved", "taken", "fleet", pytest.param("start", marks=KEPT_APART)]
+)
 def test_these_writes_give_up_another_too(http, write):
+    strangers = {"machines": [f"x{number}" for number in range(600)]}
     status = {
         "stop": lambda: stop(http, "POST", start(http), write),
         "unknown": lambda: stop(http, "DELETE", "s-0", write),
         "empty": lambda: http("POST", "/v1/stops", {}, Idempotency_Key=write),
         "saved": lambda: save(http, "a:1", "a:1", Idempotency_Key=write),
         "taken": lambda: save(http, "a:1", "b:1", Idempotency_Key=write),
+        "fleet": lambda: http("POST", "/v1/fleet/cordon", strangers, Idempotency_Key=write),
+        "start": lambda: http("POST", "/v1/starts", PIN, Idempotency_Key=write),
     }[write]().status
-    assert status == {"unknown": 404, "taken": 409}.get(write, 200)
+    assert status == {"unknown": 404, "taken": 409, "fleet": 404}.get(write, 200)
     late = http("PUT", "/v1/deployments/late", {"version": "a:1", "replicas": 0}, Idempotency_Key=write)
     assert late.refusal == (409, "key_conflict")
 

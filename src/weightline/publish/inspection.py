@@ -5,8 +5,10 @@ Only what the files or their names show to be wrong is refused. Bytes in no know
 
 import asyncio
 import re
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Coroutine, Mapping, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from contextlib import aclosing
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -23,10 +25,13 @@ from weightline.publish.formats import (
     needs_header,
     read_contents,
 )
+from weightline.publish.formats.base import Consumer
 from weightline.publish.formats.safetensors import MAX_HEADER_BYTES
 from weightline.publish.pieces import read_joined, series_from
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.names import shown
+
+T = TypeVar("T")
 
 _ARCHIVES = (".zip", ".mar", ".ptl", ".torchscript", ".pth.tar", ".pkl")
 _OTHER_SUFFIX = re.compile(r"\.(?!tar$|[a-z]*aa$)[a-z]+$")
@@ -135,16 +140,25 @@ async def _inspect_file(source: Source, pieces: Sequence[SourceFile], threads: E
     if not (_is_model_file(file.path) or begins_like_weights(head)):
         return None
     loop = asyncio.get_running_loop()
-    stopped: Future[Buffer] = Future()
+    stopped: Future[None] = Future()
+    latest: Future[Any]
+
+    def wait_for(work: Coroutine[None, None, T]) -> T:
+        nonlocal latest
+        latest = reading = asyncio.run_coroutine_threadsafe(work, loop)
+        # A callback that named `reading` would keep every block in memory.
+        stopped.add_done_callback(lambda _: latest.cancel())
+        return reading.result()
 
     def fetch(start: int, end: int) -> Buffer:
-        reading = asyncio.run_coroutine_threadsafe(read_joined(source, pieces, start, end), loop)
-        stopped.add_done_callback(lambda _: reading.cancel())
-        return reading.result()
+        return wait_for(read_joined(source, pieces, start, end))
+
+    def stream(start: int, end: int, consume: Consumer) -> bool:
+        return len(pieces) == 1 and wait_for(_feed(source, file, start, end, consume))
 
     try:
         _check_beginning(file.path.lower(), head)
-        reader = Reader(sum(piece.bytes for piece in pieces), head, fetch)
+        reader = Reader(sum(piece.bytes for piece in pieces), head, fetch, stream)
         return await loop.run_in_executor(threads, read_contents, file.path, head, reader)
     except BrokenFile as error:
         if not (_is_model_file(file.path) or _BLOB.search(file.path)):
@@ -152,6 +166,17 @@ async def _inspect_file(source: Source, pieces: Sequence[SourceFile], threads: E
         raise bad_file(file.path, f"{error}; download it again") from None
     finally:
         stopped.cancel()
+
+
+async def _feed(source: Source, file: SourceFile, start: int, end: int, consume: Consumer) -> bool:
+    """False if the source has no stream."""
+    if (blocks := source.stream(file, start, end)) is None:
+        return False
+    async with aclosing(blocks):
+        async for block in blocks:
+            if not await asyncio.to_thread(consume, block):
+                break
+    return True
 
 
 def _check_beginning(name: str, head: bytes) -> None:

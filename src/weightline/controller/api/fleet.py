@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
-from weightline.controller.api.refusals import final_under, partly_done, refuse_if_used
+from weightline.controller.api.refusals import final_under, partly_done, refuse_if_used, using_up
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.origin.layout import new_id
@@ -165,7 +165,7 @@ async def _submit_in_slices(api: Api, command: SetDuty | DeclareDead, key: str |
     Each machine's starts change with it, which for a whole fleet would hold the leader up for seconds.
     """
     await api.catch_up()
-    async with final_under(api, _key_of_slice(key, 0)):
+    async with using_up(api, key), final_under(api, _key_of_slice(key, 0)):
         for name in command.machines:
             if not (isinstance(command, DeclareDead) and is_only_enrolled(api.state, name)):
                 api.machine(name)

@@ -8,6 +8,7 @@ import zlib
 from contextlib import suppress
 from typing import Any
 
+from weightline.common.chunks import Buffer
 from weightline.publish.formats import arrays, compiled
 from weightline.publish.formats.base import BrokenFile, Reader
 from weightline.publish.formats.pickles import Placeholder, Skimmer
@@ -99,18 +100,28 @@ def _lacks_its_last_write(file: Reader, last: zipfile.ZipInfo, directory_at: int
     """Python's zipfile counts bytes before it writes them, so the directory may claim some that are lost."""
     if _start_of(file, last) + last.compress_size > directory_at:
         return True
-    return last.compress_type == zipfile.ZIP_DEFLATED and not _inflates_to(_raw(file, last), last.file_size)
+    return last.compress_type == zipfile.ZIP_DEFLATED and not _inflates_whole(file, last)
 
 
-def _inflates_to(packed: Reader, size: int) -> bool:
+def _inflates_whole(file: Reader, member: zipfile.ZipInfo) -> bool:
     """Nothing short of unpacking it shows that a piece of the stream was dropped."""
-    inflater = zlib.decompressobj(-zlib.MAX_WBITS)
+    inflater, lacking = zlib.decompressobj(-zlib.MAX_WBITS), member.file_size
+
+    def consume(block: Buffer) -> bool:
+        nonlocal lacking
+        for at in range(0, len(block), _PACKED_BLOCK_BYTES):
+            lacking -= len(inflater.decompress(block[at : at + _PACKED_BLOCK_BYTES]))
+            if lacking < 0 or inflater.eof:
+                return False
+        return True
+
+    start = _start_of(file, member)
     try:
-        while size >= 0 and not inflater.eof and (block := packed.read(_PACKED_BLOCK_BYTES)):
-            size -= len(inflater.decompress(block))
+        if member.compress_size:
+            file.scan(start, start + member.compress_size, consume)
     except zlib.error:
         return False
-    return size == 0
+    return lacking == 0
 
 
 def _is_part_of_an_array(file: Reader, last: zipfile.ZipInfo) -> bool:

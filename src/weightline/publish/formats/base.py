@@ -9,6 +9,9 @@ from weightline.records.base import Data
 _FIRST_BLOCK_BYTES = 64 * 1024
 _LARGEST_BLOCK_BYTES = 4 * 1024 * 1024
 
+Consumer = Callable[[Buffer], bool]
+"""Takes a block, and says whether it wants more."""
+
 
 class BrokenFile(Exception):
     """The message completes a sentence that begins with the file's path."""
@@ -30,9 +33,16 @@ class Contents(Data):
 class Reader(io.RawIOBase):
     """A seekable file on top of ranged reads, which grow while it is read in order."""
 
-    def __init__(self, size: int, head: bytes, fetch: Callable[[int, int], Buffer]) -> None:
+    def __init__(
+        self,
+        size: int,
+        head: bytes,
+        fetch: Callable[[int, int], Buffer],
+        stream: Callable[[int, int, Consumer], bool] = lambda *_: False,
+    ) -> None:
+        """`stream` does the work of `scan` if it can do better, and says whether it did."""
         self.size = size
-        self._fetch = fetch
+        self._fetch, self._stream = fetch, stream
         self._at = 0
         self._block, self._block_at = head, 0
 
@@ -75,6 +85,14 @@ class Reader(io.RawIOBase):
     def check_reaches(self, end: int) -> None:
         if self.size < end:
             raise BrokenFile(f"is cut short: it has {self.size} bytes, and its header says {end}")
+
+    def scan(self, start: int, end: int, consume: Consumer) -> None:
+        """Gives a range to a consumer, in order."""
+        if self._stream(start, end, consume):
+            return
+        for at in range(start, end, _LARGEST_BLOCK_BYTES):
+            if not consume(self._fetch(at, min(end, at + _LARGEST_BLOCK_BYTES))):
+                return
 
     def _expect(self, size: int) -> None:
         if self._at + size > self.size:

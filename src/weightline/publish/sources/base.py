@@ -59,6 +59,10 @@ class Source(ABC):
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
         """Exactly that range, which is not empty, of the file as it was listed."""
 
+    def stream(self, file: SourceFile, start: int, end: int) -> AsyncGenerator[Buffer] | None:
+        """That range in one go, if reading it in several may cost more. None otherwise."""
+        return None
+
     async def list_outside(self, folder: str) -> list[str]:
         """The whole paths of the files in another folder of that image or bucket, if it may be listed."""
         return []

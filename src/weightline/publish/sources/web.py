@@ -219,6 +219,10 @@ class OneUrl(Web):
         """Only a strong ETag does. A date has whole seconds, and a copy can keep it."""
         return self._is_strong
 
+    def stream(self, file: SourceFile, start: int, end: int) -> AsyncGenerator[Buffer]:
+        """A server that ignores ranges sends everything before each one."""
+        return self._stream(file, start, end)
+
     def url_of(self, file: SourceFile) -> str:
         return self._url
 
