@@ -153,6 +153,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [closed_subfolder_counts_as_damage](bugs/closed_subfolder_counts_as_damage.md) | A sound copy with a closed subfolder was called damaged |
 | [cloud_debian_gets_old_etcd](bugs/cloud_debian_gets_old_etcd.md) | Debian with a list of mirrors got etcd 3.4 |
 | [comment_in_origin_token_file](bugs/comment_in_origin_token_file.md) | Each word of a comment in `origin-read.token` was a token |
+| [compressed_npz_is_fetched_over_and_over](bugs/compressed_npz_is_fetched_over_and_over.md) | A compressed `.npz` was fetched over and over, and kept in memory |
 | [conda_python_loses_etcd_keepalive](bugs/conda_python_loses_etcd_keepalive.md) | On conda's Python the keepalive thread died |
 | [console-1](bugs/console-1.md) | The console drew a machine with failing servers as idle |
 | [console-2](bugs/console-2.md) | A burst counted stopped replicas as ready, and hid what held it up |
@@ -203,12 +204,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [distributed_checkpoint_is_refused](bugs/distributed_checkpoint_is_refused.md) | A sound distributed checkpoint was refused |
 | [docker_mount_stays_writable](bugs/docker_mount_stays_writable.md) | A container's mount of a copy stayed writable |
 | [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
+| [download_into_an_empty_subfolder_is_unseen](bugs/download_into_an_empty_subfolder_is_unseen.md) | A stopped download into a subfolder was not seen before its first file had arrived |
 | [drain_ends_a_commit_early](bugs/drain_ends_a_commit_early.md) | A drain could end one commit early |
 | [drain_omits_a_default_pin](bugs/drain_omits_a_default_pin.md) | `drain` did not name a replica whose runtime was `pin` by default |
 | [drain_passes_an_unlistable_store](bugs/drain_passes_an_unlistable_store.md) | `drain --wait` and `forget` passed a machine that could not list its store |
 | [drain_stacks_replicas](bugs/drain_stacks_replicas.md) | Replacements were stacked on one machine |
 | [drain_stops_pin_replica](bugs/drain_stops_pin_replica.md) | A drain stopped a deployment's pin |
 | [drain_wait_leaves_last_copy](bugs/drain_wait_leaves_last_copy.md) | `drain --wait` and `forget` let the only copies go |
+| [drill_forget_kills_production_machine](bugs/drill_forget_kills_production_machine.md) | A `forget` in a standby's drill killed that machine's servers in production |
+| [drill_makes_production_take_its_keys_for_lost](bugs/drill_makes_production_take_its_keys_for_lost.md) | After a drill, production took its own backup for a lost cluster's |
+| [drilled_standby_locks_out_the_fleet](bugs/drilled_standby_locks_out_the_fleet.md) | A standby that had had a drill locked every machine out at the real takeover |
 | [driver_mounts_from_a_replaced_disk](bugs/driver_mounts_from_a_replaced_disk.md) | A Pod mounted unverified bytes from a replaced disk |
 | [dropped_large_packets_stall_fetches](bugs/dropped_large_packets_stall_fetches.md) | Dropped large packets stalled fetches |
 | [early_eviction_drops_a_shared_file](bugs/early_eviction_drops_a_shared_file.md) | An early eviction dropped a file that the newcomer shared |
@@ -224,6 +229,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
 | [failed_publish_breaks_saved_version](bugs/failed_publish_breaks_saved_version.md) | A failed `--in-place` publish made another version unreadable |
 | [failed_publish_takes_its_name](bugs/failed_publish_takes_its_name.md) | A failed publish left its name both taken and unknown |
+| [fetch_never_tries_a_reachable_holder](bugs/fetch_never_tries_a_reachable_holder.md) | A fetch never tried the one holder that it could reach |
 | [fewer_replicas_close_the_catalog_at_the_next_update](bugs/fewer_replicas_close_the_catalog_at_the_next_update.md) | The chart took fewer controllers, and the next update closed the catalog |
 | [finished_hub_download_is_refused](bugs/finished_hub_download_is_refused.md) | A small model from a repository of several sizes was refused as unfinished |
 | [first_enrolment_as_root](bugs/first_enrolment_as_root.md) | A first run as root left an agent that its unit could not start |
@@ -233,6 +239,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [foreign_blobs_folder_deleted](bugs/foreign_blobs_folder_deleted.md) | Another program's `blobs/` was deleted |
 | [forget_after_restore_trusts_the_backup](bugs/forget_after_restore_trusts_the_backup.md) | After a restore, `forget` trusted the backup's list of a machine's copies |
 | [forget_and_eviction_rely_on_each_other](bugs/forget_and_eviction_rely_on_each_other.md) | `forget` and an eviction relied on each other's copy |
+| [forget_just_after_restore_revokes_nothing](bugs/forget_just_after_restore_revokes_nothing.md) | `forget` just after a restore revoked nothing |
 | [forget_misses_a_copy_that_arrives_late](bugs/forget_misses_a_copy_that_arrives_late.md) | `forget` took a copy that had arrived during its check |
 | [forget_overlooks_a_damaged_last_copy](bugs/forget_overlooks_a_damaged_last_copy.md) | `forget` and eviction overlooked what remained of a damaged copy |
 | [forget_trusts_a_word_from_before_an_uncordon](bugs/forget_trusts_a_word_from_before_an_uncordon.md) | `forget` relied on a holder's word from before an `uncordon` |
@@ -241,6 +248,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forgotten_machine_returns_in_new_cluster](bugs/forgotten_machine_returns_in_new_cluster.md) | A machine that a new cluster had forgotten came back at the next restore |
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |
+| [founder_counts_its_damaged_copy](bugs/founder_counts_its_damaged_copy.md) | A founder replaced the count of keys before it had checked its copy |
 | [founder_outgrows_its_memory_request](bugs/founder_outgrows_its_memory_request.md) | A controller that founded a large catalog used more memory than the chart requested |
 | [founding_after_a_flood_takes_minutes](bugs/founding_after_a_flood_takes_minutes.md) | After a flood, founding the catalog anew took minutes |
 | [fraction_is_rounded_to_zero](bugs/fraction_is_rounded_to_zero.md) | `--replicas 0.5` stopped every replica |
@@ -251,6 +259,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [gate_write_lands_late](bugs/gate_write_lands_late.md) | A write that the gate controller had given up could undo a later one |
 | [gateway_404_flags_files_in_place](bugs/gateway_404_flags_files_in_place.md) | A gateway's 404 made an object in place count as lost |
 | [given_up_forget_lands_late](bugs/given_up_forget_lands_late.md) | A forget that had timed out still landed, and a slow clock refused another |
+| [given_up_stop_lands_late](bugs/given_up_stop_lands_late.md) | A stop that was given up still stopped its server |
 | [gpu_renamed_is_given_twice](bugs/gpu_renamed_is_given_twice.md) | One GPU went to two servers under two names |
 | [halt_keeps_a_passing_reason](bugs/halt_keeps_a_passing_reason.md) | A leader of 0.5.0 could make a halt's passing trouble permanent |
 | [hard_link_fails_a_publish](bugs/hard_link_fails_a_publish.md) | A new hard link failed a publish as a change |
@@ -260,13 +269,17 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [hiding_breaks_renames_beside_it](bugs/hiding_breaks_renames_beside_it.md) | Hiding a folder broke renames beside it |
 | [holder_vouches_on_an_old_read](bugs/holder_vouches_on_an_old_read.md) | A holder vouched on a read that was hours old |
 | [hub_small_files_are_unchecked](bugs/hub_small_files_are_unchecked.md) | A gateway's page was saved as `config.json`, and a folder marker emptied a file |
+| [hubs_tokenizer_refuses_own_weights](bugs/hubs_tokenizer_refuses_own_weights.md) | A checkpoint that took its tokenizer from the hub was refused |
 | [hung_disk_keeps_catalog_closed](bugs/hung_disk_keeps_catalog_closed.md) | A hung disk kept the catalog closed, and nothing named it |
 | [hung_server_offered_when_agent_returns](bugs/hung_server_offered_when_agent_returns.md) | A hung server was offered when its agent returned |
 | [import_dir_with_a_relative_stalls_start](bugs/import_dir_with_a_relative_stalls_start.md) | An import hashed a relative's shards N times N times |
 | [in_place_clashes_with_option_aliases](bugs/in_place_clashes_with_option_aliases.md) | `--in-place` failed if the origin's options used an alias |
 | [incomplete_models_pass](bugs/incomplete_models_pass.md) | Three kinds of model that lacked weights were saved |
+| [interrupted_aoti_package_is_published](bugs/interrupted_aoti_package_is_published.md) | An interrupted package of AOTInductor's was saved as a version |
+| [interrupted_cloudpickle_save_is_published](bugs/interrupted_cloudpickle_save_is_published.md) | An interrupted `torch.save` through cloudpickle was saved as a version |
 | [interrupted_export_is_published](bugs/interrupted_export_is_published.md) | An interrupted `torch.export.save`, `torch.package` or `numpy.savez` was saved as a version |
 | [interrupted_keras_shards_are_published](bugs/interrupted_keras_shards_are_published.md) | Keras' sharded save, stopped by Ctrl-C, was saved with its first few shards |
+| [interrupted_npz_of_many_arrays_is_published](bugs/interrupted_npz_of_many_arrays_is_published.md) | An `.npz` file that had lost its last write was saved as a version |
 | [interrupted_save_blocks_purge](bugs/interrupted_save_blocks_purge.md) | An interrupted publish kept `purge` from deleting files for ever |
 | [interrupted_save_is_published](bugs/interrupted_save_is_published.md) | A checkpoint whose save was interrupted was saved as a version |
 | [keep_short_beside_cordons_is_silent](bugs/keep_short_beside_cordons_is_silent.md) | `warm --keep` stayed short beside cordons, with no notice |
@@ -323,6 +336,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [new_cluster_lists_no_endpoints_once_replicas_have_moved](bugs/new_cluster_lists_no_endpoints_once_replicas_have_moved.md) | In a new cluster, the endpoints were still empty if replicas had moved since the backup |
 | [new_cluster_locks_out_machines](bugs/new_cluster_locks_out_machines.md) | A restore into a new cluster locked out every machine |
 | [new_cluster_omits_later_machines](bugs/new_cluster_omits_later_machines.md) | A new cluster said nothing of machines that had enrolled since the backup |
+| [new_cluster_overlooks_a_machine_without_record](bugs/new_cluster_overlooks_a_machine_without_record.md) | A new cluster overlooked a machine that was dead or unregistered at the backup |
 | [new_exceptions_pass_incomplete_models](bugs/new_exceptions_pass_incomplete_models.md) | New exceptions let models through that lacked weights |
 | [new_leader_fails_a_moving_start](bugs/new_leader_fails_a_moving_start.md) | A new leader failed a start that was making progress |
 | [new_leader_stops_a_loading_replacement](bugs/new_leader_stops_a_loading_replacement.md) | A new leader stopped the loading replacement of a silent replica |
@@ -376,6 +390,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
 | [purge_with_wrong_clock_deletes_new_version](bugs/purge_with_wrong_clock_deletes_new_version.md) | A controller's wrong clock purged a file that had just been saved |
+| [purged_copy_blocks_a_start_in_an_outage](bugs/purged_copy_blocks_a_start_in_an_outage.md) | A purged version's copy blocked a start after a restart in an outage |
 | [purged_copy_stays_without_a_controller](bugs/purged_copy_stays_without_a_controller.md) | Without an upgraded controller, a purged version's copy was called the last of a lost one |
 | [queued_start_ignores_new_spec](bugs/queued_start_ignores_new_spec.md) | A queued start was placed on a machine that no longer suited it |
 | [ramp_reads_the_origin_again](bugs/ramp_reads_the_origin_again.md) | A ramp of Pods took more than one copy from the origin |
@@ -388,6 +403,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [refused_restore_marks_the_cluster_lost](bugs/refused_restore_marks_the_cluster_lost.md) | A refused restore told the origin that the backup's cluster was lost |
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
 | [rejoining_after_a_flood_is_slow](bugs/rejoining_after_a_flood_is_slow.md) | After many refused starts, a controller took most of a minute to rejoin |
+| [released_keep_fails_a_start](bugs/released_keep_fails_a_start.md) | A start failed for a kept copy that had just been released |
 | [repair_drops_its_file_for_a_missing_link](bugs/repair_drops_its_file_for_a_missing_link.md) | A repair dropped its own file for a link that was not there |
 | [repair_fails_on_damaged_name_record](bugs/repair_fails_on_damaged_name_record.md) | A repair failed on the name's damaged record |
 | [repair_ignores_a_sound_twin](bugs/repair_ignores_a_sound_twin.md) | A repair ignored a sound file with the same bytes on its own disk |
@@ -403,6 +419,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restart_keeps_a_pod_whose_files_are_gone](bugs/restart_keeps_a_pod_whose_files_are_gone.md) | After an agent's restart, a budget kept a Pod whose files had been deleted |
 | [restarted_peer_serves_a_forgotten_machine](bugs/restarted_peer_serves_a_forgotten_machine.md) | A restarted agent served a forgotten machine |
 | [restore_at_a_full_controller_closes_the_catalog](bugs/restore_at_a_full_controller_closes_the_catalog.md) | A restore at a controller with a full disk closed the catalog for a minute |
+| [restore_beside_full_controllers_closes_the_catalog](bugs/restore_beside_full_controllers_closes_the_catalog.md) | A restore closed an open catalog when the other controllers had no room |
 | [restore_clears_origin_changed](bugs/restore_clears_origin_changed.md) | After a restore, a version that was known to be damaged showed as saved |
 | [restore_does_not_await_newer_machines](bugs/restore_does_not_await_newer_machines.md) | A restored deployment did not wait for machines that had enrolled since the backup |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
@@ -440,6 +457,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [safetensors_save_in_progress_is_saved](bugs/safetensors_save_in_progress_is_saved.md) | A checkpoint that was still being written was saved as a mix of two |
 | [salvage_gives_up_after_an_outage](bugs/salvage_gives_up_after_an_outage.md) | One outage ended the attempt to make a copy from its remains |
 | [save_ignores_unknown_fields](bugs/save_ignores_unknown_fields.md) | A mistyped field saved a version with the wrong GPU count |
+| [save_refused_as_late_is_saved](bugs/save_refused_as_late_is_saved.md) | A save that was refused as late took its name |
 | [scale_wait_hangs_on_failing_servers](bugs/scale_wait_hangs_on_failing_servers.md) | `scale --wait` and `drain --wait` could wait for ever |
 | [scaling_in_a_new_cluster_empties_the_endpoints](bugs/scaling_in_a_new_cluster_empties_the_endpoints.md) | In a new cluster, setting a count emptied a deployment's endpoints |
 | [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
@@ -490,6 +508,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [starved_controller_offers_dead_servers](bugs/starved_controller_offers_dead_servers.md) | A starved controller offered a dead machine's servers |
 | [stateful_set_hides_a_budgets_circle](bugs/stateful_set_hides_a_budgets_circle.md) | A StatefulSet's missing Pod kept its other Pods on a damaged copy |
 | [stop_after_delete_cuts_drain](bugs/stop_after_delete_cuts_drain.md) | A stop after `scale --delete` cut the drain short |
+| [stopped_from_pretrained_is_saved](bugs/stopped_from_pretrained_is_saved.md) | A snapshot whose `from_pretrained` was stopped in its weights was saved as a version |
 | [stopped_pod_has_no_reason](bugs/stopped_pod_has_no_reason.md) | A Pod's start stayed `stopping` with no reason |
 | [store_keeps_disk_full_without_controllers](bugs/store_keeps_disk_full_without_controllers.md) | An agent that restarted without controllers let its disk fill |
 | [store_reachable_through_a_bind_mount](bugs/store_reachable_through_a_bind_mount.md) | A server reached the store through another mount |
@@ -524,6 +543,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [two_restores_both_succeed](bugs/two_restores_both_succeed.md) | Two restores at once both reported success |
 | [two_rolls_evict_each_other](bugs/two_rolls_evict_each_other.md) | Two rolls evicted each other's copies without end |
 | [two_warms_evict_each_other](bugs/two_warms_evict_each_other.md) | Two `warm` requests that could not be met evicted each other without end |
+| [two_writes_give_up_nothing](bugs/two_writes_give_up_nothing.md) | A refused call for many machines did not use up its key |
 | [typo_in_hide_kills_the_agent](bugs/typo_in_hide_kills_the_agent.md) | A typing mistake in `hide` crashed every agent |
 | [umoci_layer_is_refused](bugs/umoci_layer_is_refused.md) | A layer from `umoci insert` was refused |
 | [uncached_version_hides_shared_damage](bugs/uncached_version_hides_shared_damage.md) | Damage did not reach every version, and a `warm` hid it |
@@ -558,6 +578,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [wait_fails_on_past_failures](bugs/wait_fails_on_past_failures.md) | `scale --wait` failed at once on failures that were long over |
 | [wait_succeeds_for_another_release](bugs/wait_succeeds_for_another_release.md) | A deployment write's reply showed another writer's state |
 | [waiting_start_counts_as_under_way](bugs/waiting_start_counts_as_under_way.md) | A comparison in the gate controller's evictions was always true |
+| [walled_receiver_fails_a_whole_burst](bugs/walled_receiver_fails_a_whole_burst.md) | One receiver behind a firewall failed the starts of a whole burst |
 | [well_origin_is_called_unavailable](bugs/well_origin_is_called_unavailable.md) | A start was told `origin_unavailable` during a long look at a well origin |
 | [withdrawn_join_token_works_again](bugs/withdrawn_join_token_works_again.md) | A withdrawn token came back after a slip, or outlived a failed read |
 | [wrapped_server_reads_a_rotated_secret](bugs/wrapped_server_reads_a_rotated_secret.md) | A server under a wrapper with its own mounts read a rotated secret |
