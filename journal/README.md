@@ -523,6 +523,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [swapped_folder_shows_until_covered](bugs/swapped_folder_shows_until_covered.md) | A folder that took a hidden name showed until it was covered |
 | [taint_lifted_on_the_old_hosts_word](bugs/taint_lifted_on_the_old_hosts_word.md) | A new host's taint was removed because the old host's agent answered |
 | [test_bucket_loses_its_port](bugs/test_bucket_loses_its_port.md) | The tests' S3 server lost one of its ports |
+| [test_counts_a_hedge_as_a_restart](bugs/test_counts_a_hedge_as_a_restart.md) | A test took a repeated request for a fetch that began again |
 | [test_starts_on_a_restarting_agent](bugs/test_starts_on_a_restarting_agent.md) | A test started a server while its only agent was registering |
 | [threads_publishing_in_place_crash](bugs/threads_publishing_in_place_crash.md) | Threads that shared a client crashed, and so did `wait` after `forget` |
 | [three_broken_machines_roll_back](bugs/three_broken_machines_roll_back.md) | Broken machines still got a good release rolled back |

@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.origin import noise
 from tests.support.transfer import Rig, transfer_rig, until
+from weightline.origin.hedging import Hedger
 from weightline.origin.http_server import Reply, Request
 from weightline.origin.server import StandIn, range_in
 from weightline.records.plans import FetchPlan
@@ -53,6 +54,8 @@ class Mischief:
             if cut:
                 raise EOFError
 
+        # On a busy machine a late reply is rightly asked for again, which `starts` would count as a restart.
+        monkeypatch.setattr(Hedger, "first", lambda _, request, *sizes: request())
         monkeypatch.setattr(StandIn, "_get", misbehave)
         monkeypatch.setattr(StandIn, "_send", send_until_cut)
 
