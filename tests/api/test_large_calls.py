@@ -70,5 +70,6 @@ async def test_a_whole_fleet_is_drained_in_slices_unless_one_name_is_unknown():
     api.machine.side_effect = [*[None] * 249, WeightlineError(Code.UNKNOWN_MACHINE, "unknown")]
     with pytest.raises(WeightlineError):
         await fleet.drain(api, MachinesBody(names), "key")
-    # Only the first slice's key is used up, by a command that does nothing.
-    api.core.submit.assert_called_once_with(StopStarts(), "key/0")
+    # Only the first slice's key and the call's own are used up, by a command that does nothing.
+    submitted = [call.args for call in api.core.submit.call_args_list]
+    assert submitted == [(StopStarts(), "key/0"), (StopStarts(), "key")]
