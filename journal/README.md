@@ -127,6 +127,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [alternating_proofs_never_end](bugs/alternating_proofs_never_end.md) | Two proofs that kept breaking off undid each other |
 | [archived_file_counts_as_present](bugs/archived_file_counts_as_present.md) | An archived or denied object counted as present |
 | [archived_source_is_called_changed](bugs/archived_source_is_called_changed.md) | An archived object in a source was said to have changed |
+| [audit_dooms_an_upload_under_way](bugs/audit_dooms_an_upload_under_way.md) | The audit took an upload that was under way for a lost copy |
 | [autoscaler_after_restore_kills_all_replicas](bugs/autoscaler_after_restore_kills_all_replicas.md) | A count that was set just after a restore killed every serving replica, with no drain |
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |

@@ -148,10 +148,9 @@ class Storing:
             await self._bucket.put(copy.key, data)
             return copy
         copy_id = layout.new_id()
-        # The record may land first: nobody counts on it without checking that its data is there.
-        record = asyncio.ensure_future(self._put_record(copy_id, size, hashes))
-        await together(self._bucket.put(layout.data_key(copy_id), data), record)
-        return record.result()
+        # In this order, since an examination takes a record with no data for a lost copy.
+        await self._bucket.put(layout.data_key(copy_id), data)
+        return await self._put_record(copy_id, size, hashes)
 
     async def _store_large(self, file: SourceFile) -> None:
         fingerprint = await self._source.fingerprint(file)
