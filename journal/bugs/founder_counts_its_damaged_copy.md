@@ -8,9 +8,9 @@
 
 **Fix.** A member takes no census and does not compact while it founds, or while its resumed or received copy is not yet trusted.
 
-**Still open.** By reading, a founder whose copy has reached etcd's own quota compacts before its check, which then skips the count.
+A founder whose copy had reached etcd's own quota also compacted before its check, which then skipped the count. It now compares the counts first. A leader that etcd refuses all writes can take no census, so there is none to compare until it takes writes again.
 
-**Test.** `test_a_founder_takes_no_census_before_its_copy_is_checked` in `tests/catalog/test_rotten_keys.py`.
+**Test.** `test_a_founder_takes_no_census_before_its_copy_is_checked` in `tests/catalog/test_rotten_keys.py`, and the test after it, in which the full quota is only pretended.
 
 **Cost.** The first compaction waits for the check.
 

@@ -9,7 +9,7 @@ from aetcd import rpc
 from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
 from weightline.etcd import staging
 from weightline.etcd.client import UnavailableError
-from weightline.etcd.supervisor import founding, member, wal
+from weightline.etcd.supervisor import founding, member, upkeep, wal
 from weightline.etcd.supervisor.upkeep import Limits
 from weightline.records.catalog import Deletion
 from weightline.records.demand import Demand
@@ -117,5 +117,19 @@ async def test_a_founder_takes_no_census_before_its_copy_is_checked(
                 await replicas.write()
         check = founding.check_keys_and_values
         monkeypatch.setattr(founding, "check_keys_and_values", check_slowly)
+        await meet_damage(replicas, RECORD, "founding")
+        assert [await replicas.notes(name) for name in replicas.names] == [{"web-0", "web-1"}] * 3
+
+
+async def test_a_founder_at_its_quota_counts_the_keys_before_it_makes_room(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async with running_replicas(tmp_path, 3, Limits(history_s=1.0, every_s=0.2)) as replicas:
+        await replicas.write(note("web-0"))
+        revision = await replicas.write(note("web-1"))
+        async with asyncio.timeout(60):
+            while not all([await is_compacted(replicas, name, revision) for name in replicas.names]):
+                await replicas.write()
+        monkeypatch.setattr(upkeep, "is_full", lambda _: True)
         await meet_damage(replicas, RECORD, "founding")
         assert [await replicas.notes(name) for name in replicas.names] == [{"web-0", "web-1"}] * 3

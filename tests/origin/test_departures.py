@@ -244,6 +244,15 @@ async def test_only_a_list_that_was_made_since_its_purge_lets_a_copy_go_without_
     running.cancel()
 
 
+@pytest.mark.xfail(strict=True, reason="purged_copy_blocks_a_start_in_an_outage: there is no list yet")
+async def test_a_purged_copy_can_go_although_the_origin_has_been_away_since_the_purge(fleet):
+    fleet.cache.write(replace(fleet.cache.state.versions["m:1"], retired=True, purged=True))
+    fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
+    answers = []
+    await fleet.holders.answer("m0", GivingUp(1, "m:1", None), answers.append)
+    assert answers[0] == Needed(1, ())
+
+
 @pytest.mark.parametrize(
     "trouble", ["", "missing", "rot", "no checksum", "cut", "cluster", "generation", "unwritable", "restored"]
 )

@@ -40,6 +40,17 @@ async def test_a_snapshot_that_was_stopped_in_its_weights_is_refused(origin, tmp
     assert await published(origin, source, include=["*.json"])
 
 
+@pytest.mark.xfail(strict=True, reason="stopped_from_pretrained_is_saved: it looks like a finished snapshot")
+@pytest.mark.parametrize(
+    ("names", "stopped"), [(["config.json"], False), (["config.json", "model.safetensors"], True)]
+)
+async def test_one_that_was_stopped_between_files_or_after_its_weights_is_refused(
+    origin, tmp_path, names, stopped
+):
+    with pytest.raises(WeightlineError):
+        await published(origin, f"{write_folder(tmp_path / 'hub', cache(names, stopped))}/{SNAPSHOT}")
+
+
 async def test_it_is_refused_in_an_image_too(origin, images):  # noqa: F811
     url = images.of({f"models/{path}": content for path, content in cache(["config.json"]).items()})
     with pytest.raises(WeightlineError, match=STOPPED):

@@ -39,6 +39,11 @@ async def check_keys_and_values(etcd: Etcd) -> None:
     """Raises DamagedError, and notes it in `etcd`."""
     async for _ in etcd.checked_pairs(0):
         pass
+    await check_counts(etcd)
+
+
+async def check_counts(etcd: Etcd) -> None:
+    """The part of that check which a compaction without a census makes impossible."""
     with etcd.noting_damage():
         if stored := await etcd.get(codec.CENSUS_KEY):
             await _compare(etcd, msgpack.decode(codec.unseal(codec.CENSUS_KEY, stored), type=_Census))

@@ -11,7 +11,7 @@ from time import monotonic, time
 from aetcd import rpc
 from prometheus_client import Gauge
 
-from weightline.etcd.census import take_census
+from weightline.etcd.census import check_counts, take_census
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
 from weightline.etcd.codec import DamagedError
 
@@ -109,8 +109,9 @@ async def drop_history(etcd: Etcd, revision: int) -> None:
 
 
 async def make_room(etcd: Etcd) -> None:
-    """Lets a founder write to a copy that had reached etcd's quota."""
+    """Lets a founder write to a copy that had reached etcd's quota. Raises DamagedError."""
     if is_full(status := await etcd.status()):
+        await check_counts(etcd)
         with suppress(UnavailableError):
             request = rpc.CompactionRequest(revision=status.header.revision, physical=True)
             await etcd.call(etcd.kv.Compact, request, _DEFRAGMENT_TIMEOUT_S)
