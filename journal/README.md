@@ -189,6 +189,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [dead_mount_stalls_every_launch](bugs/dead_mount_stalls_every_launch.md) | A dead mount inside a hidden folder stalled every launch |
 | [dead_trial_replica_counts_as_lasting](bugs/dead_trial_replica_counts_as_lasting.md) | A trial's replica that had ended unseen counted as having lasted |
 | [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
+| [declared_dead_machine_is_awaited_again](bugs/declared_dead_machine_is_awaited_again.md) | A machine that was declared dead after a takeover is awaited again |
 | [deep_cache_folder_kills_the_agent](bugs/deep_cache_folder_kills_the_agent.md) | Deep folders in a cache crashed the agent |
 | [deep_version_stalls_every_controller](bugs/deep_version_stalls_every_controller.md) | Versions with very deep paths froze every controller |
 | [deleted_copy_keeps_its_pod](bugs/deleted_copy_keeps_its_pod.md) | A Pod whose copy was deleted stayed ready on an empty folder |
@@ -214,7 +215,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [drain_wait_leaves_last_copy](bugs/drain_wait_leaves_last_copy.md) | `drain --wait` and `forget` let the only copies go |
 | [drill_forget_kills_production_machine](bugs/drill_forget_kills_production_machine.md) | A `forget` in a standby's drill killed that machine's servers in production |
 | [drill_makes_production_take_its_keys_for_lost](bugs/drill_makes_production_take_its_keys_for_lost.md) | After a drill, production took its own backup for a lost cluster's |
+| [drilled_standby_forgets_later_revocations](bugs/drilled_standby_forgets_later_revocations.md) | A drilled standby missed what production had done since |
 | [drilled_standby_locks_out_the_fleet](bugs/drilled_standby_locks_out_the_fleet.md) | A standby that had had a drill locked every machine out at the real takeover |
+| [drilled_standby_refuses_the_successors_backup](bugs/drilled_standby_refuses_the_successors_backup.md) | A drilled standby refuses the backup of production's successor |
 | [driver_mounts_from_a_replaced_disk](bugs/driver_mounts_from_a_replaced_disk.md) | A Pod mounted unverified bytes from a replaced disk |
 | [dropped_large_packets_stall_fetches](bugs/dropped_large_packets_stall_fetches.md) | Dropped large packets stalled fetches |
 | [early_eviction_drops_a_shared_file](bugs/early_eviction_drops_a_shared_file.md) | An early eviction dropped a file that the newcomer shared |

@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from tests.support.catalog import until
 from tests.support.catalog_model import Model
 from weightline.controller.api import catalog
-from weightline.controller.recovery import Recovery
+from weightline.controller.recovery import Recovery, _later_id
 from weightline.etcd import lasting, takeover
 from weightline.etcd.backup import BackupInfo
-from weightline.etcd.lasting import Enrolled, Kept, Lasting
+from weightline.etcd.lasting import Enrolled, Kept, Lasting, Serial
 from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.records.reasons import Code, WeightlineError
 
@@ -109,3 +109,41 @@ def test_a_controller_that_never_saw_the_id_has_that_of_the_others(tmp_path):
     recovery = beside(("ours", "lost"), tmp_path=tmp_path)
     recovery._lasting = Lasting()
     assert recovery.cluster == "ours"
+
+
+def drilled_standby(monkeypatch, own: Lasting, listing: AsyncMock) -> SimpleNamespace:
+    monkeypatch.setattr("weightline.controller.recovery.whole_sizes", listing)
+    monkeypatch.setattr(catalog, "versions_in", lambda _: ())
+    recovery = Recovery(Mock(), Mock(**{"replica.rejoin.audible.return_value": {}}), Mock(), Mock())
+    recovery._lasting = own
+    return SimpleNamespace(state=Mock(versions={"m:1": Mock()}), core=SimpleNamespace(recovery=recovery))
+
+
+DRILLED = Lasting("standby", took_over={"production": 7.0})
+TRIAL_MACHINE = pytest.mark.xfail(
+    strict=True, reason="drilled_standby_forgets_later_revocations: it seems in use"
+)
+
+
+@pytest.mark.parametrize(
+    "enrolled", [{}, pytest.param({"key": Enrolled("trial", False)}, marks=TRIAL_MACHINE)]
+)
+async def test_a_drilled_standby_needs_the_origin_for_what_production_did_since(monkeypatch, enrolled):
+    away = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "cannot use the origin"))
+    api = drilled_standby(monkeypatch, own := replace(DRILLED, enrolled=enrolled), away)
+    await catalog._check_same_cluster(api, Mock(), BackupInfo(2, 1, 1, 0.0, "standby"), own)
+    with pytest.raises(WeightlineError, match="cannot use the origin"):
+        await catalog._check_same_cluster(api, Mock(), BackupInfo(2, 1, 1, 0.0, "production"), own)
+
+
+@pytest.mark.xfail(strict=True, reason="drilled_standby_refuses_the_successors_backup: it has another id")
+async def test_a_drilled_standby_takes_the_backup_of_productions_successor(monkeypatch):
+    api = drilled_standby(monkeypatch, DRILLED, AsyncMock(return_value={"list": 1}))
+    api.core.recovery._download = AsyncMock(return_value=Lasting("next", took_over={"production": 9.0}))
+    await catalog._check_same_cluster(api, Mock(), BackupInfo(2, 1, 1, 10.0, "next"), DRILLED)
+
+
+@pytest.mark.parametrize(("serial", "expected"), [("ours", "later"), ("another's", "")])
+def test_an_old_copy_goes_on_under_the_id_of_a_later_takeover_that_its_controller_ran(serial, expected):
+    later = Lasting("later", took_over={"production": 9.0}, serials={"c0": Serial((1, 1), serial)})
+    assert _later_id(DRILLED, [DRILLED, later], "ours") == expected

@@ -42,3 +42,14 @@ async def test_forget_revokes_a_later_key_as_soon_as_the_catalog_opens(
     expected = {"first", "second"} if in_backup.name == "late" else {"second"}
     assert set(fleet.catalog.enrolments["late"].revoked) == expected
     assert fleet.submit(commands.EnrolMachine("late", "second", was_lost=True)).refusal
+
+
+@pytest.mark.xfail(strict=True, reason="declared_dead_machine_is_awaited_again: it may have been back since")
+async def test_a_machine_that_was_given_up_after_a_takeover_is_not_awaited_again(replicas: Replicas) -> None:
+    await replicas.write(given_up := Enrolment("gone", None, released_key="lost"))
+    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    await operations.restore(catalog, backup, generation := catalog.generation, ())
+    await until(lambda: catalog.generation > generation)
+    await replicas.notes("c0")
+    assert (given_up.is_awaited, catalog.state.enrolments["gone"].is_awaited) == (False, False)

@@ -106,11 +106,10 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
             info = await asyncio.to_thread(check_backup, upload)
             recovery, note = api.core.recovery, None
             own = await recovery.own_facts(info.cluster)
-            is_successor = own.has_taken_over(info.cluster)
-            in_backup, facts = await _check_same_cluster(api, upload, info, is_successor)
+            in_backup, facts = await _check_same_cluster(api, upload, info, own)
             if takeover.is_repeated(own, info):
                 facts = takeover.repeat(own, facts, info)
-            elif is_successor or _is_new_cluster(api, info):
+            elif own.has_taken_over(info.cluster) or _is_new_cluster(api, info):
                 facts = await recovery.take_over(own, info)
                 note = partial(recovery.note_takeover, facts)
             await operations.restore(api.core.catalog, upload, query.discard, without, answered, facts, note)
@@ -175,7 +174,7 @@ def _member(body: views.ReplacementBody) -> config.MemberConfig:
 
 
 async def _check_same_cluster(
-    api: Api, backup: Path, info: BackupInfo, is_successor: bool = False
+    api: Api, backup: Path, info: BackupInfo, own_facts: Lasting | None = None
 ) -> tuple[set[str], Lasting]:
     """Refuses another cluster's backup. Returns the names of its versions, and what must outlast it."""
     saved = {name: version.manifest for name, version in api.state.versions.items()}
@@ -190,8 +189,11 @@ async def _check_same_cluster(
     own = api.core.recovery.cluster
     # Only the origin can say whether this cluster may take over from another.
     is_other = bool(info.cluster) and (own != info.cluster if own else _is_new_cluster(api, info))
+    own_facts = own_facts or Lasting()
+    is_successor = own_facts.has_taken_over(info.cluster)
     is_other = is_other and not is_successor
-    may_take_over = is_other and not api.state.versions
+    # A successor that has had no machines may only have rehearsed, while the backup's cluster went on.
+    may_take_over = (is_other and not api.state.versions) or (is_successor and not own_facts.has_had_machines)
     facts = await api.core.recovery.known_facts(info.cluster, need_origin=may_take_over)
     if not info.cluster:
         foreign = knows_all and bool(names) and names.isdisjoint(saved)
