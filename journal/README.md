@@ -495,6 +495,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [source_that_keeps_breaking_never_fails](bugs/source_that_keeps_breaking_never_fails.md) | A source that kept breaking never counted as too slow |
 | [source_token_goes_with_the_origins_keys](bugs/source_token_goes_with_the_origins_keys.md) | A source's session token was sent with the origin's keys |
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
+| [spent_body_key_gives_up_nothing](bugs/spent_body_key_gives_up_nothing.md) | A deployment's write whose own key is spent gives up no other call |
 | [split_ggufs_complete_each_other](bugs/split_ggufs_complete_each_other.md) | A part of one split GGUF stood in for that of another |
 | [stale_part_refuses_a_snapshot](bugs/stale_part_refuses_a_snapshot.md) | A leftover part refused a sound download |
 | [stalled_leader_blames_the_fleet](bugs/stalled_leader_blames_the_fleet.md) | A controller that got no core for seconds called every machine silent |

@@ -183,3 +183,11 @@ def test_a_key_in_a_deployments_body_does_not_hide_the_headers(http, method):
     assert http("DELETE", f"/v1/deployments/{name}").status == 200
     assert write(f"{name}-retry").status == 200
     assert http("GET", f"/v1/deployments/{name}").status == 404
+
+
+@pytest.mark.xfail(strict=True, reason="spent_body_key_gives_up_nothing: a repeat records no key")
+def test_a_repeated_write_of_a_deployment_uses_up_its_header_too(http):
+    body = {"version": "a:1", "replicas": 0, "key": "spent"}
+    for header in ("spent-first", "spent-second"):
+        assert http("PUT", "/v1/deployments/spent", body, Idempotency_Key=header).status == 200
+    assert give_up(http, "spent-second").status == 409
