@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options with their numbers, what was chosen, and what failed. The [manual](../docs) describes
-the product as it is now, and [performance.md](../docs/performance.md) has the current figures.
+the product as it is now, and [performance.md](../docs/reference/performance.md) has the current figures.
 
 An entry's figures are those of its day. Older entries also use the file and class names of their day, many of which changed in commit `2a8d2fe`, and
 may name benchmarks that have since been deleted. Commit `2a279bf`, which is release 0.3.0, has all of those.

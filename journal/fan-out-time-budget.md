@@ -96,7 +96,7 @@ Their children asked for a file that had just gone. Spares are now counted for e
 
 ## What is still lost
 
-[The closing runs](../docs/performance.md) are on 50 machines. At 100 Mbit/s about 0.06 of the floor is fixed: the start, the fill, the server, and TCP's own headers.
+[The closing runs](../docs/reference/performance.md) are on 50 machines. At 100 Mbit/s about 0.06 of the floor is fixed: the start, the fill, the server, and TCP's own headers.
 The rest is spread over the first hop and the latest stripe. The tail on 264 machines hung mostly from one relay that lost 40% of its core to its host. It ran at 0.85 to 0.9 of the
 link, too fast for a verdict. Placing relays by their pace in earlier bursts was not tried. At 200 Mbit/s the slowest machines' one core is 90% full, and we are level with 0.3.0.
 

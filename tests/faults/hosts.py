@@ -1,4 +1,4 @@
-"""A cluster set up as docs/operating.md says, on hosts that are network namespaces with a disk image each.
+"""A cluster set up as the manual says, on hosts that are network namespaces with a disk image each.
 
 Here a cut drops real packets, and `kill` is a power loss: unsynced writes vanish and no connection is closed.
 It needs real root, and must run in private mount and network namespaces.

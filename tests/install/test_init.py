@@ -185,7 +185,7 @@ def test_the_manuals_command_gives_the_origin_a_new_clusters_keys_and_keeps_its_
         initialise(tmp_path / name, HOSTS[:1], "store.example.com", {})
     folder = (tmp_path / "lost/origin").rename(tmp_path / "FOLDER")
     (folder / "config.toml").write_bytes(edited := b'dir = "/mnt/weights"')
-    manual = (Path(__file__).parents[2] / "docs/catalog.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs/runbooks/catalog.md").read_text()
     (command,) = re.findall(r"`(cp [^`]*setup/origin[^`]*)`", manual)
     subprocess.run(["sh", "-c", command], cwd=tmp_path, check=True)
     assert files(folder) == files(tmp_path / "setup/origin") | {Path("config.toml"): edited}

@@ -1,4 +1,4 @@
-"""The steps of docs/operating.md, with servers running throughout."""
+"""The steps of docs/runbooks/operating.md, with servers running throughout."""
 
 import asyncio
 import json

@@ -52,7 +52,7 @@ def main() -> None:
             lambda: [each for each in site.describe("refused").splitlines() if "FailedMount" in each]
         )
         print(f"  {lines[0].rpartition('desc = ')[2]}")
-    print("\nCleaned up. docs/kubernetes.md shows how to install it on a real cluster.")
+    print("\nCleaned up. docs/guides/kubernetes.md shows how to install it on a real cluster.")
 
 
 if __name__ == "__main__":

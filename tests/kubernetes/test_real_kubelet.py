@@ -34,7 +34,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the
 
 MB = 1_000_000
 STORE_BYTES = 200 * MB
-GUIDE = Path(__file__).parents[2] / "docs" / "kubernetes.md"
+GUIDE = Path(__file__).parents[2] / "docs/guides/kubernetes.md"
 
 
 @pytest.fixture(scope="module")

@@ -1,4 +1,4 @@
-"""The steps of docs/kubernetes.md on one machine: the chart's own Pods run on a real kubelet."""
+"""The steps of docs/guides/kubernetes.md on one machine: the chart's own Pods run on a real kubelet."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""A cluster made by the commands of docs/operating.md, with a loopback address for each host."""
+"""A cluster made by the commands of docs/runbooks/operating.md, with a loopback address for each host."""
 
 import json
 import os

@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 ALL_LOST = (
     "If every controller's folder is lost and you have no copies, make a new cluster with the same origin "
     "(`weightline init --dir NEW ...`), run `weightline catalog restore FILE` on that, and enrol each "
-    "machine again; servers keep running. docs/catalog.md has the steps"
+    "machine again; servers keep running. docs/runbooks/catalog.md has the steps"
 )
 
 catalog = App(name="catalog", help="Back up and restore the catalog, and look after its replicas.")

@@ -70,7 +70,7 @@ class Daemon(Config, kw_only=True):
 
 
 class Runtime(Config, kw_only=True):
-    """One table of the runtimes file. docs/runtimes.md explains the keys."""
+    """One table of the runtimes file. docs/reference/runtimes.md explains the keys."""
 
     command: Command | str
     params: dict[str, Word] = {}
