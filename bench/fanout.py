@@ -195,7 +195,7 @@ class Conductor:
         for index, name in enumerate(chosen):
             self.asked_at[name] = at
             urgent = index < event.replicas
-            self.receivers[event.version][name] = Receiver(self.fleet.peers[name], urgent, None, True)
+            self.receivers[event.version][name] = Receiver(self.fleet.peers[name], urgent)
             self.tell(name, "fetch", self.versions[event.version].manifest, None, urgent)
 
     def strike(self, event: FaultEvent) -> None:
@@ -231,7 +231,7 @@ class Conductor:
         match pipe.recv():
             case ("work", work):
                 old = self.receivers[work.version][name]
-                self.receivers[work.version][name] = Receiver(old.peer, old.urgent, work, True)
+                self.receivers[work.version][name] = Receiver(old.peer, old.urgent, work)
             case ("done", version, at):
                 self.holders[version][name] = self.receivers[version].pop(name).peer
                 self.waits[name] = at - self.asked_at[name]

@@ -81,24 +81,20 @@ async def test_a_new_process_is_not_shown_with_the_disk_use_of_the_last(up):
         assert [machine.used_bytes for machine in client.machines()] == [client.status().used_bytes] == [0]
 
 
-async def test_an_agent_is_told_of_each_revocation_once_and_an_older_one_gets_the_whole_list(up):
+async def test_an_agent_is_told_of_each_revocation_once(up):
     cluster = await asyncio.to_thread(up, machines=2, controllers=1)
     new, to_new = await call(cluster, "new")
-    old, to_old = await call(cluster, "old")
-    with closing(new), closing(old), cluster.client() as client:
+    with closing(new), cluster.client() as client:
         new.send(Hello("process", 0, 0, SPEC, 0))
-        old.send(Hello("process", 0, 0, SPEC))
-        for heard in (to_new, to_old):
-            assert not (await next_of(heard, Welcome)).revoked
+        assert isinstance(await next_of(to_new, Revoked | Welcome), Welcome)
         told = []
         for machine in ("m0", "m1"):
             await asyncio.to_thread(client.manage, "forget", machine)
             change = await next_of(to_new, Revoked | Welcome)
             assert (len(change.added), change.whole) == (1, False)
             told += change.added
-            assert list((await next_of(to_old, Revoked | Welcome)).revoked) == told
         new.send(Hello("process", 0, 0, SPEC, change.digest))
-        assert not (await next_of(to_new, Revoked | Welcome)).revoked
+        assert isinstance(await next_of(to_new, Revoked | Welcome), Welcome)
         new.send(Hello("process", 0, 0, SPEC, 0))
         assert await next_of(to_new, Revoked | Welcome) == Revoked(change.digest, tuple(told), whole=True)
 

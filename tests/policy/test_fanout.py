@@ -34,10 +34,10 @@ def test_a_cold_burst_is_shallow_and_sends_one_copy_into_each_rack(
 
 
 def test_a_huge_version_is_planned_like_any_other() -> None:
-    world = World(50, version_of(800 * 10**9, files=200))
+    world = World(50, version_of(800 * 10**9, files=200), stripes=12)
     world.add(1000)
     world.plan()
-    assert world.stripes == 8
+    assert world.fanout.stripes(world.version) == 12
     assert world.check() <= 10
 
 
@@ -296,20 +296,17 @@ def test_plans_stay_sound_under_any_churn(seed: int, stripes: int) -> None:
     assert not world.lacking
 
 
-def test_the_number_of_stripes_is_the_old_one_while_any_receiver_is_old_and_otherwise_stays() -> None:
+def test_the_number_of_stripes_stays_for_a_burst_also_under_a_new_leader() -> None:
     version, fanout = version_of(128 * 2**20), Fanout(LINK, stripes_for=lambda *_: 5)
 
-    def receivers(new: int, old: int = 0, work: CopyWork | None = None) -> dict[str, Receiver]:
-        return {
-            f"m{n}": Receiver(Peer(f"m{n}", "r", f"h:{n}"), True, work, n < new) for n in range(new + old)
-        }
+    def receivers(count: int, work: CopyWork | None = None) -> dict[str, Receiver]:
+        return {f"m{n}": Receiver(Peer(f"m{n}", "r", f"h:{n}"), True, work) for n in range(count)}
 
     def counts(plans: dict[str, FetchPlan]) -> list[tuple[int | None, int]]:
         return [(plan.stripes, len(plan.routes)) for plan in plans.values()]
 
     assert counts(fanout.plan(version, receivers(6), {}, 0.0)) == [(5, 5)] * 6
-    assert counts(fanout.plan(version, receivers(6, 1), {}, 0.1)) == [(2, 2)] * 7
-    assert set(counts(fanout.plan(version, receivers(8), {}, 0.2))) == {(2, 2)}
+    assert set(counts(fanout.plan(version, receivers(8), {}, 0.2))) == {(5, 5)}
     flowing = FetchDetail((), (StripeState(1000, None, 1000, 0.0, 1.0),) * 2)
     work = CopyWork(version.name, Phase.FETCHING, 0, 1, detail=flowing)
     new_leader = Fanout(LINK, stripes_for=lambda *_: 5)

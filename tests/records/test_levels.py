@@ -21,12 +21,12 @@ def test_values_of_a_later_release_are_read_and_written_back() -> None:
 def test_a_field_that_an_older_controller_would_drop_is_refused_until_the_format_is_raised() -> None:
     fleet = Fleet(2)
     fleet.submit(commands.SaveVersion(manifest("a:1"), 1))
-    on_one = commands.CreateStarts("key", StartSpec("a:1", machine="m1"), 1)
+    urgent = commands.CreateStarts("key", StartSpec("a:1", priority=1), 1)
 
-    fleet.scheduler.committed(1, fleet.revision, fleet.now, catalog_format=1)
-    refusal = fleet.scheduler.submit(on_one, fleet.now).refusal
+    fleet.scheduler.committed(1, fleet.revision, fleet.now, catalog_format=2)
+    refusal = fleet.scheduler.submit(urgent, fleet.now).refusal
     assert refusal and refusal.cause == "upgrade_unfinished"
     assert fleet.scheduler.submit(commands.CreateStarts("plain", StartSpec("a:1"), 1), fleet.now).starts
 
-    fleet.scheduler.committed(1, fleet.revision, fleet.now, catalog_format=2)
-    assert fleet.scheduler.submit(on_one, fleet.now).refusal is None
+    fleet.scheduler.committed(1, fleet.revision, fleet.now, catalog_format=3)
+    assert fleet.scheduler.submit(urgent, fleet.now).refusal is None

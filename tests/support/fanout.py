@@ -30,10 +30,9 @@ class World:
         fanout: Fanout | None = None,
         stripes: int | None = None,
     ) -> None:
-        """With `stripes`, the agents are current ones, and the planner is expected to choose that number."""
+        """With `stripes`, the planner is expected to choose that number."""
         self.version = version or version_of(128 * 2**20)
         self.stripes = stripes or stripe_count(self.version.manifest.bytes)
-        self.current = stripes is not None
         self.disks: dict[str, int] = {}
         self.fanout = fanout or Fanout(LINK)
         self.racks = racks
@@ -77,9 +76,7 @@ class World:
                 CopyWork(self.version.name, Phase.FETCHING, 0, 1, detail=detail) if detail.stripes else None
             )
 
-        receivers = {
-            n: Receiver(self.peers[n], n not in self.idle, work(n), self.current) for n in self.lacking
-        }
+        receivers = {n: Receiver(self.peers[n], n not in self.idle, work(n)) for n in self.lacking}
         changed = self.fanout.plan(self.version, receivers, self.holders, self.now)
         self.plans |= changed
         return changed

@@ -50,7 +50,7 @@ class Submit(Data, tag="submit"):
     For a deployment's write that has one key in its body and another in its header, it is the header's.
     """
     saving: str = ""
-    """For a step that only reserves `unless_used` for a save of this version. Release 0.5.0 ignores it."""
+    """For a step that only reserves `unless_used` for a save of this version."""
 
 
 class Decided(Data, tag="decided"):

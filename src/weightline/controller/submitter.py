@@ -9,7 +9,6 @@ from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import Clock
 from weightline.controller.health import Health
 from weightline.controller.leader.history import ONCE_KEY_PREFIX, START_KEY_PREFIX
-from weightline.controller.leader.leadership import is_understood
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Decided, Submit
 from weightline.records.commands import Command, CreateStarts, Outcome
@@ -95,9 +94,7 @@ class Submitter:
 
     def _send(self, submit: Submit) -> None:
         if fence := self._catalog.fence:
-            # A controller that sends itself a command while another leads will take the lead for it.
-            understood = is_understood(submit.command, self._catalog, self._mesh)
-            self._mesh.send(fence.leader if understood else self._mesh.name, submit)
+            self._mesh.send(fence.leader, submit)
 
     async def _look_up(self, command: Command, ids: tuple[str, ...]) -> tuple[Start, ...]:
         live = self._catalog.state.starts

@@ -7,9 +7,12 @@ from typing import Any, cast
 from weightline.records.catalog import Change, Deletion, MirroredRecord
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
+from weightline.records.leases import Lease
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
+from weightline.records.sites import Site
 from weightline.records.starts import Start
+from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Version
 
 Transition = tuple[MirroredRecord | None, MirroredRecord | None]
@@ -50,6 +53,10 @@ class CatalogState:
         self.demand: dict[str, Demand] = {}
         self._pod_access: dict[str, PodAccess] = {}
         self.pod_groups: dict[str, PodGroup] = {}
+        self.leases: dict[str, Lease] = {}
+        self.sites: dict[str, Site] = {}
+        self.teams: dict[str, Team] = {}
+        self.tokens: dict[str, NamedToken] = {}
         self.tables: dict[type, dict[str, Any]] = {
             Version: self.versions,
             Machine: self.machines,
@@ -61,6 +68,10 @@ class CatalogState:
             Demand: self.demand,
             PodAccess: self._pod_access,
             PodGroup: self.pod_groups,
+            Lease: self.leases,
+            Site: self.sites,
+            Team: self.teams,
+            NamedToken: self.tokens,
         }
         # Dicts, not sets, so that iteration order repeats from run to run.
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)

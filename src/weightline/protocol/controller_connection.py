@@ -46,7 +46,6 @@ MAX_TURNED_AWAY_S = 3.0
 MUTE_CONNECTIONS = 5
 """A controller that refuses the certificate hangs up without a word, after a handshake that seemed good."""
 
-_UNKNOWN_DIGEST = -1
 _decoder: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)
 
 
@@ -239,8 +238,6 @@ class ControllerConnection:
                 self.welcomed, self._unanswered, self._failures, self._complaint = True, 0, 0, ""
                 self._left.clear()
                 self._bar(message.barred)
-                if message.revoked:
-                    self.revoked, self._revoked_digest = set(message.revoked), _UNKNOWN_DIGEST
                 self._on_message(message)
             case Revoked():
                 kept = () if message.whole else self.revoked.difference(message.expired)

@@ -23,7 +23,7 @@ class Hello(Data, tag="hello"):
     generation: int
     spec: MachineSpec
     revoked_digest: int | None = None
-    """That of the last Revoked message, or 0. Without it, the revoked credentials come in each Welcome."""
+    """That of the last Revoked message, or 0. Without it, 0.6.0 would send no Revoked."""
 
 
 class Heartbeat(Data, tag="beat"):
@@ -41,8 +41,6 @@ class Welcome(Data, tag="welcome"):
     generation: int
     incarnation: int
     controllers: tuple[str, ...]
-    revoked: tuple[str, ...] = ()
-    """Credentials that may no longer read weights, for an agent of level 1."""
     barred: tuple[str, ...] = ()
     """The names of controllers that have been replaced, and must not be obeyed."""
     api: tuple[str, ...] = ()
@@ -79,7 +77,7 @@ class ReadLogs(Data, tag=True):
 
 
 class ReadMetrics(Data, tag=True):
-    """Only for agents of level 2."""
+    """The agent's metrics, as Prometheus text."""
 
 
 class VerifyCopies(Data, tag=True):

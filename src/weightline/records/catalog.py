@@ -3,11 +3,14 @@
 from weightline.records.base import Data
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
+from weightline.records.leases import Lease
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.reasons import Code, Reason
+from weightline.records.sites import Site
 from weightline.records.starts import EndedStart, Request, Start
+from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import PurgedManifest, Version
 
 CATALOG_FORMAT = LEVEL
@@ -50,6 +53,10 @@ MirroredRecord = (
     | Demand
     | PodAccess
     | PodGroup
+    | Lease
+    | Site
+    | Team
+    | NamedToken
 )
 Record = MirroredRecord | EndedStart | Request | Expiry | PurgedManifest
 

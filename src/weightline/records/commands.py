@@ -55,7 +55,7 @@ class PurgeVersion(Data, tag=True):
 
 
 class RecordDamage(Data, tag=True):
-    """What an examination of the origin found, and what was on record when it began. Needs format 2."""
+    """What an examination of the origin found, and what was on record when it began."""
 
     version: str
     before: tuple[Damage, ...]
@@ -68,11 +68,11 @@ class SetDeployment(Data, tag=True):
     replicas: int
     limits: RollLimits
     if_match: tuple[str, ...] | None = None
-    """Refuses the command unless the deployment's etag is among these, or "*" is. It needs level 2."""
+    """Refuses the command unless the deployment's etag is among these, or "*" is."""
 
 
 class ChangeDeployment(Data, tag=True):
-    """A partial update. It needs a leader of level 2."""
+    """A partial update."""
 
     name: str
     changes: DeploymentChanges
@@ -111,7 +111,7 @@ class EnrolMachine(Data, tag=True):
     credential: str
     for_pods: bool = False
     revoking: str = ""
-    """An earlier key of that name, whose revocation the catalog has lost. A leader of 0.5.0 ignores it."""
+    """An earlier key of that name, whose revocation the catalog has lost."""
     was_lost: bool = False
     """It repeats an enrolment that the catalog has lost, so the machine may have copies."""
 
@@ -138,7 +138,7 @@ class AdoptServers(Data, tag=True):
 
 
 class SteerPods(Data, tag=True):
-    """Gives one start for each Pod, in order. This and the next three commands need format 2."""
+    """Gives one start for each Pod, in order."""
 
     pods: tuple[PodRequest, ...]
     released: tuple[str, ...] = ()
@@ -196,4 +196,4 @@ class Outcome(Data):
     refusal: Reason | None = None
     """If set, nothing that was asked for was done."""
     deployment: Deployment | None = None
-    """As the command left it. A leader of 0.5.0 does not say."""
+    """As the command left it."""

@@ -1,6 +1,7 @@
 """What an agent should hold, taken from committed state."""
 
 from weightline.records.base import Data
+from weightline.records.leases import Lease
 from weightline.records.machines import Machine
 from weightline.records.reasons import Reason
 from weightline.records.starts import Start
@@ -16,3 +17,5 @@ class Orders(Data, tag="orders"):
     """Every live start on the machine."""
     unmountable: dict[str, Reason] = {}
     """By id, the starts whose Pods may make no new mount just now."""
+    leases: tuple[Lease, ...] = ()
+    """Those on the machine, other than the starts' own."""

@@ -12,8 +12,7 @@ MAX_STRIPES = 32
 def stripe_count(version_bytes: int) -> int:
     """The least number of stripes, and the number for a plan that gives none.
 
-    Agents of 0.3.0 assume it whatever the plan says, so it cannot change. `choose_stripes` in
-    policy/fanout/planner.py picks a burst's number.
+    `choose_stripes` in policy/fanout/planner.py picks a burst's number.
     """
     return 2 if version_bytes < 512 * 1024**2 else 4 if version_bytes < 8 * 1024**3 else 8
 

@@ -6,10 +6,7 @@ from weightline.records.base import Data, OpenEnum
 
 
 class Code(OpenEnum):
-    """The kinds of reason.
-
-    Clients of 0.3.0 fail on any other value, so a new kind of trouble gets a `Reason.cause` instead.
-    """
+    """The kinds of reason. `Reason.cause` tells the troubles of one kind apart."""
 
     # The request itself.
     BAD_REQUEST = "bad_request"

@@ -69,8 +69,6 @@ class Report(Data, tag="report"):
     """Of the newest orders that it reflects."""
     holdings: tuple[Holding, ...] = ()
     work: tuple[CopyWork, ...] = ()
-    fresh: tuple[str, ...] = ()
-    """Copies that an agent before 0.5.0 has read recently enough to pin at once. Later agents name none."""
     resident: tuple[str, ...] = ()
     """Copies whose hashed pages are still in memory, so that a pin needs no re-read, however old they are."""
     caches: tuple[tuple[str, str], ...] = ()
@@ -78,8 +76,8 @@ class Report(Data, tag="report"):
     used_bytes: int = 0
     fetched_bytes: int = 0
     """Received since this agent process began."""
-    wire_bytes: int | None = None
-    """What `fetched_bytes` took on the link. An agent of level 1 packs nothing, and does not say."""
+    wire_bytes: int = 0
+    """What `fetched_bytes` took on the link."""
     read_bytes_per_s: float = 0.0
     """How fast its re-reads have been."""
     slow_disk: bool = False

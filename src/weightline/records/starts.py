@@ -54,6 +54,13 @@ class StartSpec(Data):
     """Further versions for the same server, by the name that its runtime uses. All are pinned, or none."""
     machine: str | None = None
     """The only machine that it may run on."""
+    machines: int | None = None
+    """How many one replica spans, each with `gpus`. None takes the version's default."""
+    same: str | None = None
+    """What all those machines must share, which is "rack" or nothing."""
+    priority: int = 0
+    preemptible: bool = False
+    """It gives way to a start of a higher priority."""
 
     @property
     def versions(self) -> tuple[str, ...]:
@@ -65,7 +72,7 @@ class StartSpec(Data):
     @property
     def level(self) -> int:
         """What the controllers and the machine's agent need in order to understand all of it."""
-        return 2 if self.with_versions or self.machine else 1
+        return 3 if (self.machines or 1) > 1 or self.priority or self.preemptible else 1
 
     def check(self) -> None:
         size = len(json.encode([self.params, self.labels, *self.with_versions.items()]))
@@ -108,6 +115,17 @@ class Delay(Data):
     until: float
 
 
+class Member(Data):
+    """A start's place in a replica of several machines."""
+
+    group: str
+    """The id of the start that has rank 0, which stands for the replica."""
+    rank: int
+    hosts: tuple[str, ...] = ()
+    """By rank. They are committed with `placed`, as is `head_port`."""
+    head_port: int = 0
+
+
 class Start(Data, tag="start"):
     """The catalog's record of one replica."""
 
@@ -142,6 +160,12 @@ class Start(Data, tag="start"):
     """How long the drain lasts. Schedulers time it themselves, because the wall clock may be set."""
     source: CopySource | None = None
     delays: tuple[Delay, ...] = ()
+    member: Member | None = None
+    attachments: dict[str, str] = {}
+    """The versions that its running server is to be given, by the name that it knows them by."""
+    team: str = ""
+    site: str = ""
+    """The site that runs it, if this one was only asked."""
 
     @property
     def claimed(self) -> bool:

@@ -47,6 +47,21 @@ class Archived(Data):
         return cls(manifest.bytes, sha256(files).hexdigest())
 
 
+class Terms(Data):
+    """What a version's publisher settled for good, beside its bytes."""
+
+    machines: int = 1
+    """How many a replica spans by default."""
+    parts: tuple[tuple[str, ...], ...] = ()
+    """By rank, the paths that only it needs."""
+    only_in: tuple[str, ...] = ()
+    """The sites and regions that may hold it. Empty means every trusted site."""
+    guests: tuple[str, ...] = ()
+    base: str = ""
+    """The version from which a delta rebuilds it."""
+    in_memory: bool = False
+
+
 class Version(Data, tag="version"):
     """The catalog's record of a version: its manifest, and what operators have asked for it."""
 
@@ -70,6 +85,7 @@ class Version(Data, tag="version"):
     """Which files. It is empty if that is not known yet."""
     archived: Archived | None = None
     """Set once its manifest has moved to a `PurgedManifest`. `manifest` then lists no files."""
+    terms: Terms = Terms()
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)

@@ -31,7 +31,6 @@ from weightline.transfer.wire import (
     ChunkRequest,
     Complaint,
     Hello,
-    HelloReply,
     Keepalive,
     frame_of,
     message_in,
@@ -152,8 +151,6 @@ class Upload:
     def _greet(self, hello: Hello) -> None:
         self._rack, codec = hello.rack, self._context.codec
         self._sampler = Sampler() if codec and codec.name == hello.unpacks else None
-        if hello.plain:
-            self._stream.send([frame_of(HelloReply(plain=False))])
         self._stream.timeout_s = IDLE_S
 
     def _serve(self, request: ChunkRequest) -> None:

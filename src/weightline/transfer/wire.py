@@ -2,7 +2,7 @@
 
 The receiver says Hello and then asks for pieces of files, a few ahead. The sender answers each piece in
 order, as soon as it holds it, and sends a Keepalive whenever it has been quiet, so silence always means a
-fault. Tags and field names are those that 0.3.0 uses on the wire.
+fault.
 """
 
 from msgspec import DecodeError, field, msgpack
@@ -21,12 +21,6 @@ class Hello(Data, tag="hello"):
     rack: str
     unpacks: str | None = None
     """The name of the codec that the receiver can unpack."""
-    plain: bool = False
-    """An agent of 0.3.0 offers to leave TLS, and waits for a HelloReply."""
-
-
-class HelloReply(Data, tag="terms"):
-    plain: bool
 
 
 class ChunkRequest(Data, tag="want"):
@@ -66,7 +60,7 @@ class Keepalive(Data, tag="note"):
     """The delay is the sender's own, such as its link's or its disk's, so another source may do better."""
 
 
-Message = Hello | HelloReply | ChunkRequest | Complaint | Keepalive
+Message = Hello | ChunkRequest | Complaint | Keepalive
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder[Message](Message).decode
 

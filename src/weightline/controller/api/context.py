@@ -17,7 +17,7 @@ from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
 from weightline.policy.state import Transition, machines_in
 from weightline.records.catalog import STILL_RECOVERING, Record
-from weightline.records.levels import require_format
+from weightline.records.levels import LEVEL, require_format
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
@@ -78,10 +78,10 @@ class Api:
         await self.core.barrier()
 
     async def require_upgrade(self, feature: str) -> None:
-        """Refuses a feature of level 2, which an older leader would not understand."""
-        if self.core.catalog.format < 2:
+        """Refuses a feature of this release, which an older leader would not understand."""
+        if self.core.catalog.format < LEVEL:
             await self.catch_up()
-            require_format(self.core.catalog.format, 2, feature)
+            require_format(self.core.catalog.format, LEVEL, feature)
 
     async def tally(self) -> FleetTally:
         tally = self._tally

@@ -64,7 +64,7 @@ async def set_deployment(
     check_name("deployment", name)
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s)
     limits.check()
-    command = SetDeployment(name, await spec_of(api, body), body.replicas, limits, _if_match(request))
+    command = SetDeployment(name, spec_of(body), body.replicas, limits, _if_match(request))
     return await _write(api, command, body.key, key)
 
 

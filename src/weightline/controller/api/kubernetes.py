@@ -11,12 +11,10 @@ from weightline.policy.scheduler.pods import is_steered
 from weightline.records import pods
 from weightline.records.commands import (
     AllowVersions,
-    Command,
     DeclareDead,
     DescribeNodes,
     EnrolMachine,
     ForgetMachines,
-    Outcome,
     SteerPods,
 )
 from weightline.records.limits import MAX_GPUS
@@ -71,7 +69,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
 @routes("PUT /v1/kubernetes/access", "gate", Lane.WRITE)
 async def allow_versions(api: Api, body: pods.AccessBody, key: str | None) -> pods.AccessBody:
     """Say which versions each namespace may mount. Pods that have mounted theirs keep them."""
-    await _submit(api, AllowVersions(pods.PodAccess(body.allowed)), key)
+    await api.core.submit(AllowVersions(pods.PodAccess(body.allowed)), key)
     return body
 
 
@@ -79,7 +77,7 @@ async def allow_versions(api: Api, body: pods.AccessBody, key: str | None) -> po
 async def describe_nodes(api: Api, body: pods.NodesBody, key: str | None) -> pods.Described:
     """Say how many GPUs these machines have for Pods, and which groups of Pods they suit."""
     _check_gpus(node.gpus for node in body.nodes.values())
-    await _submit(api, DescribeNodes(body.nodes, body.groups, body.dropped), key)
+    await api.core.submit(DescribeNodes(body.nodes, body.groups, body.dropped), key)
     machines = filter(None, map(api.state.machines.get, body.nodes))
     return pods.Described(tuple(machine.name for machine in machines if machine.spec.kubernetes))
 
@@ -92,7 +90,7 @@ async def enrol_node(api: Api, name: str, body: pods.KeyBody, key: str | None) -
     asked_name, public_key = read_signing_request(body.signing_request)
     if asked_name != name:
         raise WeightlineError(Code.BAD_REQUEST, f"`signing_request` is not for the name {name}")
-    await _submit(api, EnrolMachine(name, credential_of(name, public_key), for_pods=True), key)
+    await api.core.submit(EnrolMachine(name, credential_of(name, public_key), for_pods=True), key)
     return body
 
 
@@ -117,7 +115,7 @@ async def forget_node(api: Api, name: str, key: str | None) -> pods.Described:
 async def steer_pods(api: Api, body: pods.SteerBody, key: str | None) -> pods.PodStarts:
     """Give each gated Pod a start, unless it has one, and cancel the unclaimed starts of `released`."""
     _check_gpus(pod.spec.gpus or 0 for pod in body.pods)
-    return _answer(api, (await _submit(api, SteerPods(body.pods, body.released), key)).starts)
+    return _answer(api, (await api.core.submit(SteerPods(body.pods, body.released), key)).starts)
 
 
 @routes("POST /v1/kubernetes/lookups", "gate", Lane.LIST)
@@ -131,11 +129,6 @@ async def look_up_pods(api: Api, body: pods.PodLookupBody) -> pods.PodStarts:
 def _is_unregistered(api: Api, name: str) -> bool:
     enrolment = api.state.enrolments.get(name)
     return bool(enrolment and enrolment.for_pods and enrolment.credential) and name not in api.state.machines
-
-
-async def _submit(api: Api, command: Command, key: str | None) -> Outcome:
-    await api.require_upgrade("Kubernetes")
-    return await api.core.submit(command, key)
 
 
 def _check_gpus(counts: Iterable[int]) -> None:

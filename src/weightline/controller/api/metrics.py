@@ -12,7 +12,6 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import sum_up
 from weightline.controller.api.routes import Lane, Routes
 from weightline.protocol.messages import ReadMetrics
-from weightline.records.levels import require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import ClusterView, DeploymentView, ScrapeTarget, StatusView
 
@@ -56,18 +55,14 @@ async def list_scrape_targets(api: Api, request: web.Request) -> list[ScrapeTarg
             {"__metrics_path__": f"/v1/metrics/agents/{name}", "instance": name, "rack": machine.spec.rack},
         )
         for name, machine in api.state.machines.items()
-        if not machine.dead and machine.spec.level >= 2
+        if not machine.dead
     ]
 
 
 @routes("GET /v1/metrics/agents/{name}", "metrics", Lane.READ, "text/plain")
 async def read_agent_metrics(api: Api, name: str) -> web.Response:
     """Prometheus metrics of one agent, which come over its own authenticated connection."""
-    require_format(api.core.catalog.format, 2, "an agent's metrics")
-    if api.machine(name).spec.level < 2:
-        raise WeightlineError(
-            Code.CONFLICT, f"the agent on {name} has not been upgraded", "upgrade_unfinished"
-        )
+    api.machine(name)
     answer = await api.core.ask(name, ReadMetrics())
     if answer.refusal:
         raise WeightlineError.of(answer.refusal)

@@ -10,7 +10,6 @@ from weightline.policy.telemetry import runs_outdated_runtime
 from weightline.records import views
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty, Machine, copy_folder
-from weightline.records.reasons import Reason
 from weightline.records.reports import Presence
 from weightline.records.starts import ENDED_STATES, Start, State
 from weightline.records.versions import Version
@@ -43,7 +42,7 @@ class Renderer:
                     seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources
                 )
         elif start.state in (State.RUNNING, State.STOPPING):
-            reason = self._trouble(start)
+            reason = start.reason
         if reason is None and start.state in (State.PLACED, State.STOPPING):
             reason = self._core.telemetry.unreported(self._state.machines.get(start.machine or ""))
         # An event may be rendered long after its start has moved on.
@@ -112,7 +111,7 @@ class Renderer:
             disk_bytes=machine.spec.disk_cap_bytes,
             used_bytes=report.used_bytes if report else 0,
             fetched_bytes=report.fetched_bytes if report else 0,
-            wire_bytes=(report.wire_bytes or report.fetched_bytes) if report else 0,
+            wire_bytes=report.wire_bytes if report else 0,
             copies=len(inventory.versions) if inventory and not machine.dead else 0,
             starts=len(starts),
             labels=machine.spec.labels,
@@ -151,11 +150,8 @@ class Renderer:
                 yield views.CopyView(version, machine, path, pinned_by, version not in unsynced)
 
     def is_serving(self, start: Start) -> bool:
-        return start.state is State.RUNNING and self._trouble(start) is None
-
-    def _trouble(self, start: Start) -> Reason | None:
         """Only what the leader has committed is alike on every controller, and is taken back by an event."""
-        return start.reason if self._core.catalog.format > 1 else self._core.telemetry.trouble(start)
+        return start.state is State.RUNNING and start.reason is None
 
     def deployment(self, deployment: Deployment) -> views.DeploymentView:
         spec, limits = deployment.spec, deployment.limits
@@ -191,7 +187,7 @@ class Renderer:
         if start.state is State.QUEUED:
             return False
         # A placed start's trouble is not committed.
-        trouble = self._core.telemetry.trouble(start) if start.state is State.PLACED else self._trouble(start)
+        trouble = self._core.telemetry.trouble(start) if start.state is State.PLACED else start.reason
         return is_out_of_reach(deployment, start, trouble)
 
     def _is_outdated(self, start: Start) -> bool:

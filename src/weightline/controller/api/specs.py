@@ -1,11 +1,11 @@
 """Checks what a start or a deployment asks for."""
 
-from weightline.controller.api.context import Api, check_could_exist
+from weightline.controller.api.context import check_could_exist
 from weightline.records.starts import StartSpec
 from weightline.records.views import DeploymentBody, StartsBody
 
 
-async def spec_of(api: Api, body: StartsBody | DeploymentBody) -> StartSpec:
+def spec_of(body: StartsBody | DeploymentBody) -> StartSpec:
     # Sorted, so that the same request in another order is the same request under its key.
     params = {name: str(value) for name, value in sorted((body.params or {}).items())}
     labels = dict(sorted((body.labels or {}).items()))
@@ -15,6 +15,4 @@ async def spec_of(api: Api, body: StartsBody | DeploymentBody) -> StartSpec:
     spec.check()
     for version in further.values():
         check_could_exist(version)
-    if spec.level > 1:
-        await api.require_upgrade("`with` and `machine`")
     return spec

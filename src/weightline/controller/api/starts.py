@@ -53,7 +53,7 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
     with the same key.
     """
     check_could_exist(body.version)
-    command = CreateStarts(body.key or key or secrets.token_hex(16), await spec_of(api, body), body.replicas)
+    command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
     outcome = await api.core.submit(command, key, backlog)
     notice = notice_of_unused(api.state, command.spec)
     return replace(await page_of(api, outcome.starts), notice=notice or UNSET)

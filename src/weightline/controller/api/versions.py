@@ -19,7 +19,6 @@ from weightline.protocol.messages import VerifyCopies
 from weightline.publish.abandoned import abort_old_uploads
 from weightline.records import views
 from weightline.records.commands import PurgeVersion, RetireVersion, WarmVersion
-from weightline.records.levels import require_format
 from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
 from weightline.records.names import shown
@@ -139,8 +138,6 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
     if saved and (saved.purged or not saved.origin_broken):
         return api.render.version(saved)
-    if body.folders and not saved:
-        require_format(api.core.catalog.format, 2, "empty folders, which --exclude can leave out,")
     await api.core.audit.settle({sha256 for _, _, sha256 in files})
     if saved:
         await api.core.origin.complete_manifest(version, files, body.folders)

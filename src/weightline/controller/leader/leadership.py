@@ -20,7 +20,6 @@ from weightline.policy.scheduler.settings import Amendment
 from weightline.policy.state import Transition
 from weightline.policy.telemetry import Telemetry
 from weightline.records.catalog import Deletion, Fence
-from weightline.records.commands import ChangeDeployment, Command, DeleteDeployment, SetDeployment
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory
 from weightline.records.reasons import WeightlineError
@@ -47,15 +46,6 @@ WATCH_S = 0.025
 REBUILD_AGAIN_S = 5.0
 
 log = logging.getLogger(__name__)
-
-
-def is_understood(command: Command, catalog: Catalog, mesh: Mesh) -> bool:
-    """Whether the leader can apply the command. One of level 1 knows no partial or conditional update."""
-    conditional = isinstance(command, SetDeployment | DeleteDeployment) and command.if_match is not None
-    if catalog.format > 1 or not (conditional or isinstance(command, ChangeDeployment)):
-        return True
-    leader = catalog.fence.leader if catalog.fence else mesh.name
-    return leader == mesh.name or (leader in mesh.pulses and mesh.pulses[leader].replica.level > 1)
 
 
 class Leadership:
@@ -97,8 +87,6 @@ class Leadership:
         self._ousted_s: deque[float] = deque(maxlen=3)
         self._reachable_s = 0.0
         self._quick_s = 0.0
-        self._needed_until_s = 0.0
-        """Until then it campaigns because the leader is too old for a command that waits here."""
         self._broken = False
 
     async def run(self) -> None:
@@ -118,13 +106,10 @@ class Leadership:
     def submit(self, sender: str, submit: Submit) -> None:
         if self._term:
             self._term.submit(submit, lambda *decided: self._mesh.send(sender, Decided(submit.id, *decided)))
-        elif sender == self._mesh.name and not is_understood(submit.command, self._catalog, self._mesh):
-            self._needed_until_s = self._clock.awake_s + CAMPAIGN_TIMEOUT_S
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         catalog, now = self._catalog, self._clock.now()
         if catalog.fence and self._fence and catalog.fence.epoch != self._fence.epoch:
-            self._needed_until_s = 0.0
             self._terms_began_s.append(self._clock.awake_s)
             self._reachable_s = self._quick_s = self._clock.awake_s
             if self._mesh.is_in_touch_with(self._fence.leader) and self._fence.leader not in catalog.slow:
@@ -167,8 +152,6 @@ class Leadership:
         if self._mesh.name in slow:
             self._reachable_s = self._quick_s = awake_s
             return False
-        if awake_s < self._needed_until_s:
-            return True
         # A leader can go on committing although no command or report reaches it.
         if fence is None or not self._is_isolated(fence.leader):
             self._reachable_s = awake_s

@@ -226,7 +226,7 @@ class Term:
                 written = self._scheduler.state.deployments[submit.command.name]
                 outcome = replace(outcome, deployment=written.as_shown)
                 request = replace(request, deployment=msgpack.encode(outcome.deployment))
-            request = request.shortened() if self._catalog.format > 1 else request
+            request = request.shortened()
             # A key that is not the one out of time stays free, for a retry with a new one beside it.
             for key in (name for name in names if not late or times[name]):
                 used[key] = replace(request, name=key, brief=brief and key in call_keys)

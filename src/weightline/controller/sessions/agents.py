@@ -35,7 +35,6 @@ from weightline.protocol.messages import (
 )
 from weightline.records.commands import AdoptServers, ClaimPod, Command, Outcome, RegisterAgent
 from weightline.records.guidance import Guidance
-from weightline.records.levels import require_format
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.pods import PodAccess, PodRequest
@@ -81,8 +80,6 @@ class _Session:
     adopting: bool = False
     claiming: set[str] = field(default_factory=set)
     """The UIDs of Pods whose claims are on their way to the leader."""
-    takes_revoked: bool = False
-    """Otherwise the agent is of level 1, and needs the whole list in a Welcome."""
     open_questions: set[int] = field(default_factory=set)
     """A move would have them asked again, and some take hours."""
 
@@ -211,10 +208,7 @@ class AgentSessions:
         if change := self._revocations.update(self._clock.now()):
             framed = frame(change)
             for session in list(self._sessions.values()):
-                if session.takes_revoked:
-                    session.channel.send_framed(framed)
-                else:
-                    self._welcome(session)
+                session.channel.send_framed(framed)
 
     def _receive(self, session: _Session, message: FromAgent) -> None:
         active = self._sessions.get(session.name) is session
@@ -278,8 +272,7 @@ class AgentSessions:
             earlier.channel.close()
         self._announce_revocations()
         self._sessions[session.name] = session
-        session.takes_revoked = hello.revoked_digest is not None
-        if hello.revoked_digest not in (None, self._revocations.digest):
+        if (hello.revoked_digest or 0) != self._revocations.digest:
             session.channel.send(self._revocations.whole())
         session.incarnation = machine.incarnation
         self._mark_heard(session.name)
@@ -319,10 +312,9 @@ class AgentSessions:
 
     def _welcome(self, session: _Session) -> None:
         addresses, barred, urls = self._directory
-        revoked = () if session.takes_revoked else tuple(self._revocations.listed)
         generation = self._catalog.generation
         session.channel.send(
-            Welcome(generation, session.incarnation, addresses, revoked, barred, urls, finds_holders=True)
+            Welcome(generation, session.incarnation, addresses, barred, urls, finds_holders=True)
         )
 
     def _send_orders(self, session: _Session) -> None:
@@ -376,7 +368,6 @@ class AgentSessions:
 
     async def _claim(self, session: _Session, claim: Claim) -> None:
         try:
-            require_format(self._catalog.format, 2, "Kubernetes")
             await self._submit(ClaimPod(session.name, PodRequest(claim.owner, claim.spec)))
         except WeightlineError as error:
             session.channel.send(ClaimRefused(claim.owner.uid, error.reason))

@@ -25,6 +25,7 @@ from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.etcd.supervisor.resumption import copies_agree, copies_differ, is_outvoted, latest_hashed
 from weightline.etcd.supervisor.roster import EtcdMember
 from weightline.etcd.supervisor.upkeep import drop_history
+from weightline.records.levels import LEAST_LEVEL
 
 _FLUSH_S = 2.0
 _POLL_S = 0.02
@@ -377,14 +378,14 @@ class MemberSupervisor:
         needed = max(header.voters_needed, min(len(voters), roster.voters_needed(len(membership.members))))
         known = header.serials | {name: news.serial for name, news in heard.items() if news.serial}
         serials = {member.name: known[member.name] for member in membership.members if member.name in known}
-        level = min(heard[member.name].level if member.name in heard else 1 for member in membership.everyone)
+        level = min(heard[member.name].level if member.name in heard else 0 for member in membership.everyone)
         settled = replace(
             header,
-            format=max(header.format, level),
+            format=max(header.format, level, LEAST_LEVEL),
             membership=membership,
             voters_needed=needed,
             serials=serials,
-            cluster=header.cluster or (new_cluster_id() if level > 1 else ""),
+            cluster=header.cluster or new_cluster_id(),
         )
         if settled == header:
             return False

@@ -27,8 +27,6 @@ class Receiver(Data):
     peer: Peer
     urgent: bool
     work: CopyWork | None = None
-    reads_stripes: bool = False
-    """It takes the number of stripes from its plan, as an agent of 0.3.0 does not."""
 
 
 @dataclass(slots=True, eq=False)

@@ -76,7 +76,7 @@ class Fanout:
         """
         burst = self._bursts.get(version.name)
         stripes = self._stripes_of(version, burst, receivers)
-        if burst is None or burst.stripes != stripes:
+        if burst is None:
             load_elsewhere = partial(self._load_apart_from, version.name)
             burst = self._bursts[version.name] = Burst(
                 version.manifest, stripes, self._uplink_links, load_elsewhere
@@ -111,12 +111,7 @@ class Fanout:
         return set(burst.stragglers.receivers.guilty) if burst else set()
 
     def _stripes_of(self, version: Version, burst: Burst | None, receivers: Mapping[str, Receiver]) -> int:
-        """The number of stripes.
-
-        It stays fixed for a burst, also across leaders, unless a 0.3.0 agent joins.
-        """
-        if not all(each.reads_stripes for each in receivers.values()):
-            return stripe_count(version.manifest.bytes)
+        """The number of stripes. It stays fixed for a burst, also across leaders."""
         if burst:
             return burst.stripes
         reported = (each.work.detail.stripes for each in receivers.values() if each.work and each.work.detail)

@@ -155,7 +155,6 @@ class Guide:
                 self._peer(name),
                 self._is_awaited(name, version),
                 work_on(cache.reports.get(name), version),
-                cache.state.machines[name].spec.level > 1,
             )
             for name in swarm.receivers
         }

@@ -57,9 +57,6 @@ class Health:
 
     def publish(self) -> None:
         cache = self._cache
-        # A leader of release 0.3.0 would never clear such a reason. Until then, reads work it out themselves.
-        if cache.format < 2:
-            return
         for name in list(islice(self._unwritten, WRITES_PER_STEP)):
             del self._unwritten[name]
             start, trouble = cache.state.starts[name], self.troubles.get(name)

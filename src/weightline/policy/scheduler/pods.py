@@ -11,7 +11,6 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.starts import Starts
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ClaimPod, DescribeNodes
-from weightline.records.levels import require_format
 from weightline.records.machines import Machine, Node
 from weightline.records.pods import POD_RUNTIME, PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -28,7 +27,6 @@ class Pods:
 
     def steer(self, request: PodRequest) -> Start:
         """The Pod's live start, a new one on the best node, or a refused one."""
-        self._require_upgrade()
         if known := self._cache.state.start_of_pod.get(request.owner.uid):
             return known
         try:
@@ -54,7 +52,6 @@ class Pods:
 
     def claim(self, command: ClaimPod) -> Start:
         """Kubernetes has bound the Pod, so the machine's duty and free GPUs are not considered."""
-        self._require_upgrade()
         cache, request = self._cache, command.pod
         (machine,) = cache.machines((command.machine,))
         if not machine.spec.kubernetes:
@@ -85,7 +82,6 @@ class Pods:
 
         It ignores machines that have gone, or are not Kubernetes nodes.
         """
-        self._require_upgrade()
         for group in command.groups:
             self._cache.write(group)
         for name in command.dropped:
@@ -98,7 +94,6 @@ class Pods:
 
     def allow(self, access: PodAccess) -> None:
         """Ends the queued starts that it forbids. For the others, their nodes' orders forbid new mounts."""
-        self._require_upgrade()
         self._cache.write(replace(access, generation=self._cache.generation))
         for start in list(self._cache.state.start_of_pod.values()):
             assert start.owner
@@ -117,9 +112,6 @@ class Pods:
         if reason:
             raise WeightlineError.of(reason)
         return spec
-
-    def _require_upgrade(self) -> None:
-        require_format(self._cache.format, 2, "Kubernetes")
 
 
 def _as_pod(spec: StartSpec) -> StartSpec:

@@ -292,10 +292,7 @@ class Scheduler:
         chosen = {name: live[name] for name in command.ids if name in live}
         if command.version is not None:
             names = sorted(name for name, start in live.items() if start.spec.version == command.version)
-            # A controller of level 1 would not come back for the older ones.
-            chosen |= {
-                name: live[name] for name in (names[-STOP_SLICE:] if self._cache.format >= 2 else names)
-            }
+            chosen |= {name: live[name] for name in names[-STOP_SLICE:]}
             if not chosen:
                 self._cache.version(command.version)
         return [self._starts.stop(start) for start in chosen.values()]

@@ -31,7 +31,7 @@ class Starts:
         self.claims = Claims()
 
     def resolve(self, spec: StartSpec) -> StartSpec:
-        require_format(self._cache.format, spec.level, "`with` and `machine`")
+        require_format(self._cache.format, spec.level, "groups and priorities")
         if spec.runtime == POD_RUNTIME:
             raise WeightlineError(Code.BAD_REQUEST, f"the runtime {POD_RUNTIME} is only for Kubernetes Pods")
         version, *_ = map(self._cache.version, spec.versions)

@@ -99,7 +99,7 @@ def _archive(cache: SchedulerCache, version: Version) -> int:
     """Moves a purged version's manifest out of the mirror, and returns how many files that had."""
     manifest = version.manifest
     # While a machine holds a copy, the planner needs the files' sizes.
-    if cache.format < 2 or not (version.purged and manifest.files) or cache.state.holders.get(version.name):
+    if not (version.purged and manifest.files) or cache.state.holders.get(version.name):
         return 0
     cache.write(PurgedManifest(version.name, manifest))
     empty = replace(manifest, files=(), folders=())

@@ -18,7 +18,7 @@ def farthest_source(cache: SchedulerCache, start: Start, machine: str) -> CopySo
         if machine not in (holders := cache.state.holders.get(version, ())):
             source = CopySource.PEER if holders else CopySource.ORIGIN
         else:
-            in_memory = report and (version in report.fresh or version in report.resident)
+            in_memory = report and version in report.resident
             source = CopySource.MEMORY if in_memory else CopySource.DISK
         if _NEAREST_FIRST.index(source) > _NEAREST_FIRST.index(farthest):
             farthest = source

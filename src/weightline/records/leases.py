@@ -1,0 +1,33 @@
+"""Why a copy must stay on a machine. A copy with a lease never goes."""
+
+from weightline.records.base import Data, OpenEnum
+
+
+class Purpose(OpenEnum):
+    KEEP = "keep"
+    """An operator asked for it with `warm --keep`."""
+    CUSTODY = "custody"
+    """The fleet relies on this copy, so that others may go without a question."""
+    ATTACHMENT = "attachment"
+    """A running server has been given it."""
+    BASE = "base"
+    """Another version is rebuilt from it."""
+
+
+class Lease(Data, tag="lease"):
+    """One owner's hold on one copy. A start's own lease is its `Start`, so a placement is still one write."""
+
+    name: str
+    """As `lease_name` gives it."""
+    machine: str
+    version: str
+    purpose: Purpose
+    owner: str = ""
+    """The start or the version that needs it, if the purpose has several owners."""
+    part: int | None = None
+    """The rank whose files it holds. None is the whole version."""
+
+
+def lease_name(machine: str, version: str, purpose: Purpose, owner: str = "") -> str:
+    # No name has a space.
+    return f"{machine} {version} {purpose} {owner}"
