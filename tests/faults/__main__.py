@@ -95,7 +95,7 @@ def run(
     async def live() -> None:
         try:
             await local.up()
-            await play(local.cluster_file, folder, seed, faults, local.inspect, local.old_release)
+            await play(local.cluster_file, folder, seed, faults, local.inspect)
         finally:
             await local.down()
 

@@ -67,7 +67,6 @@ class Hosts(Local):
     def begin_with(self, release: Path) -> None:
         """Clients run this earlier release throughout, and nodes until they are upgraded."""
         os.environ["PYTHONPATH"] = str(release.resolve())
-        self.old_release = any(release.glob("weightline-0.3.*.dist-info"))
         self.not_upgraded = [*self.controllers, "origin", *self.machines]
         self._upgraded_env = {"PYTHONPATH": str(Path(__file__).parents[2] / "src")}
 
@@ -167,7 +166,7 @@ class Hosts(Local):
     async def up(self) -> None:
         await self._build_clock_library()
         await self.make_network()
-        runtimes = runtimes_toml(self.folder / "record", self.old_release)
+        runtimes = runtimes_toml(self.folder / "record")
         (self.folder / "runtimes.toml").write_text(runtimes)
         sites = [
             "--controller",

@@ -10,7 +10,7 @@ from pathlib import Path
 from random import Random
 
 from tests.faults.caller import Caller
-from tests.faults.models import BEHAVIOURS, NEWER_BEHAVIOURS, UNWELL, Model, make_model
+from tests.faults.models import BEHAVIOURS, UNWELL, Model, make_model
 from tests.faults.record import Entry
 from tests.faults.releases import SharedDeployment
 
@@ -24,10 +24,8 @@ UNWELL_HELD_S = 18
 
 
 class Load:
-    def __init__(self, caller: Caller, folder: Path, seed: int, old_release: bool) -> None:
+    def __init__(self, caller: Caller, folder: Path, seed: int) -> None:
         self.caller = caller
-        self.old_release = old_release
-        """Some nodes run 0.3.0, so only its calls are made and only its promises are judged."""
         self.models: dict[str, Model] = {}
         self.states: dict[str, str] = {}
         self.running = True
@@ -36,7 +34,6 @@ class Load:
         self.may_have_strays = False
         self._folder = folder
         self._seed = seed
-        self._behaviours = BEHAVIOURS | ({} if old_release else NEWER_BEHAVIOURS)
         self._serial = itertools.count()
         self._recent: list[str] = []
         self._settled: list[Entry] = []
@@ -61,11 +58,9 @@ class Load:
             self._race_publishes(self._random("publishes")),
             self._replay_keys(self._random("keys")),
             self._operate([machine["name"] for machine in machines], self._random("operator")),
-            *(
-                []
-                if self.old_release
-                else [self._share_deployment(), self._use_python_client(), self._keep_unwell()]
-            ),
+            self._share_deployment(),
+            self._use_python_client(),
+            self._keep_unwell(),
         )
 
     @asynccontextmanager
@@ -161,7 +156,7 @@ class Load:
                 "version": self._popular(rng),
                 "replicas": rng.choices([1, 2, 3, 6, 12], [50, 25, 15, 7, 3])[0],
                 "gpus": rng.choices([1, 2, 4], [85, 12, 3])[0],
-                "runtime": rng.choices(list(self._behaviours), list(self._behaviours.values()))[0],
+                "runtime": rng.choices(list(BEHAVIOURS), list(BEHAVIOURS.values()))[0],
                 "key": self.new_key(),
             }
             if body["runtime"] == "snooper":

@@ -50,8 +50,6 @@ class Local:
         self.controllers = [f"c{index}" for index in range(controllers)]
         self.disks: dict[str, Path] = {}
         self.not_upgraded: list[str] = []
-        self.old_release = False
-        """Whether it begins with 0.3.0, which promised less."""
         self.origin_turn = asyncio.Lock()
         self.crowd = 0
         """How many more clients call during a `stampede`."""

@@ -9,9 +9,18 @@ from random import Random
 
 from tests.faults.record import Entry
 
-BEHAVIOURS = {"plain": 85, "lingerer": 5, "forker": 3, "vandal": 3, "quitter": 2, "mute": 1, "deaf": 0.5}
-# 0.3.0 keeps none of the promises that these try.
-NEWER_BEHAVIOURS = {"snooper": 3, "parent": 5, "http": 5}
+BEHAVIOURS = {
+    "plain": 85,
+    "lingerer": 5,
+    "forker": 3,
+    "vandal": 3,
+    "quitter": 2,
+    "mute": 1,
+    "deaf": 0.5,
+    "snooper": 3,
+    "parent": 5,
+    "http": 5,
+}
 UNWELL = ("hanger", "sickener")
 HTTP = ("http", *UNWELL)
 # Keeps a byte's sign, and makes the rest one of a few exponents, each half as common as the one before.
@@ -50,10 +59,10 @@ def make_model(folder: Path, rng: Random, shard_bytes: int, sibling: Model | Non
     return Model(folder, files)
 
 
-def runtimes_toml(record: Path, old_release: bool = False) -> str:
+def runtimes_toml(record: Path) -> str:
     """A runtime for each behaviour of server.py, which will write to the folder `record`."""
     server, lines = Path(__file__).with_name("server.py"), []
-    for name in [*BEHAVIOURS, *(() if old_release else (*NEWER_BEHAVIOURS, *UNWELL))]:
+    for name in [*BEHAVIOURS, *UNWELL]:
         command = [sys.executable, "-IS", str(server), str(record), name]
         command += ["{host}", "{port}"] if name in HTTP else ["{model_dir}/{file}"] * (name == "snooper")
         lines += [f"[runtimes.{name}]", f"command = {json.dumps(command)}"]

@@ -50,17 +50,6 @@ OVERLAPS = {"overlap": 12, "relapse": 6}
 ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4, "lose_at_origin": 3, "trickle": 2}
 # A fetch can escape these only to a well origin, so they take turns with its faults.
 NEED_THE_ORIGIN = {"trickle", "firewall"}
-# 0.3.0 does not withstand these.
-NEWER = {
-    *SLOW_KINDS,
-    "long_cut",
-    "kill_keeper",
-    "clone",
-    "large_commit",
-    "fill_catalog",
-    "stampede",
-    "lose_at_origin",
-}
 
 
 class Lane:
@@ -465,7 +454,7 @@ async def disturb(
         (local.machines[1::2], AGENT | extra, 1.5),
         (["origin"], ORIGIN, 8.0),
     ]
-    impossible = {*local.CANNOT, *(NEWER if load.old_release else ())}
+    impossible = set(local.CANNOT)
     impossible |= {
         kind for kind, can in (("fill_catalog", local.quota_bytes), ("stampede", local.crowd)) if not can
     }

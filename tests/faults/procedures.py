@@ -77,9 +77,7 @@ async def restore(local: Local, load: Load, rng: Random) -> None:
             await all_controllers_vote(caller)
             discard = ["--discard", (await caller.insist("GET", "/v1/catalog"))["reply"]["generation"]]
         loss.closed = time.time()
-        hindrance = (
-            rng.random() < 0.5 and not load.old_release and caller.spawn(_hinder_recovery(local, load))
-        )
+        hindrance = rng.random() < 0.5 and caller.spawn(_hinder_recovery(local, load))
         await _insist(load, "restore", backup, *discard, unless=is_restored)
         loss.later_versions = [saved, retired]
     if hindrance:
@@ -124,7 +122,7 @@ async def _save_version(load: Load) -> str:
 async def _spare_machine(local: Local, load: Load) -> AsyncIterator[Callable[[], Awaitable[None]]]:
     """Enrols a machine, and gives a way to forget it. At the end its agent tries to come back."""
     caller = load.caller
-    if load.old_release or not isinstance(local, Hosts):
+    if not isinstance(local, Hosts):
         yield lambda: asyncio.sleep(0)
         return
     async with local.spare_machine() as (name, restart):
@@ -199,8 +197,6 @@ async def _losing_writes(load: Load, name: str) -> AsyncIterator[_Loss]:
         async with expecting(caller.recorder, f"{name} opens the catalog"):
             yield loss
             reopened = time.time()
-            if load.old_release:
-                await _insist(load, "recover-versions")
             for version in loss.later_versions:
                 await caller.insist("GET", f"/v1/versions/{version}")
     finally:

@@ -118,14 +118,11 @@ async def play(
     seed: int,
     disturb: Callable[[Load], Awaitable[None]],
     inspect: Callable[[Load], Awaitable[None]] | None = None,
-    old_release: bool = False,
 ) -> None:
     """`disturb` returns when the faults are over. `inspect` looks at the cluster once it has converged."""
     recorder = Recorder(folder / "record" / "clients.jsonl")
     caller = Caller(cluster_file, recorder, Random(seed))
-    load = Load(caller, folder / "models", seed, old_release)
-    if old_release:
-        recorder.note("old_release")
+    load = Load(caller, folder / "models", seed)
     try:
         await load.prepare()
         async with asyncio.TaskGroup() as tasks:

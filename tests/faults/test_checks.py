@@ -136,7 +136,6 @@ NO_WRITES = [
     *(error(at, "POST /v1/stops", 503, "catalog_unavailable", body={"ids": []}) for at in range(10, 25)),
 ]
 PLACED_FOR_LONG = [call(at, LIVE, start("placed")) for at in (105, 125)]
-OLD_RELEASE = {"kind": "old_release", "at": 0}
 UNKNOWN_WHILE_RECOVERING = error(3.45, "GET /v1/versions/v:1", 404, "unknown_version")
 VOTING, *_ = NO_WRITES
 NO_STOPS = [
@@ -304,8 +303,6 @@ SOUND = [
     [*PLACED_FOR_LONG, fault(105, 120, "cut")],
     [UNPINNED, damage(133, "flip", "m0") | {"copies": ["v:1"]}, PRIVATE_READ],
     [UNPINNED, damage(133, "flip", "m0"), fault(133, 134, "flip"), LATER_BAD_READ],
-    [RETIRED, loss(40, 60), OLD_RELEASE],
-    [loss(1.5, 3.5), UNKNOWN_WHILE_RECOVERING, OLD_RELEASE],
     [*NO_STOPS, fault(9, 30, "kill", "c0"), fault(9, 30, "kill", "c1")],
     [
         VOTING,
@@ -330,7 +327,6 @@ SOUND = [
     [fleet(49, "uncordon") | {"status": None}, fleet(50, "cordon"), fleet(51, "uncordon")],
     [LATER_BAD_READ, damage(130.2, "flip", "m0")],
     [LATER_BAD_READ, damage(130.2, "lie", "m0")],
-    [LATER_BAD_READ, damage(80, "lie", "m0"), {"kind": "old_release", "at": 0}],
     queued_for(20, lambda _: start("queued", reason={"code": "origin_unavailable"})),
     queued_for(20, lambda second: start("queued", progress={"done_bytes": second // 8})),
 ]

@@ -77,11 +77,10 @@ def silences(history: History) -> Iterator[tuple[float, Sighting, Sighting]]:
         for before, after in itertools.pairwise(answered)
         if after - before > 3 and (after - before > LIMIT_S or _any_between(refusals, before, after))
     ]
-    waiting = ("queued",) if history.old_release else ("queued", "placed")
     for sightings in history.sightings.values():
         longest, since = None, None
         for one in sightings:
-            if one.state not in waiting or one.sent < 0:
+            if one.state not in ("queued", "placed") or one.sent < 0:
                 continue
             if one.start["reason"]:
                 since = None

@@ -14,7 +14,7 @@ STAGE = {"queued": 0, "placed": 1, "running": 2, "stopping": 3}
 ENDED = 4
 # Hosts' clocks differ by less than this. It is applied only between a node's clock and a client's.
 CLOCK_ERROR_S = 0.2
-# For so long, an agent before 0.5.0 trusts a hash. Rot may also take that long to come to light.
+# Rot may take this long to come to light.
 TRUSTED_FOR_S = 60 + 2
 RESTARTS = {"kill", "crash", "wipe", "old_disk", "upgrade"}
 UNHEARD = RESTARTS | {"pause", "cut", "cut-in", "cut-out", "stall-disk", "loss", "slow-link"}
@@ -116,8 +116,6 @@ class History:
         self.of = by(entries, "kind")
         self.exchanges = sorted(self.of["call"] + self.of["client_call"], key=lambda call: call["at"])
         """Raw HTTP calls, and those through the Python client, which tries any controller."""
-        self.old_release = bool(self.of["old_release"])
-        """Some nodes ran 0.3.0, which promised less."""
         self.fault_clock_error_s = CLOCK_ERROR_S if self.of["boot"] else 0
         """On separate machines a fault is noted by its own host's clock, and otherwise by the client's."""
         self.faults = self.of["fault"] + witnessed_faults(self.of["boot"], self.of["pulse"])

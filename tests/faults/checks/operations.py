@@ -46,7 +46,7 @@ def retirement_ignored(history: History) -> Iterator[Violation]:
         since = retired_at.get(tries[0]["body"]["version"])
         for call in tries if since and since < tries[0]["sent"] else []:
             accepted = any(start["state"] != "refused" for start in starts_in(call))
-            if accepted and not (history.old_release and history.may_be_undone(since, call["at"])):
+            if accepted:
                 yield Violation("retirement_ignored", f"retired at {since:.2f}, and then {call}")
 
 
@@ -54,7 +54,7 @@ def purge_undone(history: History) -> Iterator[Violation]:
     """A purged version that came back would be reported as damaged at the origin."""
     purges = [call for call in history.calls("POST /v1/versions/", 200) if call["path"].endswith("/purge")]
     purged_at = {call["path"].split("/")[-2]: call["at"] for call in reversed(purges)}
-    for call in [] if history.old_release else history.calls("GET /v1/versions", 200):
+    for call in history.calls("GET /v1/versions", 200):
         for version in call["reply"].get("items", [call["reply"]]):
             if not version.get("purged") and purged_at.get(version["version"], call["at"]) < call["sent"]:
                 yield Violation("purge_undone", f"{version['version']} is not purged at {call['sent']:.2f}")

@@ -60,9 +60,6 @@ def _could_not_be_known(history: History, launch: Entry, damage: Entry) -> bool:
     queued = [one for one in history.sightings.get(launch["start"], []) if one.state == "queued"]
     # A deployment's replica may be seen only in events, which can lag.
     checked_after = max((one.sent for one in queued if one.sent > 0), default=launch["at"] - 2)
-    trusted = damage["how"] == "lie" and history.of["old_release"]
-    if trusted:
-        return damage["at"] >= checked_after - TRUSTED_FOR_S
     troubles = history.troubles[launch["machine"]]
     held_up = [(one["began"], one["at"]) for one in troubles if one["action"] not in ("flip", "lie")]
     held_up += [(stall["at"] - stall["seconds"], stall["at"]) for stall in history.of["stall"]]

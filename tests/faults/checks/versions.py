@@ -48,7 +48,6 @@ def version_lost(history: History) -> Iterator[Violation]:
         if (
             call["reply"]["reason"]["code"] == "unknown_version"
             and saved_at.get(name, call["at"]) < call["sent"]
-            and not (history.old_release and _being_recovered(history, saved_at[name], call))
         ):
             yield Violation("version_lost", f"saved at {saved_at[name]:.2f}, and then {call}")
     for census in history.of["census"]:
@@ -56,16 +55,6 @@ def version_lost(history: History) -> Iterator[Violation]:
             yield Violation(
                 "version_lost", f"{name}, saved at {saved_at[name]:.2f}, is not listed at the end"
             )
-
-
-def _being_recovered(history: History, saved_at: float, call: Entry) -> bool:
-    """After a loss, 0.3.0 calls later versions unknown until it has read the origin's records."""
-    return any(
-        loss["began"] < saved_at < loss["reopened"]
-        and loss["closed"] < call["at"]
-        and call["sent"] < loss["at"]
-        for loss in history.of["loss"]
-    )
 
 
 def same_bytes_refused(history: History) -> Iterator[Violation]:

@@ -26,7 +26,7 @@ class PodLoad(Load):
     def __init__(
         self, caller: Caller, folder: Path, seed: int, kube: AsyncClient, kubelets: RecordingKubelets
     ) -> None:
-        super().__init__(caller, folder, seed, old_release=False)
+        super().__init__(caller, folder, seed)
         self.kubelets = kubelets
         self._kube = kube
         self._note = caller.recorder.note
