@@ -13,6 +13,7 @@ from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.records import commands
 from weightline.records.catalog import Change
 from weightline.records.deployments import RollLimits
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import Code, Reason
@@ -71,6 +72,10 @@ class Fleet:
         )
         self.scheduler.set_presence(name, Presence.HEARD, self.now)
         self.report(name)
+
+    def upgrade_agents(self) -> None:
+        """Machines that join from now on have this release's level."""
+        self.spec = replace(self.spec, level=LEVEL)
 
     def submit(self, command: commands.Command) -> commands.Outcome:
         outcome = self.scheduler.submit(command, self.now)

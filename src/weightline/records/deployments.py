@@ -114,6 +114,12 @@ class Deployment(Data, tag="deployment"):
         return self.previous if self.last_good == self.target else self.last_good
 
     @property
+    def needed_versions(self) -> tuple[str, ...]:
+        """Those that it keeps against `retire`, at any count. A release that has halted may be given up."""
+        good = self.last_good or self.target
+        return good.versions if self.is_suspended else (*self.target.versions, *good.versions)
+
+    @property
     def most_replicas(self) -> int:
         """The count with its surge."""
         surge = self.limits.max_surge
@@ -142,6 +148,10 @@ class Deployment(Data, tag="deployment"):
     def is_unknown(self, now: float) -> bool:
         """Whether the replicas on record may still be a backup's."""
         return bool(self.unknown_since) and abs(now - self.unknown_since) < UNKNOWN_AT_MOST_S
+
+    def as_restored(self, now: float) -> "Deployment":
+        """The record that a backup's becomes."""
+        return replace(self, restored=True, adopted=False, trial=None, unknown_since=now)
 
     @property
     def as_shown(self) -> "Deployment":

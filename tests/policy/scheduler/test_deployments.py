@@ -267,7 +267,7 @@ def test_a_roll_never_goes_back_to_a_purged_release():
     fleet = deployed(3, 3)
     fleet.scale("a:2", 0, drain_s=0)
     fleet.run(2)
-    for command in (commands.RetireVersion("a:1"), commands.PurgeVersion("a:1")):
+    for command in (commands.RetireVersion("a:1", force=True), commands.PurgeVersion("a:1")):
         assert fleet.submit(command).refusal is None
     fleet.breaks = lambda _: True
     change(fleet, replicas=3)

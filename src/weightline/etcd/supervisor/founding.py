@@ -130,8 +130,7 @@ async def _reconcile(etcd: Etcd, lasting: Lasting) -> list[Change]:
         kept = replace(each, credential=None, released_key="") if each.name in forgotten else each
         changes.append(replace(kept, revoked=credentials))
     async for deployment in _records(etcd, Deployment):
-        # A trial would start its good release beside whatever serves today.
-        changes.append(replace(deployment, restored=True, adopted=False, trial=None, unknown_since=time()))
+        changes.append(deployment.as_restored(time()))
     async for version in _records(etcd, Version):
         if version.name in lasting.purged and not version.purged:
             changes.append(

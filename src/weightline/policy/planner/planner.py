@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from random import Random
 
 from weightline.policy.planner.advice import Advisor
@@ -17,7 +17,7 @@ from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
-from weightline.policy.planner.index.gpus import gpus_of
+from weightline.policy.planner.index.gpus import free_gpus, gpus_of, pick_soundest
 from weightline.policy.planner.index.masks import members, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.placement import filters
@@ -234,6 +234,21 @@ class Planner:
         if not (roomy and need.possible & fleet.usable & host.bit):
             return 0
         return ((host.level or 0) + sum(map(gpus_of, leaving))) // need.gpus if need.gpus else MAX_REPLICAS
+
+    def free_gpu_count(self, machine: str) -> int:
+        """None are free on a machine that takes no starts."""
+        host = self._fleet.by_name.get(machine)
+        return (host.level or 0) if host else 0
+
+    def has_disk_room(self, spec: StartSpec, machine: str) -> bool:
+        need, host = self._need(spec), self._fleet.by_name.get(machine)
+        return isinstance(need, Need) and host is not None and self._fleet.has_room(host, need.versions)
+
+    def soundest_gpus(self, machine: str, count: int, failures: Mapping[int, int]) -> tuple[int, ...]:
+        """Those of the machine's free GPUs that have had the fewest failures. There must be enough."""
+        host = self._fleet.by_name[machine]
+        free = free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus)
+        return pick_soundest(free, count, failures)
 
     def hold_back(self, deployment: str, spec: StartSpec | None) -> str | None:
         """Keeps others off one machine until a replica of `spec` fits there. None releases it.

@@ -1,5 +1,6 @@
 """Telling a machine that breaks servers from a release that breaks everywhere."""
 
+from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -7,13 +8,18 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.machines import Machine
+from weightline.records.reasons import Code
 from weightline.records.starts import Start, StartSpec, State
 
 STRIKES = 3
 SET_ASIDE_S = 600.0
 MAX_RELEASES = 10_000
+GPUS_SUSPECT_S = 3_600.0
+"""How long after a machine's last failure its GPUs are ranked by their failures, and not by their links."""
+SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 
 Release = tuple[tuple[str, ...], str | None, int | None, tuple[tuple[str, str], ...]]
+_NO_FAILURES: Counter[int] = Counter()
 
 
 @dataclass
@@ -31,6 +37,9 @@ class FaultyMachines:
         self._strikes: dict[str, list[Release]] = {}
         self._set_aside: dict[str, float] = {}
         """Since when, in working seconds, so that no step of a clock changes how long it lasts."""
+        self._failed_gpus: dict[str, tuple[float, Counter[int]]] = {}
+        """By machine: when a server last failed there, and how many have failed on each GPU."""
+        cache.end_listeners.append(self._ended)
         cache.listen(Start, self._start_changed)
         cache.listen(Machine, self._machine_changed)
 
@@ -40,6 +49,11 @@ class FaultyMachines:
         if record is None or (record.worked_on is None and len(record.failed_on) >= STRIKES):
             return ()
         return record.failed_on
+
+    def failed_gpus(self, machine: str) -> Counter[int]:
+        """GPUs to try last. The first free one would otherwise draw every retry."""
+        at_s, failures = self._failed_gpus.get(machine) or (0.0, _NO_FAILURES)
+        return failures if self._cache.working_s - at_s < GPUS_SUSPECT_S else _NO_FAILURES
 
     def failed(self, start: Start, machine: str) -> None:
         self._record(start.spec).failed_on[machine] = None
@@ -85,6 +99,11 @@ class FaultyMachines:
             del self._releases[next(iter(self._releases))]
         return record
 
+    def _ended(self, start: Start) -> None:
+        if start.machine and start.placed_at and start.reason and start.reason.code in SERVER_FAULTS:
+            failures = self.failed_gpus(start.machine) + Counter(start.gpus)
+            self._failed_gpus[start.machine] = self._cache.working_s, failures
+
     def _start_changed(self, old: Start | None, new: Start | None) -> None:
         if new and new.state is State.RUNNING and new.machine:
             record = self._record(new.spec)
@@ -99,6 +118,7 @@ class FaultyMachines:
             self._set_aside.pop(old.name, None)
             if not new or new.dead:
                 self._strikes.pop(old.name, None)
+                self._failed_gpus.pop(old.name, None)
 
 
 def set_aside(cache: SchedulerCache, machine: str) -> None:

@@ -222,8 +222,6 @@ class Scheduler:
             case commands.WarmVersion():
                 versions.warm(cache, self.planner, command)
             case commands.RetireVersion():
-                if not command.force:
-                    self._deployments.refuse_if_needed(command.version)
                 versions.retire(cache, command)
             case commands.RecordDamage():
                 versions.record_damage(cache, command)

@@ -101,7 +101,7 @@ class Starts:
         moved = replace(
             start,
             machine=spot.machine,
-            gpus=() if start.owner else spot.gpus,
+            gpus=() if start.owner else self._gpus_at(spot),
             attempt=start.attempt + 1,
             reason=None,
             fetched=start.fetched or spot.fetch,
@@ -111,6 +111,12 @@ class Starts:
         self.claims.take(start.deployment, spot.machine)
         self._cache.write(moved)
         return moved
+
+    def _gpus_at(self, spot: Assignment) -> tuple[int, ...]:
+        failures = self._faulty.failed_gpus(spot.machine)
+        if failures.keys().isdisjoint(spot.gpus):
+            return spot.gpus
+        return self._planner.soundest_gpus(spot.machine, len(spot.gpus), failures)
 
     def unassign(self, start: Start, reason: Reason) -> None:
         if start.machine is not None or start.reason != reason:

@@ -73,6 +73,8 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
 
 
 def retire(cache: SchedulerCache, command: RetireVersion) -> None:
+    if not command.force:
+        _refuse_to_retire(cache, command.version)
     cache.write(replace(cache.version(command.version), retired=True, warm=0, keep=0))
 
 
@@ -80,11 +82,32 @@ def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
     version = cache.version(command.version)
     if not version.retired:
         raise WeightlineError(Code.CONFLICT, f"version {version.name} is not retired; retire it first")
+    _refuse_to_purge(cache, version.name)
     if live := [start.name for start in cache.state.starts.values() if version.name in start.spec.versions]:
         message = f"version {version.name} has {len(live)} live starts, such as {live[0]}; stop them first"
         raise WeightlineError(Code.CONFLICT, message)
     cache.write(replace(version, purged=True, origin_broken=False, damage=()))
     _archive(cache, cache.version(version.name))
+
+
+def _refuse_to_retire(cache: SchedulerCache, version: str) -> None:
+    """Refuses if some deployment would start a replica of the version, now or when it next has a count."""
+    if not cache.version(version).retired:
+        users = [each.name for each in cache.state.deployments.values() if version in each.needed_versions]
+        _refuse_for(users, version, "finish a roll to another version, delete it, or retire with force")
+
+
+def _refuse_to_purge(cache: SchedulerCache, version: str) -> None:
+    """Refuses if some deployment has nothing else to run, although the version was retired by force."""
+    if not cache.version(version).purged:
+        users = [each.name for each in cache.state.deployments.values() if version in each.target.versions]
+        _refuse_for(users, version, "give it another version, or delete it")
+
+
+def _refuse_for(users: list[str], version: str, remedy: str) -> None:
+    if users:
+        message = f"the deployment {', '.join(users[:10])} needs {version} to start replicas; first {remedy}"
+        raise WeightlineError(Code.CONFLICT, message, "version_in_use")
 
 
 def archive_purged(cache: SchedulerCache) -> None:

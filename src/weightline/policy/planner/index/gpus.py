@@ -5,6 +5,7 @@ from aligned blocks, and from the fullest block that will do, as a buddy allocat
 """
 
 from collections import Counter
+from collections.abc import Mapping
 from functools import lru_cache
 
 from weightline.policy.planner.index.entities import REMEMBERED
@@ -39,6 +40,14 @@ def pick(free: FreeGpus, count: int) -> tuple[int, ...]:
         key=lambda block: [counts[block >> up] for up, counts in enumerate(free_in[order:])],
     )
     return tuple([index for index, device in free if device >> order == block][:count])
+
+
+def pick_soundest(free: FreeGpus, count: int, failures: Mapping[int, int]) -> tuple[int, ...]:
+    """As `pick`, but among the GPUs with the fewest failures, which are given by index."""
+    ranked = sorted(free, key=lambda gpu: failures.get(gpu[0], 0))
+    fewest = failures.get(ranked[0][0], 0)
+    best = tuple([gpu for gpu in free if failures.get(gpu[0], 0) == fewest])
+    return pick(best, count) if len(best) >= count else tuple(sorted(index for index, _ in ranked[:count]))
 
 
 @lru_cache(REMEMBERED)

@@ -76,9 +76,6 @@ class Deployments:
         self._context.starts.claims.set(command.name, {})
         return stopped
 
-    def refuse_if_needed(self, version: str) -> None:
-        desired.refuse_if_needed(self._cache, version)
-
     def shunned_by(self, start: Start) -> list[str]:
         """A trial's replica would show nothing elsewhere, and no other should move to an unsound machine."""
         known = self._cache.state.deployments.get(start.deployment or "")

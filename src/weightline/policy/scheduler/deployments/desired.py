@@ -76,26 +76,6 @@ def adopt_replica(cache: SchedulerCache, name: str, spec: StartSpec) -> None:
         cache.write(replace(known, replicas=known.replicas + 1, updated_at=cache.now))
 
 
-def refuse_if_needed(cache: SchedulerCache, version: str) -> None:
-    """Refuses to retire a version with which some deployment would replace a replica."""
-    users = [
-        each.name for each in cache.state.deployments.values() if each.replicas and version in _needed(each)
-    ]
-    if users and not cache.version(version).retired:
-        raise WeightlineError(
-            Code.CONFLICT,
-            f"the deployment {', '.join(users[:10])} needs {version} to replace replicas; "
-            "first finish a roll to another version or scale to 0, or retire it with force",
-            "version_in_use",
-        )
-
-
-def _needed(deployment: Deployment) -> tuple[str, ...]:
-    """Not a release that shows as rolled back. Retiring it makes that final."""
-    good = deployment.last_good or deployment.target
-    return good.versions if deployment.is_suspended else (*deployment.target.versions, *good.versions)
-
-
 def _running(cache: SchedulerCache, known: Deployment) -> list[Start]:
     replicas = cache.state.starts_of_deployment[known.name].values()
     return [start for start in replicas if start.state is State.RUNNING and start.name not in known.stuck]

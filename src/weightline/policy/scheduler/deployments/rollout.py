@@ -450,7 +450,7 @@ class Rollout:
         on_probation = bool(deployment.replicas and (deployment.previous or deployment.crashes))
         pause_s = 0.0 if census.leaving or not settled else PROBATION_LOOK_S if on_probation else math.inf
         self.next_look_s = self._cache.working_s + pause_s
-        reason = self._reason(refusal) if deployment.replicas else None
+        reason = self._reason(refusal) if deployment.replicas else self._cache.retirement(self.target)
         if held_back and reason is None:
             message = "the catalog was restored, so no replica is stopped until this deployment is set again"
             reason = Reason(Code.CONFLICT, message)
