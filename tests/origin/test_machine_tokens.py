@@ -2,7 +2,6 @@
 
 import asyncio
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
@@ -28,7 +27,7 @@ async def tokens(origin):
 
 
 async def test_only_an_unaltered_token_of_a_listed_standing_token_reads(origin, tokens):
-    token = await tokens.token_for("c1")
+    token = tokens.token_for("c1")
     assert await may_read(origin.url, token)
     for wrong in (
         token.replace("c1", "c2", 1),
@@ -40,72 +39,16 @@ async def test_only_an_unaltered_token_of_a_listed_standing_token_reads(origin, 
         assert not await may_read(origin.url, wrong)
     Path(origin.config.read_token_file).write_text("the-next-standing-token\n")
     assert not await may_read(origin.url, token)
-    assert await may_read(origin.url, await tokens.token_for("c1"))
+    assert await may_read(origin.url, tokens.token_for("c1"))
 
 
 async def test_a_revocation_ends_one_machines_token(origin, tokens):
-    leaver, other = await tokens.token_for("c1"), await tokens.token_for("c2")
+    leaver, other = tokens.token_for("c1"), tokens.token_for("c2")
     tokens.catalog_changed([(None, Enrolment("m1", None, ("c1",)))])
     async with asyncio.timeout(30):
         while await may_read(origin.url, leaver):
             await asyncio.sleep(0.01)
     assert await may_read(origin.url, other)
-
-
-async def test_an_origin_of_an_older_release_is_still_read_until_it_is_upgraded(origin, monkeypatch):
-    tokens = OriginTokens(origin.access, origin.writer().bucket)
-    with monkeypatch.context() as older:
-        older.setattr("weightline.origin.server.credential_in", lambda *_: None)
-        assert await may_read(origin.url, await tokens.token_for("c1"))
-        assert "upgrade it" in tokens.notices()[0]
-    assert await tokens.token_for("c1") != Path(origin.config.read_token_file).read_text()
-    assert not tokens.notices()
-
-
-async def test_an_older_origin_is_recognised_before_any_agent_renews(origin, monkeypatch):
-    monkeypatch.setattr("weightline.origin.server.credential_in", lambda *_: None)
-    tokens = OriginTokens(origin.access, origin.writer().bucket)
-    running = asyncio.create_task(tokens.run())
-    try:
-        async with asyncio.timeout(30):
-            while not tokens.notices():
-                await asyncio.sleep(0.01)
-    finally:
-        running.cancel()
-    with monkeypatch.context() as outage:
-        outage.setattr(tokens, "_is_accepted", Mock(side_effect=TimeoutError))
-        token = await tokens.token_for("c1")
-    assert await may_read(origin.url, token)
-
-
-async def test_the_notice_of_an_older_origin_ends_with_its_upgrade(origin, monkeypatch):
-    monkeypatch.setattr("weightline.controller.origin_tokens.COMPARE_EVERY_S", 0.05)
-    tokens = OriginTokens(origin.access, origin.writer().bucket)
-    with monkeypatch.context() as older:
-        older.setattr("weightline.origin.server.credential_in", lambda *_: None)
-        await tokens.token_for("c1")
-    assert tokens.notices()
-    running = asyncio.create_task(tokens.run())
-    try:
-        async with asyncio.timeout(10):
-            while tokens.notices():
-                await asyncio.sleep(0.01)
-    finally:
-        running.cancel()
-
-
-async def test_a_standing_token_that_no_older_origin_took_is_never_handed_out(origin, monkeypatch):
-    tokens = OriginTokens(origin.access, origin.writer().bucket)
-    with monkeypatch.context() as older:
-        older.setattr("weightline.origin.server.credential_in", lambda *_: None)
-        await tokens.token_for("c1")
-
-    async def is_away(token: str) -> bool:
-        raise TimeoutError
-
-    Path(origin.config.read_token_file).write_text("the-next-standing-token\n")
-    monkeypatch.setattr(tokens, "_is_accepted", is_away)
-    assert await tokens.token_for("c1") == machine_token("the-next-standing-token", "c1")
 
 
 def test_the_gates_token_cannot_revoke_a_machine_by_enrolling_its_key_under_another_name(up):

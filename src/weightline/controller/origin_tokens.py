@@ -5,15 +5,13 @@ from contextlib import suppress
 
 from weightline.common.config import OriginAccess
 from weightline.net.pki.tokens import tokens_in
-from weightline.origin.bucket import Bucket, Gone
-from weightline.origin.errors import Unauthorized
+from weightline.origin.bucket import Bucket
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
-from weightline.origin.tasks import SharedCalls, in_parallel
+from weightline.origin.tasks import in_parallel
 from weightline.policy.state import Transition
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 
-ASK_S = 2.0
 RETRY_S = 1.0
 COMPARE_EVERY_S = 60.0
 """The origin's folder may have been put back from a backup that lacks a revocation."""
@@ -29,19 +27,11 @@ class OriginTokens:
         self._told: set[str] = set()
         self._changed = asyncio.Event()
         self._problem = ""
-        self._origin_is_old: bool | None = None
-        """Whether it takes only standing tokens, as releases before 0.5.0 do. None until it has answered."""
-        self._taken_by_old: str | None = None
-        """The only standing token that is handed out: the last that such an origin was seen to take."""
-        self._shared_look = SharedCalls(self._look_at_origin)
 
-    async def token_for(self, credential: str) -> str | None:
+    def token_for(self, credential: str) -> str | None:
         if self._access is None or self._access.token_file is None:
             return None
-        standing = _standing_token(self._access.token_file)
-        if self._origin_is_old is not False:
-            await self._shared_look(standing)
-        return standing if standing == self._taken_by_old else machine_token(standing, credential)
+        return machine_token(_standing_token(self._access.token_file), credential)
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         for _, record in transitions:
@@ -57,24 +47,14 @@ class OriginTokens:
                     _standing_token(access.token_file)
             except WeightlineError as error:
                 notices.append(str(error))
-        if self._origin_is_old:
-            notices.append(
-                "the origin runs a release that knows only one read token for all machines, which a "
-                "forgotten machine keeps; upgrade it, and then rotate that token"
-            )
         if self._problem and self._revoked - self._told:
             notices.append(f"forgotten machines may still read the origin until it is told: {self._problem}")
         return notices
 
     async def run(self) -> None:
         while self._access and self._access.token_file:
-            if self._origin_is_old is not False:
-                # Ahead of need, since the origin may be away when an agent renews its token.
-                with suppress(WeightlineError):
-                    await self._shared_look(_standing_token(self._access.token_file))
             with suppress(TimeoutError):
-                is_due = self._problem or self._origin_is_old is None
-                await asyncio.wait_for(self._changed.wait(), RETRY_S if is_due else COMPARE_EVERY_S)
+                await asyncio.wait_for(self._changed.wait(), RETRY_S if self._problem else COMPARE_EVERY_S)
             self._changed.clear()
             try:
                 await self._tell_origin()
@@ -87,22 +67,6 @@ class OriginTokens:
             missing = set(map(revocation_key, revoked)) - (await self._bucket.sizes(REVOKED)).keys()
             await in_parallel(lambda key: self._bucket.put(key, b""), missing)
             self._told = revoked
-
-    async def _look_at_origin(self, standing: str) -> None:
-        with suppress(TimeoutError, WeightlineError):
-            async with asyncio.timeout(ASK_S):
-                if await self._is_accepted(standing):
-                    self._origin_is_old = not await self._is_accepted(machine_token(standing, "probe"))
-                    self._taken_by_old = standing if self._origin_is_old else None
-
-    async def _is_accepted(self, token: str) -> bool:
-        assert self._access is not None
-        try:
-            with suppress(Gone):
-                await Bucket(self._access, token=token).head(REVOKED)
-        except Unauthorized:
-            return False
-        return True
 
 
 def _standing_token(path: str) -> str:

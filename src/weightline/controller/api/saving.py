@@ -12,13 +12,11 @@ from contextlib import suppress
 from msgspec import msgpack
 
 from weightline.controller.api.context import Api
-from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.origin.layout import new_id
 from weightline.records.commands import SaveVersion, StopStarts
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import Request
 from weightline.records.views import VersionBody
 
 LOOK_S = 1.0
@@ -43,7 +41,7 @@ async def save_new(
         raise
     try:
         await origin.confirm_hold(version, hold)
-        await _commit(api, SaveVersion(manifest, body.gpus, body.warm), key)
+        await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
     except WeightlineError as error:
         if error.reason.code in (Code.VERSION_CONFLICT, Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE):
             raise
@@ -51,27 +49,13 @@ async def save_new(
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
 
 
-async def _commit(api: Api, command: SaveVersion, key: str | None) -> None:
-    try:
-        await api.core.submit(command, key)
-    except WeightlineError as error:
-        # A leader of 0.5.0 neither makes nor honours a reservation, and the claim stands regardless.
-        if not _refuses_key(error):
-            raise
-        await api.core.submit(command)
-
-
 async def take_key(api: Api, version: str, key: str) -> None:
     """For a save of a version that is saved already. Like any write, it leaves its key to no other."""
     try:
         await _reserve(api, version, key)
     except WeightlineError as error:
-        if not _refuses_key(error):
+        if error.reason.code is not Code.KEY_CONFLICT and error.reason.cause != OUT_OF_TIME:
             raise
-
-
-def _refuses_key(error: WeightlineError) -> bool:
-    return error.reason.code is Code.KEY_CONFLICT or error.reason.cause == OUT_OF_TIME
 
 
 async def finish_save(api: Api, version: str) -> bool:
@@ -107,9 +91,3 @@ async def _refuse_as_the_leader_would(api: Api, command: SaveVersion, key: str |
 async def _reserve(api: Api, version: str, key: str) -> None:
     """After this, no other write can use the key up, and the commit is not refused for its time."""
     await api.core.submit(StopStarts(), f"{key}/{new_id()}", unless_used=key, saving=version)
-    # A leader of 0.5.0 reserves nothing, and takes the step for one that stops no start.
-    used = await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key])
-    if any(request.saving != version or request.refusal for request in used.values()):
-        await api.catch_up()
-        message = "this key was already used for a different request, or for a refused one; choose a new key"
-        raise WeightlineError(Code.KEY_CONFLICT, message)

@@ -48,7 +48,7 @@ class _EnrolmentHandler:
             await self._enrol(name, credential_of(name, key), bearer.removeprefix("Bearer "))
         else:
             await self._check_enrolled(name, credential_of(name, key))
-        origin_token = await self._core.origin_tokens.token_for(credential_of(name, key))
+        origin_token = self._core.origin_tokens.token_for(credential_of(name, key))
         admission = self._admission(self._authority.sign(Role.AGENT, name, key).decode(), origin_token)
         return web.Response(body=msgspec.json.encode(admission), content_type="application/json")
 
