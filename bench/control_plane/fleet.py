@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from typing import Any
-from urllib.request import Request, urlopen
+from urllib.request import ProxyHandler, Request, build_opener
 
 import psutil
 from aetcd import rpc
@@ -93,7 +93,7 @@ class Fleet:
         described = ClusterFile.load(self.cluster.layout.cluster_file)
         counts = {}
         for node, url in zip(self.cluster.nodes(Kind.CONTROLLER), described.api, strict=True):
-            with urlopen(
+            with build_opener(ProxyHandler({})).open(
                 Request(f"{url}/metrics", headers={"Authorization": f"Bearer {described.token}"})
             ) as reply:
                 counts[node.name] = int(re.findall(rb"\nweightline_agents (\d+)", reply.read())[0])

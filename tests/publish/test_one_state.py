@@ -83,7 +83,7 @@ async def test_a_url_that_is_overwritten_during_its_one_request_is_refused(origi
 
     async def handle(request):
         stated, body = headers[state[0]], bytes([state[0]]) * 2000
-        if "range" in request.headers and not state[0]:
+        if request.http_range.stop == 2000 and not state[0]:
             state[0], body = 1, b"\0" * 1000 + b"\1" * 1000
         return web.Response(body=body, headers=stated)
 

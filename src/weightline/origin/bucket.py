@@ -3,12 +3,12 @@
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from importlib import import_module
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 from urllib.parse import unquote, urlsplit
 
 from weightline.common.chunks import Buffer
@@ -21,6 +21,7 @@ from weightline.origin.errors import (
     Passing,
     TooSlow,
     cause_of,
+    failed_url,
     is_archived,
     is_panic,
     kind_of,
@@ -28,6 +29,7 @@ from weightline.origin.errors import (
 )
 from weightline.origin.hedging import Hedger
 from weightline.origin.providers import Provider
+from weightline.origin.proxies import DIRECT, proxy_options
 from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
@@ -256,6 +258,26 @@ class Bucket:
         with suppress(Gone):
             await self._call(delete)
 
+    async def signed_url(self, method: Literal["GET", "DELETE"], target: str) -> str:
+        """For a request of S3's for which obstore has no call. `target` is `KEY?QUERY` or `?QUERY`.
+
+        obstore itself says where the bucket is, so every setting applies as it does to other requests.
+        """
+        provider = Provider(self._scheme, self.access.options)
+
+        async def sign(settings: dict[str, str]) -> str:
+            self._authorities = self._read_authorities()
+            store: Any = self._connect(provider.options_with(settings))
+            return str(await import_module("obstore").sign_async(store, method, "", timedelta(hours=1)))
+
+        with self._errors():
+            place = await sign({"access_key_id": "unused", "secret_access_key": "unused"})
+            url = place.partition("?")[0] + target
+            if provider.flag("skip_signature"):
+                return url
+            # It signs an endpoint as it stands, but adds a slash, which `x-id` takes up.
+            return await sign({"endpoint": f"{url}&x-id=", "virtual_hosted_style_request": "true"})
+
     async def _call(
         self,
         call: Callable[[], Awaitable[T]],
@@ -293,7 +315,7 @@ class Bucket:
         if self._store is None or patient != self._opened_patient:
             self._opened_patient = patient
             self._token, self._authorities = self._read_token(), self._read_authorities()
-            self._store = self._connect()
+            self._store = self._connect(self.access.options)
         return self._store
 
     def _read_token(self) -> str | None:
@@ -304,7 +326,7 @@ class Bucket:
     def _read_authorities(self) -> bytes | None:
         return Path(self.access.ca_file).read_bytes() if self.access.ca_file else None
 
-    def _connect(self) -> "ObjectStore":
+    def _connect(self, settings: Mapping[str, str]) -> "ObjectStore":
         _load_library()
         from obstore.store import S3Store, from_url
 
@@ -328,9 +350,13 @@ class Bucket:
         }
         if self._authorities is not None:
             client["root_certificate"] = self._authorities
-        options: Any = dict(self.access.options)
+        options: Any = dict(settings)
         if self._is_object_storage:
-            endpoint = Provider(self._scheme, options).endpoint or ""
+            provider = Provider(self._scheme, options)
+            endpoint = provider.endpoint or ""
+            client |= proxy_options(
+                endpoint, provider.setting("proxy_url"), provider.setting("proxy_excludes")
+            )
             if allow_http := options.pop("allow_http", None) or os.environ.get("AWS_ALLOW_HTTP"):
                 client["allow_http"] = allow_http
             elif is_loopback(urlsplit(endpoint).hostname or ""):
@@ -342,7 +368,8 @@ class Bucket:
                 arguments["prefix"] = unquote(url.path).strip("/") or None
                 return S3Store(url.netloc, client_options=client, retry_config=retries, **arguments)
             return from_url(self.access.url, client_options=client, retry_config=retries, **arguments)
-        client["allow_http"] = self._scheme == "http"
+        # Like a controller, the own origin is a node of the cluster.
+        client |= DIRECT | {"allow_http": self._scheme == "http"}
         client["default_headers"] = {"authorization": f"Bearer {self._token}", NODE_HEADER: str(int(node))}
         endpoint = self.access.url.rstrip("/")
         # Each of these is spelt out because AWS_* variables, set for some other bucket, would apply.
@@ -364,6 +391,16 @@ class Bucket:
         )
         host = urlsplit(own or "").hostname or "the provider's"
         return not (is_loopback(host) or ":" in host or host.replace(".", "").isdecimal())
+
+    def _is_of_credentials(self, error: Exception) -> bool:
+        """Whether the request that failed was not for the bucket, and so for the keys to it."""
+        if not self._is_object_storage or (url := failed_url(error)) is None:
+            return False
+        provider, asked = Provider(self._scheme, self.access.options), urlsplit(url)
+        if provider.endpoint and provider.flag("virtual_hosted_style_request"):
+            return asked.hostname != urlsplit(provider.endpoint).hostname
+        name = urlsplit(self.access.url).netloc.partition("@")[0]
+        return name not in unquote(asked.path).split("/") and not asked.netloc.startswith(f"{name}.")
 
     @contextmanager
     def _errors(self, uploading: bool = False) -> Iterator[None]:
@@ -390,6 +427,12 @@ class Bucket:
             with suppress(OSError):
                 if (self._read_token(), self._read_authorities()) != (self._token, self._authorities):
                     self._store = None
+            if self._is_of_credentials(error):
+                # It says nothing of the object, which must not count as denied.
+                message = (
+                    f"cannot get credentials for {self.access.url} from their service: {cause_of(error)}"
+                )
+                raise WeightlineError(self._trouble, message) from None
             raise kind_of(error, uploading)(
                 self._trouble, f"cannot use {self.access.url}: {cause_of(error)}"
             ) from None

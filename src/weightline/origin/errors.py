@@ -86,6 +86,11 @@ def cause_of(error: Exception) -> str:
     return re.sub(r"\?\S+", "", " ".join(summary.split()))[:300]
 
 
+def failed_url(error: Exception) -> str | None:
+    found = re.search(r"Error performing [A-Z]+ (https?://\S+)", str(error))
+    return found[1] if found else None
+
+
 def is_archived(error: Exception) -> bool:
     """Whether the object is in a tier from which somebody must restore it before it can be read."""
     return bool(re.search(r"<Code>(InvalidObjectState|BlobArchived|BlobBeingRehydrated)</Code>", str(error)))

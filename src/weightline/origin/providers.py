@@ -13,6 +13,7 @@ _SPELLINGS = {
     "account_name": ("storage_account_name", "account_name"),
 }
 """The settings that say where a bucket is, each with all of obstore's names for it."""
+_STYLE = "virtual_hosted_style_request"
 _SECRETS = (
     "secret_access_key",
     "account_key",
@@ -57,12 +58,15 @@ class Provider:
         found = {name: self.setting(*spellings) for name, spellings in _SPELLINGS.items()}
         if self._prefix == "google_":
             return {"base_url": url} if (url := self.setting("base_url")) else {}
+        if self._prefix == "aws_" and found["endpoint"]:
+            # It says whether the endpoint is the bucket's own host.
+            found[_STYLE] = str(self.flag(_STYLE)).lower()
         return {name: value for name, value in found.items() if value}
 
     def is_where(self, other: "Provider") -> bool:
         """False if the two name different services, servers or accounts, whose buckets may share a name."""
         ours, theirs = self.whereabouts, other.whereabouts
-        names = (ours.keys() & theirs.keys()) - {"region"}
+        names = (ours.keys() & theirs.keys()) - {"region", _STYLE}
         same = all(ours[name].rstrip("/") == theirs[name].rstrip("/") for name in names)
         return same and self._prefix == other._prefix
 

@@ -1,19 +1,17 @@
 """The requests to a bucket for which obstore has no call."""
 
 import asyncio
-from datetime import datetime, timedelta
-from typing import TYPE_CHECKING, Any, Literal
+from datetime import datetime
+from typing import TYPE_CHECKING, Literal
 from urllib.parse import quote, unquote_plus, urlencode
 from xml.etree import ElementTree
 
-import aiohttp
-from yarl import URL
-
 from weightline.common.config import OriginAccess
+from weightline.origin.bucket import Bucket
 from weightline.origin.providers import Provider
 from weightline.publish.sources.base import bad_file
 from weightline.publish.sources.web import Web
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
@@ -73,51 +71,31 @@ async def list_uploads(access: OriginAccess, folder: str) -> list[tuple[str, str
 
 
 async def abort_upload(access: OriginAccess, key: str, upload_id: str) -> None:
-    url, headers = await _authorised(access, "DELETE", f"/{quote(key)}", {"uploadId": upload_id})
-    async with aiohttp.ClientSession(trust_env=True) as session:
-        reply = await session.delete(URL(url, encoded=True), headers=headers)
-        if reply.status not in (200, 204, 404):
-            raise bad_file(access.url, f"answered {reply.status}")
-
-
-async def _authorised(
-    access: OriginAccess, method: _Method, path: str, query: dict[str, str]
-) -> tuple[str, dict[str, str]]:
-    """A request's URL and headers."""
-    scheme, _, bucket = access.url.partition("://")
-    provider = Provider(scheme, access.options)
-    target = f"{bucket}{path}?{urlencode(query, quote_via=quote)}"
-    if scheme != "gs":
-        return await _signed_for_s3(method, target, access, provider), {}
-    token = await asyncio.to_thread(_google_token, access.url, provider, _GOOGLE_SCOPES[method])
-    url = f"{(provider.endpoint or _GOOGLE).rstrip('/')}/{target}"
-    return url, {"authorization": f"Bearer {token}"} if token else {}
+    await _request(access, "DELETE", key, {"uploadId": upload_id})
 
 
 async def _get(access: OriginAccess, query: dict[str, str]) -> ElementTree.Element:
-    url, headers = await _authorised(access, "GET", "", query)
-    web = Web(headers)
     try:
-        return ElementTree.fromstring((await web.document(access.url, url))[0])
+        return ElementTree.fromstring(await _request(access, "GET", "", query))
     except ElementTree.ParseError:
         raise bad_file(access.url, "answers with something other than XML") from None
+
+
+async def _request(access: OriginAccess, method: _Method, key: str, query: dict[str, str]) -> bytes:
+    scheme, _, bucket = access.url.partition("://")
+    provider, token = Provider(scheme, access.options), None
+    target = f"{quote(key)}?{urlencode(query, quote_via=quote)}"
+    if scheme == "gs":
+        token = await asyncio.to_thread(_google_token, access.url, provider, _GOOGLE_SCOPES[method])
+        url = f"{(provider.endpoint or _GOOGLE).rstrip('/')}/{bucket}{'/' if key else ''}{target}"
+    else:
+        url = await Bucket(access, trouble=Code.BAD_SOURCE).signed_url(method, target)
+    headers = {"authorization": f"Bearer {token}"} if token else {}
+    web = Web(headers, method=method, ca_file=access.ca_file, proxy=provider.setting("proxy_url"))
+    try:
+        return (await web.document(access.url, url))[0]
     finally:
         await web.close()
-
-
-async def _signed_for_s3(method: _Method, target: str, access: OriginAccess, provider: Provider) -> str:
-    """obstore signs whatever URL it makes of a bucket's name, and adds a slash, which `x-id` takes up."""
-    from obstore import sign_async
-    from obstore.store import S3Store
-
-    options: Any = {key.lower().removeprefix("aws_"): value for key, value in access.options.items()}
-    options.pop("allow_http", None)
-    options["virtual_hosted_style_request"] = False
-    if public := provider.flag("skip_signature"):
-        options |= {"access_key_id": "unused", "secret_access_key": "unused"}
-    store = S3Store(f"{target}&x-id=", **Provider("s3", options).arguments())
-    url = await sign_async(store, method, "", timedelta(hours=1))
-    return url.partition("&X-Amz-")[0] if public else url
 
 
 def _google_token(url: str, provider: Provider, scope: str) -> str | None:

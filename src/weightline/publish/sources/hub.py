@@ -37,9 +37,6 @@ class _Entry(msgspec.Struct):
 class Hub(Web):
     """An `hf://` source: one commit of a repository."""
 
-    most_bytes_a_request = 10**10
-    """The hub sends no reply of over 50 GB."""
-
     def __init__(self, url: str) -> None:
         """`hf://ORG/REPO`, with an optional `@REVISION` and then an optional `/FOLDER` or `/FILE`."""
         self._url = url

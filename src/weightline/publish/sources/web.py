@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-import sys
+import ssl
 import time
 from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing, suppress
@@ -15,6 +15,7 @@ import aiohttp
 from yarl import URL
 
 from weightline.common.chunks import Buffer
+from weightline.origin.proxies import is_local
 from weightline.publish.sources import streaming
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed, check_encoding
 from weightline.publish.sources.streaming import ATTEMPTS, BrokeOff, Streams
@@ -32,17 +33,30 @@ _ERROR_BYTES = 1024
 class Web(Source):
     """A source behind HTTP. It reads each file in one stream, and resumes that where it broke."""
 
-    most_bytes_a_request = sys.maxsize
+    most_bytes_a_request = 10**10
+    """CloudFront, and so the hub, sends no reply of over 50 GB."""
 
-    def __init__(self, headers: Mapping[str, str], as_stored: bool = False) -> None:
+    def __init__(
+        self,
+        headers: Mapping[str, str],
+        as_stored: bool = False,
+        *,
+        method: str = "GET",
+        ca_file: str | None = None,
+        proxy: str | None = None,
+    ) -> None:
         """With `as_stored`, bytes that come with a Content-Encoding are taken as they come."""
         self._headers = {**headers, "accept-encoding": "identity"}
         self.authorization = self._headers.pop("authorization", None)
         self._as_stored = as_stored
+        self._method = method
         self._streams = Streams()
+        if tls := ca_file is not None and ssl.create_default_context():
+            tls.load_verify_locations(ca_file)
         self._session = aiohttp.ClientSession(
             timeout=aiohttp.ClientTimeout(sock_connect=_CONNECT_S),
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=aiohttp.TCPConnector(limit=0, ssl=tls or True),
+            proxy=proxy,
             auto_decompress=False,
             requote_redirect_url=False,
             trust_env=True,
@@ -98,7 +112,7 @@ class Web(Source):
         stop = min(end, at + self.most_bytes_a_request)
         async with await self.request(file.path, self.url_of(file), f"bytes={at}-{stop - 1}") as reply:
             self.check_encoding(file.path, reply)
-            self.check_reply(file, reply, resumed=at > start)
+            self.check_reply(file, reply, resumed=(at - start) % self.most_bytes_a_request > 0)
             # A server may ignore the range and send the whole file.
             position, size = extent_of(reply)
             if position > at or size not in (None, file.bytes):
@@ -132,7 +146,9 @@ class Web(Source):
             await streaming.pause(failures)
         raise bad_file(name, "cannot be fetched: the reply keeps breaking off, or is far too slow")
 
-    async def request(self, name: str, url: str, span: str | None) -> aiohttp.ClientResponse:
+    async def request(
+        self, name: str, url: str, span: str | None, also: tuple[int, ...] = ()
+    ) -> aiohttp.ClientResponse:
         """A reply with data, never an error page. Messages leave the URL out, as it may be signed."""
         timeouts, logged_in = 0, False
         for failures in range(1, ATTEMPTS + 1):
@@ -154,7 +170,9 @@ class Web(Source):
             except (aiohttp.ClientError, ValueError) as error:
                 raise bad_file(name, f"cannot be fetched ({type(error).__name__}); check the URL") from None
             else:
-                if reply.status in (200, 206):
+                if reply.status in (200, 206, *also) or (
+                    self._method == "DELETE" and reply.status in (204, 404)
+                ):
                     return reply
                 body = ""
                 async with reply:
@@ -177,9 +195,12 @@ class Web(Source):
             # Among the other headers it would clash with an entry in ~/.netrc. No other host gets it.
             if self.authorization and request.url.origin() == URL(url).origin():
                 request.headers["authorization"] = self.authorization
+            if is_local(request.url.host or ""):
+                request.update_proxy(None, None, None)
             return await send(request)
 
-        return await self._session.get(
+        return await self._session.request(
+            self._method,
             URL(url.replace(" ", "%20"), encoded=url.isascii()),
             headers={**self._headers, "range": span} if span else self._headers,
             middlewares=(authorise,),
@@ -203,7 +224,12 @@ class OneUrl(Web):
         typed = _last_segment(self._url)
         called = typed or self._url.partition("?")[0].rpartition("@")[2]
         # Not HEAD: a signed URL is good for one method only.
-        async with await self.request(called, self._url, None) as reply:
+        reply = await self.request(called, self._url, f"bytes=0-{self.most_bytes_a_request - 1}", also=(416,))
+        if reply.status == 416 or extent_of(reply)[1] is None:
+            # An empty file has no range, and a reply with a range need not state the file's size.
+            reply.close()
+            reply = await self.request(called, self._url, None)
+        async with reply:
             name = typed if typed == self._saved_as else _name_of(reply, typed)
             if not name:
                 raise bad_file(called, "names no file, and HTTP has no listings")
