@@ -60,13 +60,15 @@ def test_damage_that_moves_no_time_stamp_is_found_however_soon_the_launch_follow
     assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.DISK_ERROR, [])
 
 
-@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("restart", [None, "before it is ready", "once it is ready"])
 def test_a_server_on_sound_pages_over_a_rotten_disk_is_never_offered(restart):
     scene = Scene(memory_bytes=1000 * MB)
     scene.cache(MODEL)
     scene.agent.rot_beneath("b")
     start = placed(scene)
     launch(scene, start)
+    if restart == "once it is ready":
+        scene.settle(scene.agent.server_chores)
     if restart:
         scene.crash()
     scene.settle(scene.agent.server_chores)

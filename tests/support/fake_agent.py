@@ -44,6 +44,7 @@ class Server:
     start: Start
     files: dict[str, File]
     """Its copies' files as they were at launch."""
+    unconfirmed: bool = False
     ready: bool = False
     stopping: bool = False
 
@@ -117,7 +118,9 @@ class FakeAgent:
         self.tell(events.RuntimesLoaded(LOADINGS, self_checking=frozenset({None})))
         self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted(), self.deleted_under_mounts))
         alive = self.servers.values()
-        adopted = tuple(events.Adoption(s.start, None, READY_TIMEOUT_S, has_served=s.ready) for s in alive)
+        adopted = tuple(
+            events.Adoption(s.start, None, READY_TIMEOUT_S, unconfirmed=s.unconfirmed) for s in alive
+        )
         self.tell(events.Booted(adopted, pins=tuple(self.pins.values())))
         for start_id in [start_id for start_id, server in self.servers.items() if server.ready]:
             self.tell(events.ServerReady(start_id))
@@ -151,6 +154,9 @@ class FakeAgent:
                 case actions.Launch():
                     self.pins.pop(action.start.name, None)
                     launched.append(self._launch(action.start))
+                    self.servers[action.start.name].unconfirmed = action.unconfirmed
+                case actions.ReleaseReads():
+                    self.servers[action.start_id].unconfirmed = False
                 case actions.StopServer():
                     self.servers[action.start_id].stopping = True
                 case actions.AnswerVerify():

@@ -207,7 +207,9 @@ class Agent:
                 self._servers.discard(action.start_id)
             case actions.Launch(start=start):
                 copy = self._state.store.usage.copies[start.spec.version]
-                self._servers.launch(start, copy.manifest, copy.staged)
+                self._servers.launch(start, copy.manifest, copy.staged, action.unconfirmed)
+            case actions.ReleaseReads():
+                self._servers.release_reads(action.start_id)
             case actions.StopServer():
                 self._servers.stop(action.start_id, action.reason)
             case actions.ClaimStart():
@@ -304,7 +306,9 @@ class Agent:
         runtimes = self._watcher.runtimes
         names = {None: self._config.default_runtime or ""} | {name: name for name in runtimes}
         loadings = {key: runtimes[name].loading for key, name in names.items() if name in runtimes}
-        self._emit(events.RuntimesLoaded(loadings, frozenset(key for key in names if names[key] == CHECKSUM)))
+        self_checking = frozenset(key for key in names if names[key] == CHECKSUM)
+        cache_only = frozenset(key for key in loadings if runtimes[names[key]].direct_io is False)
+        self._emit(events.RuntimesLoaded(loadings, self_checking, cache_only))
 
     def _samples(self) -> list[metrics.Sample]:
         return list(metrics.samples(self._state, self._transfers.fetched_bytes, self._link.welcomed))

@@ -53,7 +53,9 @@ class Notes(SimpleNamespace):
     ready: bool = False
     """The server has printed its `ready_text`, or has begun to run if it has none."""
     has_served: bool = False
-    """An agent has found the server ready. Agents write only this note and the next two."""
+    """An agent has found the server ready. Agents write only this note and the next three."""
+    unconfirmed: bool | None = None
+    """The disk beneath its copies has yet to be read. An agent of 0.6.0 did not say."""
     unhealthy: bool = False
     """Its latest health check failed."""
     stop_reason: bytes | None = None

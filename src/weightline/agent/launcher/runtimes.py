@@ -83,7 +83,8 @@ class Runtime(Config, kw_only=True):
     scratch_bytes: Size = 8 * 1024**3
     hide: tuple[FilePath, ...] = ()
     daemon: Daemon | None = None
-    direct_io: bool = False
+    direct_io: bool | None = None
+    """Whether its servers read past the page cache. Without it, they may."""
 
     def __post_init__(self) -> None:
         if isinstance(self.command, str):
@@ -198,7 +199,7 @@ class _RuntimesFile(Config, kw_only=True):
 
 BUILT_IN = {
     CHECKSUM: Runtime(command=(CHECKSUM,), ready=Readiness(stdout="ready")),
-    PIN_ONLY: Runtime(command=(PIN_ONLY,)),
+    PIN_ONLY: Runtime(command=(PIN_ONLY,), direct_io=False),
 }
 
 

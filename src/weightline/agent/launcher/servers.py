@@ -114,7 +114,9 @@ class Servers:
         for supervisor, (keeper, launched, held) in zip(supervisors, found, strict=True):
             log.info("adopted the server of %s", launched.start.name)
             self._supervise(supervisor, keeper, launched, held)
-            facts = *self._facts(launched), supervisor.trouble, keeper.notes.has_served
+            notes = keeper.notes
+            unconfirmed = not notes.has_served if notes.unconfirmed is None else notes.unconfirmed
+            facts = *self._facts(launched), supervisor.trouble, unconfirmed
             adopted.append(events.Adoption(launched.start, *facts))
         trouble = daemon_not_stopped("its keeper has gone")
         adopted += [events.Adoption(each.start, None, inf, trouble=trouble) for each in self._orphans]
@@ -147,7 +149,7 @@ class Servers:
         if keeper := self._take_spare(start_id):
             self._dismiss(keeper)
 
-    def launch(self, start: Start, manifest: Manifest, is_staged: bool) -> None:
+    def launch(self, start: Start, manifest: Manifest, is_staged: bool, unconfirmed: bool = False) -> None:
         """Launches a prepared start at once, since its copies have only just been checked.
 
         `is_staged` says that the main version's write-back has not ended.
@@ -160,7 +162,12 @@ class Servers:
                 self._tasks.create_task(self.logs.retire(start.name))
             self._emit(events.ServerExited(start.name, _cannot_launch(error)))
         else:
+            self._supervisors[start.name].note_unconfirmed(unconfirmed)
             self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
+
+    def release_reads(self, start_id: str) -> None:
+        if supervisor := self._supervisors.get(start_id):
+            supervisor.note_unconfirmed(False)
 
     def stop(self, start_id: str, reason: Reason | None = None) -> None:
         if supervisor := self._supervisors.get(start_id):

@@ -83,6 +83,9 @@ class Supervisor:
                     failure = await self._check()
             self._trouble = failure and _unhealthy(failure)
 
+    def note_unconfirmed(self, unconfirmed: bool) -> None:
+        self._keeper.tell_next_agent(unconfirmed=unconfirmed)
+
     def stop(self, reason: Reason | None = None) -> None:
         """A `reason` fails the start, even if this agent does not live to say so."""
         if reason:

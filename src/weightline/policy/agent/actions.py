@@ -167,6 +167,12 @@ class Unmap(Data):
     """Also drop their pages from the page cache."""
 
 
+class UnlockPages(Data):
+    """Follows every Inspect that has `locks`, and outlasts Unmap. It comes before the files are deleted."""
+
+    job: int
+
+
 class CallOffConfirmation(Data):
     """Has a ConfirmElsewhere answered at once."""
 
@@ -183,7 +189,7 @@ class ConfirmElsewhere(Data):
     manifest: Manifest | None
 
 
-StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap
+StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap | UnlockPages
 
 
 class SteerFetch(Data):
@@ -208,6 +214,10 @@ class Inspect(Data):
     """Do not trust the page cache."""
     gently: bool = False
     """Nobody waits for it: leave the disk and the cores to others."""
+    disk_age_s: float | None = None
+    """The answer names the files that came from the disk since so long ago. `from_disk` reads the rest."""
+    locks: tuple[str, ...] = ()
+    """Those of `mappings` whose pages are to be locked in memory until UnlockPages."""
 
 
 class CancelInspection(Data):
@@ -249,6 +259,14 @@ class Launch(Data):
     """
 
     start: Start
+    unconfirmed: bool = False
+    """The disk beneath its copies has yet to be read. Its direct reads should be held until ReleaseReads."""
+
+
+class ReleaseReads(Data):
+    """The disk beneath an unconfirmed launch has been found right. A later agent must learn that too."""
+
+    start_id: str
 
 
 class StopServer(Data):
@@ -313,6 +331,7 @@ Action = (
     | PrepareLaunch
     | DiscardServer
     | Launch
+    | ReleaseReads
     | StopServer
     | PodAction
     | AnswerVerify

@@ -42,6 +42,8 @@ class RuntimesLoaded(Data):
     """By the runtime's name. None stands for the default."""
     self_checking: frozenset[str | None] = frozenset()
     """The runtimes whose servers hash every byte that they read."""
+    cache_only: frozenset[str | None] = frozenset()
+    """The runtimes that say that their servers never read past the page cache."""
 
 
 class CachesFound(Data):
@@ -58,7 +60,8 @@ class Adoption(Data):
     runtime_digest: str | None = None
     cache_dir: str | None = None
     trouble: Reason | None = None
-    has_served: bool = True
+    unconfirmed: bool = False
+    """It was launched so, and no ReleaseReads has followed."""
 
 
 class Booted(Data):
@@ -107,6 +110,10 @@ class Tick(Data):
     """What disk work is waiting for, if the system is short of something such as descriptors."""
     wire_bytes: int = 0
     """What `fetched_bytes` took on the link."""
+    disk_is_idle: bool = False
+    """Disk work has lately been seen to wait for the agent's own processor time, and not for the disk."""
+    memory_is_short: bool = False
+    """The machine needs the pages that are locked."""
 
 
 class DiskScanned(Data):
@@ -169,6 +176,10 @@ class Inspected(Data):
     """The files that were to be kept in memory, if the kernel or the file system does not allow it."""
     shadowed: tuple[str, ...] = ()
     """The files that were to be read from the disk, and of which only the cached pages could be."""
+    on_disk: tuple[str, ...] = ()
+    """The sound files of which every block came from the disk within `disk_age_s`."""
+    locked: tuple[str, ...] = ()
+    """The sound files of which every page is now locked."""
 
 
 class MemoryLost(Data):
@@ -177,6 +188,12 @@ class MemoryLost(Data):
     numbers: tuple[int, ...]
     holed: tuple[int, ...] = ()
     """These have lost only a few pages, as when the kernel compacts its memory."""
+
+
+class LocksLost(Data):
+    """The pages that these inspections locked are no longer safe, as when the mapper has died."""
+
+    jobs: tuple[int, ...]
 
 
 class InspectionFailed(Data):
@@ -251,6 +268,14 @@ class ServerLaunched(Data):
     ready_timeout_s: float
     runtime_digest: str | None = None
     cache_dir: str | None = None
+    holds_reads: bool = False
+    """It cannot read past the page cache before ReleaseReads."""
+
+
+class ReadsWaiting(Data):
+    """A server stands still until ReleaseReads."""
+
+    start_id: str
 
 
 class ServerReady(Data):
@@ -382,6 +407,7 @@ Event = (
     | Inspected
     | InspectionFailed
     | MemoryLost
+    | LocksLost
     | RuntimesLoaded
     | CachesFound
     | CapChanged
@@ -393,6 +419,7 @@ Event = (
     | VouchAsked
     | LaunchPrepared
     | ServerLaunched
+    | ReadsWaiting
     | ServerReady
     | ServerChecked
     | ServerTrouble

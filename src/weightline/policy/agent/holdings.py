@@ -17,6 +17,7 @@ from weightline.policy.agent.actions import (
     PrepareLaunch,
     PrepareServer,
     RecordPin,
+    ReleaseReads,
     StopServer,
 )
 from weightline.policy.agent.events import Booted, LaunchPrepared, ServerExited, ServerLaunched, ServerTrouble
@@ -75,7 +76,7 @@ class Holdings:
         self._ended_before, self._pins_before = booted.ended, booted.pins
         for server in booted.adopted:
             hold = Hold(server.start, Phase.STARTING, launched=True, trouble=server.trouble)
-            hold.unconfirmed = [] if server.has_served else list(hold.pin.versions)
+            hold.unconfirmed = list(hold.pin.versions) if server.unconfirmed else []
             self.holds[server.start.name] = hold
             facts = server.endpoint, server.ready_timeout_s, server.runtime_digest, server.cache_dir
             self.launched(ServerLaunched(server.start.name, *facts), now)
@@ -144,9 +145,13 @@ class Holdings:
         if it bypasses the cache. A Pod is not ours to offer, so it can only be evicted afterwards.
         """
         for hold in self.holds.values():
-            if self.checks_itself(hold) or hold.phase not in _SERVING:
+            if hold.phase not in _SERVING:
                 hold.unconfirmed = []
-            hold.unconfirmed = [v for v in hold.unconfirmed if not is_confirmed(v, hold.began_at)]
+            elif hold.unconfirmed:
+                stale = [v for v in hold.unconfirmed if not is_confirmed(v, hold.began_at)]
+                hold.unconfirmed = [] if self.checks_itself(hold) else stale
+                if not (hold.unconfirmed or hold.start.owner):
+                    self._actions_due.add(ReleaseReads(hold.start.name))
             if hold.ready_at <= now and hold.phase is Phase.STARTING:
                 if not hold.unconfirmed:
                     hold.phase, hold.reason = Phase.READY, None
@@ -181,7 +186,7 @@ class Holdings:
                 hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
                 hold.reason, hold.trouble, hold.deadline = None, None, inf
                 hold.private_bytes, hold.unconfirmed = private_bytes, list(versions)
-                self._actions_due.add(Launch(hold.start))
+                self._actions_due.add(Launch(hold.start, not self.checks_itself(hold)))
 
     def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:
         self.pods.container_checks.failed(by_version)

@@ -216,6 +216,8 @@ class AgentState:
             case events.MemoryLost():
                 self.verifier.lost(event.numbers, now)
                 self.verifier.holed(event.holed, now)
+            case events.LocksLost() | events.ReadsWaiting():
+                pass
             case events.RuntimesLoaded():
                 self._loadings, self.holdings.self_checking = event.loadings, event.self_checking
             case events.CachesFound():
