@@ -1,11 +1,11 @@
 """Facts about the host: what tells it from a clone with the same files and key, and its memory."""
 
 import os
-from collections.abc import Iterator
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
+from weightline.common import cgroups
 from weightline.records.machines import Hardware
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -90,27 +90,11 @@ def _read(file: Path) -> bytes:
 
 def default_memory_bytes() -> int:
     """Half of the machine's memory, or of the limit on the agent's cgroup, which pays for the page cache."""
-    limits = (limit for limit, _ in _memory_cgroups())
+    limits = (limit.bytes for limit in cgroups.memory_limits())
     return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *limits]) // 2
 
 
 def available_memory_bytes() -> int:
     """What the agent's servers could still take, if the page cache gave way."""
-    free = [int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0]) * 1024]
-    for limit, group in _memory_cgroups():
-        counts = dict(line.split() for line in _read(group / "memory.stat").splitlines())
-        names = (b"anon", b"shmem") if b"anon" in counts else (b"total_rss", b"total_shmem")
-        free.append(limit - sum(int(counts.get(name, 0)) for name in names))
-    return min(free)
-
-
-def _memory_cgroups() -> Iterator[tuple[int, Path]]:
-    """The limit and the folder of each cgroup that bounds the agent's memory."""
-    for line in Path("/proc/self/cgroup").read_text().splitlines():
-        _, controllers, group = line.split(":", 2)
-        if controllers in ("", "memory"):
-            name = "memory.limit_in_bytes" if controllers else "memory.max"
-            for each in (Path(group), *Path(group).parents):
-                folder = Path(f"/sys/fs/cgroup/{controllers}{each}")
-                if (limit := _read(folder / name)).isdigit():
-                    yield int(limit), folder
+    free = int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0]) * 1024
+    return min([free, *(limit.bytes - limit.held_bytes for limit in cgroups.memory_limits())])

@@ -4,10 +4,13 @@ import os
 import threading
 import time
 
+from weightline.common.cgroups import cpu_quota
 from weightline.common.rate_limiter import RateLimiter
 
 LEAST_CORES = 4
 SHARE_OF_MACHINE = 0.25
+SHARE_OF_QUOTA = 0.8
+"""A cgroup that has used up its quota is stopped whole, with the thread that sends heartbeats."""
 
 
 class _Account(threading.local):
@@ -21,7 +24,8 @@ class CoreBudget:
     """
 
     def __init__(self, cores: float | None) -> None:
-        self.cores = cores or max(LEAST_CORES, (os.cpu_count() or 1) * SHARE_OF_MACHINE)
+        wanted = cores or max(LEAST_CORES, (os.cpu_count() or 1) * SHARE_OF_MACHINE)
+        self.cores = min(wanted, SHARE_OF_QUOTA * cpu_quota())
         self._nanoseconds = RateLimiter(self.cores * 1e9)
         self._thread = _Account()
 

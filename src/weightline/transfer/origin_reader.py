@@ -15,6 +15,7 @@ import uvloop
 from obstore.store import MemoryStore
 
 from weightline.common import threads
+from weightline.common.cgroups import usable_cores
 from weightline.origin.bucket import IDLE_S
 from weightline.origin.examiner import Examiner
 from weightline.origin.hedging import Hedger
@@ -47,7 +48,7 @@ def client_threads() -> int:
     """How many threads the origin's client has to receive and decrypt: one for every eight cores, and at
     least two.
     """
-    return max(min((os.cpu_count() or 1) // 8, len(os.sched_getaffinity(0))), 2)
+    return max(min((os.cpu_count() or 1) // 8, usable_cores()), 2)
 
 
 def start_origin_client() -> None:

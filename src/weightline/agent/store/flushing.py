@@ -4,7 +4,7 @@ import errno
 import os
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from functools import partial
 from weakref import WeakValueDictionary
 
@@ -102,7 +102,7 @@ class Flush:
                     opening = partial(os.open, self._disk.path(path), os.O_RDONLY | os.O_NOFOLLOW)
                     descriptor = self._disk.delays.patiently(opening, lambda: self.cancelled)
                     try:
-                        with self._disk.delays.timing() if size <= STEP_BYTES else ExitStack():
+                        with self._disk.delays.timing(is_small=size <= STEP_BYTES):
                             work(descriptor, size)
                     finally:
                         os.close(descriptor)

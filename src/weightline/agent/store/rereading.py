@@ -19,6 +19,7 @@ from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.hasher import Span, hash_span, new_buffer
 from weightline.agent.store.residency import BLOCK_BYTES, LOOK_BYTES, BlockHashes, MappedFile
+from weightline.common.cgroups import usable_cores
 from weightline.common.chunks import digest_of
 from weightline.common.light_python import light_python
 from weightline.common.rate_limiter import RateLimiter
@@ -31,7 +32,7 @@ from weightline.records.manifests import FileEntry
 
 _MIB = 1024 * 1024
 THREADS = 4
-WORKERS = min(16, len(os.sched_getaffinity(0)))
+WORKERS = min(16, usable_cores())
 BYTES_PER_WORKER = 128 * _MIB
 """Each hashing process gets at least this much, so that it is worth its start-up."""
 SPAN_BYTES = (4 * _MIB, 64 * _MIB)

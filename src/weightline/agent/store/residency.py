@@ -29,6 +29,7 @@ from itertools import count
 from typing import IO, Any, NamedTuple, cast
 
 from weightline.agent.store.leases import Lease
+from weightline.common.cgroups import usable_cores
 from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES
 from weightline.common.light_python import light_python
 from weightline.common.threads import try_to_start
@@ -46,7 +47,7 @@ LOST_SHARE = 0.1
 LOOK_BYTES = 512 * 1024 * 1024
 LOOKS_AT_ONCE = 4
 """The search for holes takes up to 4 ms a GB, so a large file is searched in parts."""
-POPULATE_BYTES, POPULATING_THREADS = 32 * 1024 * 1024, min(16, len(os.sched_getaffinity(0)))
+POPULATE_BYTES, POPULATING_THREADS = 32 * 1024 * 1024, min(16, usable_cores())
 """Mapping small pages takes over 10 ms a GB, and a cold start waits for it."""
 _MAPPER = light_python("weightline.agent.store.mapper")
 

@@ -54,6 +54,7 @@ class Storage:
         self._emit = emit
         self._limiter = RateLimiter(config.disk_bytes_per_s)
         self._queue: asyncio.Queue[actions.StoreAction] = asyncio.Queue()
+        self._disk_delay_s = 0.0
         self._skipping = False
         self._surveyed = False
         """Whether the last survey that was ordered has succeeded, and still holds."""
@@ -64,14 +65,19 @@ class Storage:
         self._residency = Residency()
 
     def tick(self) -> events.Tick:
+        self._disk_delay_s = self._disk.delays.look()
+        return self._progress()
+
+    def _progress(self) -> events.Tick:
         counting: dict[int, Pass | Flush] = {**self._inspections, **self._flushes}
         return events.Tick(
             {job: filling.work() for job, filling in self._fillings.items() if job in self._running},
             {job: each.done_bytes for job, each in counting.items()},
             self._transfers.fetched_bytes,
-            self._disk.delays.take_longest_s(),
+            self._disk_delay_s,
             self._disk.delays.shortage,
             self._transfers.context.inbound.wire_bytes,
+            self._disk.delays.disk_is_idle,
         )
 
     def enqueue(self, action: actions.StoreAction) -> None:
@@ -154,9 +160,7 @@ class Storage:
             case _ if self._skipping:
                 pass
             case actions.DiskJob():
-                outcome = await self._outcome(
-                    action.job, action.folder, in_thread("disk", disk.perform, action)
-                )
+                outcome = await self._outcome(action.job, action.folder, in_thread("disk", self._do, action))
                 if isinstance(outcome, events.Failed):
                     self._skipping = action.frees
                     await self.check_directory()
@@ -170,12 +174,16 @@ class Storage:
                     paths = [disk.path(path) for path in source.paths]
                     self._transfers.offer(source.file, paths, partial(self._chunk_list, source.file, paths))
 
+    def _do(self, job: actions.DiskJob) -> events.DiskDone:
+        with self._disk.delays.timing(is_small=False):
+            return self._disk.perform(job)
+
     def _begin(
         self, order: actions.BeginFetch | actions.BeginFlush, work: Callable[[], Awaitable[events.Event]]
     ) -> None:
         async def run() -> None:
             outcome = await self._outcome(order.job, order.folder, work())
-            self._emit(self.tick())
+            self._emit(self._progress())
             self._emit(outcome)
 
         self._running[order.job] = self._tasks.create_task(run())

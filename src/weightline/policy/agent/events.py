@@ -105,7 +105,7 @@ class Tick(Data):
     """By job: how far each inspection and each flush has come."""
     fetched_bytes: int = 0
     disk_delay_s: float = 0.0
-    """The longest that one small disk operation has taken since the last tick, finished or not."""
+    """The longest that one small disk operation which is under way has been seen to wait for the disk."""
     shortage: str | None = None
     """What disk work is waiting for, if the system is short of something such as descriptors."""
     wire_bytes: int = 0

@@ -26,13 +26,14 @@ class DiskHealth:
         self.now = -inf
         self._slow_at = -inf
         self._shortage: str | None = None
+        self._is_idle = False
 
     @property
     def slow(self) -> bool:
         return self.now < self._slow_at + STAY_SLOW_S
 
     def hear(self, tick: Tick, now: float) -> None:
-        self.now, self._shortage = now, tick.shortage
+        self.now, self._shortage, self._is_idle = now, tick.shortage, tick.disk_is_idle
         if tick.disk_delay_s >= SLOW_OPERATION_S:
             self._slow_at = now
 
@@ -42,4 +43,7 @@ class DiskHealth:
             return None
         if self._shortage:
             return Reason(Code.STALLED, f"its machine is waiting to {doing}: {self._shortage}", "shortage")
+        if self._is_idle:
+            message = f"its machine's agent is short of processor time, and has yet to {doing}"
+            return Reason(Code.STALLED, message, "busy_agent")
         return Reason(Code.STALLED, f"its machine's disk is slow to {doing}", "slow_disk")
