@@ -51,7 +51,7 @@ def memory_limits() -> Iterator[MemoryLimit]:
         ]
         if sizes := [int(limit) for limit in limits if limit.isdigit()]:
             held = ("anon", "shmem") if "anon" in counts else ("total_rss", "total_shmem")
-            locked = counts.get("total_unevictable") or counts.get("unevictable", 0)
+            locked = counts.get("total_unevictable", counts.get("unevictable", "0"))
             yield MemoryLimit(min(sizes), int(locked) + sum(int(counts.get(name, 0)) for name in held))
 
 
