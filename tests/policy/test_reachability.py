@@ -9,7 +9,7 @@ from weightline.records.plans import FetchDetail, StripeState, UnreachablePeer
 from weightline.records.reports import CopyWork, Phase, Report
 
 _SEQUENCE = count()
-WALLED = FetchDetail(unreachable=(UnreachablePeer("b", "10.0.0.2:7410", "connecting timed out"),))
+WALLED = FetchDetail(unreachable=(UnreachablePeer("b", "10.0.0.2:7410", "connecting timed out", 0),))
 
 
 def hear(
@@ -23,8 +23,8 @@ def hear(
 def telemetry() -> Telemetry:
     telemetry = Telemetry()
     telemetry.claim("c", ["a", "b"])
-    hear(telemetry, "a", 0)
-    hear(telemetry, "b", 0)
+    hear(telemetry, "a", -10)
+    hear(telemetry, "b", -10)
     hear(telemetry, "a", 1, WALLED)
     return telemetry
 
@@ -55,12 +55,32 @@ def test_a_machine_that_was_away_is_no_firewall(telemetry: Telemetry, machine: s
     assert telemetry.notices(60)
 
 
+@pytest.mark.parametrize("boots_at", [None, 8, 12])
+def test_a_restarted_controller_blames_no_machine_that_was_still_booting(boots_at: float | None) -> None:
+    telemetry = Telemetry()
+    hear(telemetry, "a", 0)
+    hear(telemetry, "a", 10, WALLED)
+    if boots_at:
+        hear(telemetry, "b", boots_at)
+    assert not telemetry.notices(30)
+
+
+def test_a_failure_from_before_a_boot_does_not_count_however_late_it_is_reported() -> None:
+    telemetry = Telemetry()
+    hear(telemetry, "a", 0)
+    hear(telemetry, "b", 10)
+    hear(telemetry, "a", 30, FetchDetail(unreachable=(UnreachablePeer("b", "h:1", "refused", 22),)))
+    assert not telemetry.notices(30)
+
+
 def test_a_whole_fleet_makes_one_short_notice(telemetry: Telemetry) -> None:
+    for n in range(999):
+        hear(telemetry, f"m{n}", -10)
     hear(
         telemetry,
         "a",
         2,
-        FetchDetail(unreachable=tuple(UnreachablePeer(f"m{n}", "h:1", "x") for n in range(999))),
+        FetchDetail(unreachable=tuple(UnreachablePeer(f"m{n}", "h:1", "x", 0) for n in range(999))),
     )
     [notice] = telemetry.notices(2)
     assert "and 995 more" in notice and len(notice) < 400

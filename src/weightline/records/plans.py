@@ -69,6 +69,8 @@ class UnreachablePeer(Data):
     name: str
     address: str
     problem: str
+    age_s: int | None = None
+    """How long ago it last tried. An agent of 0.6.0 does not say."""
 
 
 class FetchDetail(Data):

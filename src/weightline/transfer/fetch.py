@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import logging
+import math
 import random
 import threading
 import time
@@ -100,8 +101,11 @@ class Fetch:
         machines = [fetcher.machine for fetcher in self._fetchers]
         reading = filter(None, (machine.reading for machine in machines))
         sources = tuple(sorted({each.name if isinstance(each, Peer) else each for each in reading}))
-        problems = {peer: problem for each in machines for peer, problem in each.router.unreachable.items()}
-        unreachable = tuple(UnreachablePeer(peer.name, peer.address, text) for peer, text in problems.items())
+        failures = (item for each in machines for item in each.router.unreachable.items())
+        unreachable = tuple(
+            UnreachablePeer(peer.name, peer.address, problem, math.ceil(now - at))
+            for peer, (at, problem) in dict(sorted(failures, key=lambda item: item[1])).items()
+        )
         bytes_per_s = sum(machine.meter.read(now).plain_bytes_per_s for machine in machines)
         return CopyWork(
             self._version,

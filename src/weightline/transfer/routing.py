@@ -34,6 +34,7 @@ SLOW_MEMORY_S = 60.0
 ORIGIN: Literal["origin"] = "origin"
 SourceId = Peer | Literal["origin"]
 Choice = SourceId | None
+_MUTE = "it takes connections, but no data comes through"
 
 
 class Fault(Enum):
@@ -82,8 +83,8 @@ class Router:
         self.origin_failures = 0
         self.has_judged = False
         """Whether it has ever found a source too slow."""
-        self.unreachable: dict[Peer, str] = {}
-        """The peers that could not be reached, with what went wrong.
+        self.unreachable: dict[Peer, tuple[float, str]] = {}
+        """The peers that could not be reached, with when it last tried and what went wrong.
 
         It is replaced and never changed, since other threads read it.
         """
@@ -171,7 +172,7 @@ class Router:
         if self._empty_tries >= BLIND_TRIES:
             self._shun_until = now + min(SHUN_S * 2 ** min(self._empty_tries - 1, 8), MAX_BACK_OFF_S)
             self._history[peer].mute = True
-            self.unreachable = self.unreachable | {peer: "it takes connections, but no data comes through"}
+            self.unreachable = self.unreachable | {peer: (now, _MUTE)}
 
     def is_slow(self, source: SourceId) -> bool:
         return source in self._slow
@@ -221,7 +222,7 @@ class Router:
             history.silent = True
             self._silences.append(now)
         if fault in _CONNECTION_FAULTS:
-            self._not_reached(peer, fault, problem)
+            self._not_reached(peer, fault, problem, now)
             self._failed_tries += 1
             if self._failed_tries == BLIND_TRIES:
                 self._probing_until = now + PROBE_GRACE_S
@@ -238,7 +239,7 @@ class Router:
             self._reached(peer)
         else:
             history.retry_at = now + min(1.0 + history.faults, MAX_PROBE_PAUSE_S)
-            self._not_reached(peer, fault, problem)
+            self._not_reached(peer, fault, problem, now)
 
     def found_slow(self, source: SourceId, bytes_per_s: float, since: float, now: float) -> None:
         """Records that a source is too slow.
@@ -272,9 +273,9 @@ class Router:
         if peer in self.unreachable and not self._history[peer].mute:
             self.unreachable = {each: problem for each, problem in self.unreachable.items() if each != peer}
 
-    def _not_reached(self, peer: Peer, fault: Fault, problem: str) -> None:
+    def _not_reached(self, peer: Peer, fault: Fault, problem: str, now: float) -> None:
         history = self._history[peer]
         # A single silence may only mean that the peer is busy.
         if fault is Fault.UNREACHABLE or (fault is Fault.SILENT and history.answers is False):
-            self.unreachable = self.unreachable | {peer: problem}
+            self.unreachable = self.unreachable | {peer: (now, problem)}
         history.answers = False

@@ -9,15 +9,14 @@ from weightline.records.reports import Report
 MEMORY_S = 600.0
 """How long a notice is shown. It outlasts its burst, which may be over before anybody looks."""
 RETURN_S = 5.0
-"""A failure that is first reported this soon after either machine was away is explained by that."""
+"""A failure this soon after either machine came to be heard may be from its boot."""
 MAX_NAMED = 5
 
 
 @dataclass(slots=True)
 class _Failure:
     peer: UnreachablePeer
-    first_at: float
-    last_at: float
+    at: float
 
 
 class Reachability:
@@ -26,33 +25,32 @@ class Reachability:
     def __init__(self) -> None:
         self._failures: dict[str, dict[str, _Failure]] = {}
         """By the machine that could not be reached, and then by the one that tried."""
-        self._away_at: dict[str, float] = {}
-        """When each was last away: infinity until it reports again."""
+        self._heard_since: dict[str, float] = {}
+        """Since when each has been known to run without a break. Before that it may have been away."""
         self._sweep_at = 0.0
 
     def hear(self, report: Report, now: float) -> None:
-        if self._away_at.get(report.machine) == math.inf:
-            self._away_at[report.machine] = now
+        self._heard_since.setdefault(report.machine, now)
         for detail in filter(None, (work.detail for work in report.work)):
             if self._failures:
                 for stripe in detail.stripes:
                     if stripe.bytes_per_s and stripe.source in self._failures:
                         self._failures[stripe.source].pop(report.machine, None)
             for peer in detail.unreachable:
-                failures = self._failures.setdefault(peer.name, {})
-                known = failures.get(report.machine)
-                first_at = known.first_at if known and now < known.last_at + RETURN_S else now
-                failures[report.machine] = _Failure(peer, first_at, now)
+                if peer.age_s is not None:
+                    self._failures.setdefault(peer.name, {})[report.machine] = _Failure(
+                        peer, now - peer.age_s
+                    )
         if now >= self._sweep_at:
             self._sweep(now)
 
     def went_away(self, machine: str) -> None:
         """The machine has restarted or fallen silent."""
-        self._away_at[machine] = math.inf
+        self._heard_since.pop(machine, None)
 
     def forget(self, machine: str) -> None:
         self._failures.pop(machine, None)
-        self._away_at.pop(machine, None)
+        self.went_away(machine)
 
     def notices(self, now: float) -> list[str]:
         found = []
@@ -69,15 +67,13 @@ class Reachability:
         ]
 
     def _stands(self, failure: _Failure, reporter: str, now: float) -> bool:
-        away_at = max(self._away_at.get(each, -math.inf) for each in (reporter, failure.peer.name))
-        return failure.first_at > away_at + RETURN_S and now < failure.last_at + MEMORY_S
+        since = max(self._heard_since.get(each, math.inf) for each in (reporter, failure.peer.name))
+        return failure.at > since + RETURN_S and now < failure.at + MEMORY_S
 
     def _sweep(self, now: float) -> None:
         self._sweep_at = now + MEMORY_S / 10
         recent = (
-            (name, {by: each for by, each in failures.items() if now < each.last_at + MEMORY_S})
+            (name, {by: each for by, each in failures.items() if now < each.at + MEMORY_S})
             for name, failures in self._failures.items()
         )
         self._failures = {name: failures for name, failures in recent if failures}
-        involved = {*self._failures, *(by for failures in self._failures.values() for by in failures)}
-        self._away_at = {m: at for m, at in self._away_at.items() if m in involved or now < at + RETURN_S}
