@@ -5,8 +5,10 @@ from queue import SimpleQueue
 import msgspec
 import pytest
 
+from tests.support.clusters import eventually
 from weightline.client import Code, State, Tracker, WeightlineError
 from weightline.client import tracker as tracker_module
+from weightline.records.reasons import Reason
 from weightline.records.views import StartView
 
 PATIENCE_S = 60
@@ -55,6 +57,38 @@ def test_late_news_never_takes_a_start_back():
             stream.script.put(start)
         tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S)
     assert seen == [view(State.QUEUED, 2), view(State.PLACED, 3), view(State.RUNNING, 3)]
+
+
+def test_a_servers_trouble_and_its_end_are_both_told():
+    well = view(State.RUNNING)
+    silent = msgspec.structs.replace(well, reason=Reason(Code.MACHINE_SILENT, "m0 has stopped answering"))
+    moved = msgspec.structs.replace(well, endpoint="elsewhere:1")
+    stream, seen, present = Stream(), SimpleQueue(), silent
+    with Tracker(lambda: stream, lambda ids: [present for _ in ids], seen.put) as tracker:
+        tracker.follow([well])
+        assert [seen.get(timeout=PATIENCE_S) for _ in range(2)] == [well, silent]
+        for present in (well, moved, silent):
+            stream.script.put(present)
+            assert seen.get(timeout=PATIENCE_S) == present
+
+
+def test_a_slow_lookup_does_not_hide_a_servers_trouble():
+    well = view(State.RUNNING)
+    silent = msgspec.structs.replace(well, reason=Reason(Code.MACHINE_SILENT, "m0 has stopped answering"))
+    other = msgspec.structs.replace(view(State.QUEUED), id="t")
+    stream, seen = Stream(), []
+
+    def lookup(ids):
+        if "s" not in ids:
+            return []
+        was = tracker.latest("s")
+        stream.script.put(silent)
+        eventually(lambda: silent in seen)
+        return [was, *[msgspec.structs.replace(other, state=State.RUNNING)] * ("t" in ids)]
+
+    with Tracker(lambda: stream, lookup, seen.append) as tracker:
+        tracker.wait([well, other], timeout_s=PATIENCE_S)
+    assert [start for start in seen if start.id == "s"] == [well, silent]
 
 
 def test_a_gap_in_the_events_is_made_up_by_a_lookup():

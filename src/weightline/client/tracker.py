@@ -24,15 +24,22 @@ PATIENCE_S = 60.0
 _ORDER = {state: index for index, state in enumerate(State)}
 
 
-def _is_later(new: StartView, old: StartView) -> bool:
-    return (_ORDER[new.state], new.attempt) > (_ORDER[old.state], old.attempt)
+def _stage(start: StartView) -> tuple[int, int]:
+    return _ORDER[start.state], start.attempt
+
+
+def _health(start: StartView) -> tuple[object, ...]:
+    """What can change in a server that stays in its state. Before it runs, a reason is no event."""
+    if start.state not in (State.RUNNING, State.STOPPING):
+        return ()
+    return start.endpoint, start.reason and (start.reason.code, start.reason.cause)
 
 
 class Tracker:
     """Safe to share between threads. It outlasts any outage, and looks up whatever it may have missed.
 
-    `on_change` is called for each followed start's first form and each later state or attempt, never
-    for an earlier one, one call at a time. It must be quick.
+    `on_change` is called for each followed start's first form, each later state or attempt, and each
+    change in a server's reason or endpoint, one call at a time. It must be quick.
     """
 
     def __init__(
@@ -51,6 +58,8 @@ class Tracker:
         """These stay in `_followed` only while some call of `wait` needs them."""
         self._failure: BaseException | None = None
         self._vanished: set[str] = set()
+        self._overtaken: dict[str, bool] = {}
+        """For the ids in the lookup that is under way, whether the stream has told of them meanwhile."""
         self._outage: tuple[float, float, WeightlineError] | None = None
         """When it began, when the last try began, and how that failed."""
         self._closed = threading.Event()
@@ -155,12 +164,13 @@ class Tracker:
             self._on_change(start)
         self._changed.notify_all()
 
-    def _see(self, start: StartView) -> None:
-        with self._changed:
-            self._vanished.discard(start.id)
-            known = self._followed.get(start.id)
-            if known and _is_later(start, known):
-                self._accept(start)
+    def _see(self, start: StartView, may_be_stale: bool = False) -> None:
+        self._vanished.discard(start.id)
+        if (known := self._followed.get(start.id)) is None:
+            return
+        differs = _stage(start) == _stage(known) and _health(start) != _health(known)
+        if _stage(start) > _stage(known) or (differs and not may_be_stale):
+            self._accept(start)
 
     def _listen(self) -> None:
         tried_at = time.monotonic()
@@ -180,7 +190,10 @@ class Tracker:
                     [id for id, each in self._followed.items() if each.state not in ENDED_STATES]
                 )
             for start in stream:
-                self._see(start)
+                with self._changed:
+                    if start.id in self._overtaken:
+                        self._overtaken[start.id] = True
+                    self._see(start)
 
     def _check(self) -> None:
         while (ids := self._to_check.get()) is not None:
@@ -188,6 +201,8 @@ class Tracker:
                 ids += self._to_check.get() or []
             if self._closed.is_set():
                 return
+            with self._changed:
+                self._overtaken = dict.fromkeys(ids, False)
             try:
                 found = self._lookup(ids)
             except WeightlineError:
@@ -196,7 +211,8 @@ class Tracker:
             with self._changed:
                 self._vanished.update(ids)
                 for start in found:
-                    self._see(start)
+                    self._see(start, may_be_stale=self._overtaken[start.id])
+                self._overtaken = {}
                 self._changed.notify_all()
 
     def _guard(self, work: Callable[[], None]) -> None:
