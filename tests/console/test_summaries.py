@@ -63,6 +63,16 @@ def test_failures_stay_in_view_beside_later_bursts():
     assert bursts_of(crashed, made(1, 20, State.QUEUED)) == [(0, 1, 0), (0, 0, 1)]
 
 
+def test_the_failure_shown_is_the_one_that_happened_last():
+    failed = made(0, 10, State.FAILED, ended_at=130)
+    refused, later = made(1, 10, State.REFUSED, ended_at=10), made(2, 200, State.REFUSED, ended_at=200)
+    for starts, last in (([failed, refused], failed), ([failed, refused, later], later)):
+        index, bursts = api_over(starts).starts, Bursts()
+        for start in starts:
+            bursts.add(start.name, index.summary(start.name))
+        assert [burst.last_failure for burst in bursts.finish()] == [(last.ended_at, last.name)]
+
+
 async def test_an_old_server_that_is_lost_now_is_a_recent_failure():
     lost = made(0, NOW - 86_400, State.LOST, running_at=NOW - 86_390, ended_at=NOW - 1)
     refused = made(1, NOW - 60, State.REFUSED, ended_at=NOW - 60)

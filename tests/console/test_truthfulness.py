@@ -68,6 +68,10 @@ def test_a_burst_tells_what_is_so_now(cluster, page):
         try:
             *admitted, refused = client.start("burst:v1", 3)
             expect(burst.locator(".warning")).to_contain_text("cannot use")
+            eventually(lambda: client.get_start(admitted[0].id).reason)
+            for search in ("origin_unavailable", "code=origin_unavailable"):
+                found = client.call("GET", f"/v1/console/starts?search={search}", dict)["items"]
+                assert admitted[0].id in [start["id"] for start in found]
         finally:
             cluster.fault("restart", "origin")
         expect(burst).to_contain_text(refused.reason.message)

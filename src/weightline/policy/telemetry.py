@@ -186,7 +186,7 @@ class Telemetry:
         return holding_of(self.reports.get(start.machine or ""), start)
 
     def trouble(self, start: Start) -> Reason | None:
-        """What is wrong with a running or stopping start, for a catalog whose leader does not commit that."""
+        """What is wrong with a start's machine or server, before or without any commit of that."""
         silent = self.presence(start.machine or "") is Presence.SILENT
         return trouble_of(start, silent, self.holding(start)) or start.reason
 
@@ -235,9 +235,8 @@ class Telemetry:
             )
         if work is None:
             return Progress(Phase.WAITING, 0, total_bytes), reason
-        eta_s = (
-            round((work.total_bytes - work.done_bytes) / work.bytes_per_s, 1) if work.bytes_per_s else None
-        )
+        # The last rate of a machine that has gone quiet says nothing of when it will finish.
+        eta_s = None if silent or still_s > STALL_NOTICE_S else work.eta_s
         sources = work.detail.sources if work.detail else ()
         return Progress(work.phase, work.done_bytes, work.total_bytes, eta_s, sources), reason
 

@@ -59,6 +59,10 @@ class CopyWork(Data):
     proof_bytes: int = 0
     """It grows while the origin's files of a copy that has to make room are being read."""
 
+    @property
+    def eta_s(self) -> float | None:
+        return round((self.total_bytes - self.done_bytes) / self.bytes_per_s, 1) if self.bytes_per_s else None
+
 
 class Report(Data, tag="report"):
     machine: str

@@ -18,7 +18,8 @@ class Burst:
     ready: int = 0
     """Those that serve now."""
     doubted: int = 0
-    failed_at: float = 0.0
+    last_failure: tuple[float, str] = (0.0, "")
+    """Its time and its start."""
     waiting: list[str] = field(default_factory=list)
     failed: list[str] = field(default_factory=list)
 
@@ -39,7 +40,7 @@ class Bursts:
         burst.until = max(burst.until, math.inf if start.wait_s is None else start.created_at + start.wait_s)
         if start.failed_at:
             burst.failed.append(id)
-            burst.failed_at = max(burst.failed_at, start.failed_at)
+            burst.last_failure = max(burst.last_failure, (start.failed_at, id))
         elif start.state in (State.QUEUED, State.PLACED):
             burst.waiting.append(id)
         elif start.state is State.RUNNING:
@@ -55,7 +56,7 @@ class Bursts:
         for burst in bursts:
             if burst.failed and (total := self._failed.setdefault(burst.version, burst)) is not burst:
                 total.since = burst.since
-                total.failed_at = max(total.failed_at, burst.failed_at)
+                total.last_failure = max(total.last_failure, burst.last_failure)
                 total.ready += burst.ready
                 total.doubted += burst.doubted
                 total.failed += burst.failed

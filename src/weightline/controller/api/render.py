@@ -6,10 +6,11 @@ from collections.abc import Iterator
 
 from weightline.controller.core import Core
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
-from weightline.policy.telemetry import runs_outdated_runtime
+from weightline.policy.telemetry import Progress, runs_outdated_runtime
 from weightline.records import views
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty, Machine, copy_folder
+from weightline.records.reasons import Reason
 from weightline.records.reports import Presence
 from weightline.records.starts import ENDED_STATES, Start, State
 from weightline.records.versions import Version
@@ -33,16 +34,11 @@ class Renderer:
     def start(self, start: Start) -> views.StartView:
         progress, reason = None, start.reason
         if start.state in _UNDER_WAY:
-            total_bytes = sum(
-                map(self._size, filter(None, map(self._state.versions.get, start.spec.versions)))
-            )
-            seen, reason = self._core.telemetry.progress(start, total_bytes, self._core.monotonic())
+            seen, reason = self.progress(start)
             if seen:
                 progress = views.ProgressView(
                     seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources
                 )
-        elif start.state in (State.RUNNING, State.STOPPING):
-            reason = start.reason
         if reason is None and start.state in (State.PLACED, State.STOPPING):
             reason = self._core.telemetry.unreported(self._state.machines.get(start.machine or ""))
         # An event may be rendered long after its start has moved on.
@@ -73,6 +69,10 @@ class Renderer:
             start.owner,
             start.source,
         )
+
+    def progress(self, start: Start) -> tuple[Progress | None, Reason | None]:
+        total_bytes = sum(map(self._size, filter(None, map(self._state.versions.get, start.spec.versions))))
+        return self._core.telemetry.progress(start, total_bytes, self._core.monotonic())
 
     def version(self, version: Version, with_files: bool = True) -> views.VersionView:
         files = version.manifest.files if with_files else ()

@@ -12,7 +12,7 @@ from weightline.controller.api.fleet import get_cluster
 from weightline.controller.api.routes import Lane, Routes
 from weightline.records.deployments import Deployment
 from weightline.records.reasons import Reason
-from weightline.records.reports import Phase
+from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import Start, State, start_id
 from weightline.records.views import Body, ClusterView, DeploymentView, MachineState, StartView, View
 
@@ -81,6 +81,9 @@ class BurstRow(View):
     """What holds up those that wait."""
     failure: Reason | None = None
     in_doubt: int = 0
+    copies: int = 0
+    fetches: int = 0
+    """While it is being warmed: the whole copies, and the coming ones that `progress` sums."""
 
 
 class DeploymentRow(View):
@@ -119,11 +122,11 @@ class Snapshot(View):
 
 @dataclass
 class _Activity:
-    """One version's live starts, and how many machines are fetching it."""
+    """One version's live starts, and the fetches of it."""
 
     running: list[Start] = field(default_factory=list)
     waiting: list[Start] = field(default_factory=list)
-    fetching: int = 0
+    fetches: list[CopyWork] = field(default_factory=list)
 
 
 @routes("GET /v1/console", "read", Lane.LIST)
@@ -176,11 +179,11 @@ class _Survey:
         )
         bursts = await self.recent_bursts()
         bursts = heapq.nsmallest(MAX_ROWS, bursts, key=lambda each: (-len(each.waiting), -each.since))
-        failures = await self._api.read_starts([burst.failed[-1] for burst in bursts if burst.failed])
+        failures = await self._api.read_starts([burst.last_failure[1] for burst in bursts if burst.failed])
         reasons = {start.name: start.reason for start in failures}
         self.bursts = [await self.burst(burst, reasons) for burst in bursts]
-        warming = (name for name, each in self.activity.items() if each.fetching and not each.waiting)
-        self.bursts += map(BurstRow, heapq.nsmallest(MAX_ROWS, warming))
+        warming = (name for name, each in self.activity.items() if each.fetches and not each.waiting)
+        self.bursts += map(self.warming, heapq.nsmallest(MAX_ROWS, warming))
         return self
 
     def machine(self, name: str) -> MachineRow | None:
@@ -201,7 +204,7 @@ class _Survey:
                 )
             )
             if job.phase is Phase.FETCHING:
-                self.activity[job.version].fetching += 1
+                self.activity[job.version].fetches.append(job)
         return MachineRow(
             name=name,
             rack=view.rack,
@@ -251,7 +254,7 @@ class _Survey:
     async def burst(self, burst: Burst, reasons: dict[str, Reason | None]) -> BurstRow:
         core = self._api.core
         starts = filter(None, map(self._state.starts.get, burst.waiting))
-        seen = await self._api.pacer.collect(core.telemetry.progress(s, 1, core.monotonic()) for s in starts)
+        seen = await self._api.pacer.collect(map(self._api.render.progress, starts))
         steps = [progress for progress, _ in seen if progress]
         return BurstRow(
             version=burst.version,
@@ -262,11 +265,22 @@ class _Survey:
                 1 if step.phase is Phase.VERIFYING else step.done_bytes / (step.total_bytes or 1)
                 for step in steps
             ),
-            age_s=max(0.0, core.now() - (burst.since if burst.waiting else burst.failed_at)),
+            age_s=max(0.0, core.now() - (burst.since if burst.waiting else burst.last_failure[0])),
             eta_s=max((step.eta_s for step in steps if step.eta_s), default=None),
             reason=next((reason for _, reason in seen if reason), None),
-            failure=reasons.get(burst.failed[-1]) if burst.failed else None,
+            failure=reasons.get(burst.last_failure[1]) if burst.failed else None,
             in_doubt=burst.doubted,
+        )
+
+    def warming(self, version: str) -> BurstRow:
+        fetches = self.activity[version].fetches
+        return BurstRow(
+            version,
+            progress=sum(fetch.done_bytes / (fetch.total_bytes or 1) for fetch in fetches),
+            eta_s=max(filter(None, (fetch.eta_s for fetch in fetches)), default=None),
+            reason=next((fetch.reason for fetch in fetches if fetch.reason), None),
+            copies=self._state.count_copies(version),
+            fetches=len(fetches),
         )
 
     def rank(self, name: str) -> tuple[int, int, float, str] | None:

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Collection
 from typing import Annotated, Literal
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.index import UNSERVED, StartSummary
@@ -121,7 +122,7 @@ async def _waits(api: Api, window_s: int) -> Waits:
                 reasons[start.code or start.state] += 1
     async for batch in _scan(api, tuple(State), now - window_s):
         for _, start in batch:
-            # As in the metrics, a start with no source was adopted, or made by release 0.3.0.
+            # As in the metrics, a start with no source was adopted.
             if start.ready and start.source and start.wait_s is not None:
                 columns[column_of(start.created_at)].append(start.wait_s)
                 by_source[start.source].append(start.wait_s)
@@ -143,8 +144,10 @@ def _quantiles(waits: list[float]) -> Quantiles:
     return Quantiles(len(waits), p50, p99, waits[-1])
 
 
-def _matching(batch: list[tuple[str, StartSummary]], search: str) -> list[tuple[str, StartSummary]]:
+def _matching(api: Api, batch: list[tuple[str, StartSummary]], search: str) -> list[tuple[str, StartSummary]]:
     """Those in which every word occurs. A word such as `machine=m1` must be that field's whole value."""
+    if search:
+        batch = [(id, _with_present_reason(api, id, start)) for id, start in batch]
     for word in search.split():
         name, _, value = word.partition("=")
         if value and name in _EXACT:
@@ -155,10 +158,18 @@ def _matching(batch: list[tuple[str, StartSummary]], search: str) -> list[tuple[
     return batch
 
 
+def _with_present_reason(api: Api, id: str, summary: StartSummary) -> StartSummary:
+    """What holds up a waiting start is reported by its machine, and so is not in the index."""
+    if summary.state not in _SHOWN["waiting"] or (start := api.state.starts.get(id)) is None:
+        return summary
+    reason = api.render.start(start).reason
+    return replace(summary, code=reason.code if reason else None)
+
+
 async def _newest(api: Api, query: SearchQuery) -> list[str]:
     found: list[str] = []
     async for batch in _scan(api, _SHOWN[query.show], before=query.before):
-        found += (id for id, _ in _matching(batch, query.search))
+        found += (id for id, _ in _matching(api, batch, query.search))
         if len(found) > PAGE_ROWS:
             break
     return found
@@ -172,7 +183,7 @@ async def _latest_failures(api: Api, query: SearchQuery) -> list[str]:
         before = (failed_at or 0.0, query.before)
     latest: list[tuple[float, str]] = []
     async for batch in _scan(api, UNSERVED):
-        ranks = ((start.failed_at or 0.0, id) for id, start in _matching(batch, query.search))
+        ranks = ((start.failed_at or 0.0, id) for id, start in _matching(api, batch, query.search))
         latest = heapq.nlargest(PAGE_ROWS + 1, [*latest, *(rank for rank in ranks if rank < before)])
     return [id for _, id in latest]
 
@@ -184,7 +195,7 @@ async def _slowest(api: Api, query: SearchQuery) -> list[str]:
     async for batch in _scan(api, tuple(State), now - query.window_s):
         slowest += (
             (now - start.created_at if start.wait_s is None else start.wait_s, id)
-            for id, start in _matching(batch, query.search)
+            for id, start in _matching(api, batch, query.search)
         )
         slowest = heapq.nlargest(PAGE_ROWS, slowest)
     return [id for _, id in slowest]

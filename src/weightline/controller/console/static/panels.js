@@ -63,20 +63,20 @@ export function totals(machines, rates, waits) {
 
 export function bursts(items, machines) {
   const fetches = machines.flatMap(({ work }) => work).filter(({ phase }) => phase === "fetching");
-  const item = ({ version, ready, in_doubt = 0, waiting, failed, progress, age_s, eta_s, reason, failure }) => {
+  const item = ({ version, ready, in_doubt = 0, waiting, failed, progress, age_s, eta_s, reason, failure, copies = 0, fetches: coming = 0 }) => {
     const replicas = ready + in_doubt + waiting + failed;
     const ended = replicas > 0 && !waiting;
     const work = ended ? [] : fetches.filter((one) => one.version === version);
     const fromOrigin = work.filter(({ sources }) => sources.includes("origin")).length;
-    const whole = replicas || work.length;
-    const done = replicas ? ready + progress : sum(work, (one) => one.done_bytes / (one.total_bytes || 1));
+    const whole = replicas || copies + coming;
+    const done = ready + copies + progress;
     // Having all the bytes is not success, so a burst never shows 100% while a replica waits.
     const share = percent(waiting ? Math.min(done, 0.995 * whole) : done, whole);
     const parts = [
       row(name(version), failed ? el("span.failure", `${count(failed)} failed`) : el("span", share)),
-      bar(whole, [ready, "running"], [done - ready, "fetching"], [failed, "trouble"]),
+      bar(whole, [ready, "running"], [copies, "copy"], [progress, "fetching"], [failed, "trouble"]),
       row(
-        dim(replicas ? `${count(ready)} of ${plural(replicas, "replica")} ready` : "Warming ahead"),
+        dim(replicas ? `${count(ready)} of ${plural(replicas, "replica")} ready` : `Warming ahead: ${count(copies)} of ${plural(whole, "copy", "copies")}`),
         dim(phrases(replicas && `${duration(age_s)} ${ended ? "ago" : "so far"}`, eta_s && `about ${duration(eta_s)} left`))),
       work.length > 0 && row(
         dim(phrases(`${plural(work.length, "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`)),
