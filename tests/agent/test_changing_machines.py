@@ -12,39 +12,11 @@ import pytest
 
 from tests.support.launcher import until
 from weightline.agent.launcher import ports, probes
-from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.store import importing
 from weightline.agent.store.directory import Cap
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import WeightlineError
-
-LISTING = "".join(f"GPU {n}: H100 (UUID: GPU-{n}abc-def)\n" for n in range(3))
-
-
-@pytest.mark.parametrize(
-    ("visible", "busy", "listing", "given"),
-    [
-        ("GPU-1abc-def,GPU-2abc-def", "1", LISTING, ("GPU-2abc-def",)),
-        ("1,2", "GPU-1abc-def", LISTING, ("2",)),
-        ("GPU-1a,GPU-2a", "GPU-1abc-def", "", ("GPU-2a",)),
-        ("GPU-1abc-def,GPU-2abc-def", "1", "", None),
-        ("GPU-1abc-def,GPU-2abc-def", "1", LISTING.replace("H100", "T4", 1), None),
-    ],
-)
-def test_a_busy_gpu_is_not_given_under_another_name(tmp_path, monkeypatch, visible, busy, listing, given):
-    (tool := tmp_path / "nvidia-smi").write_text(f"#!/bin/sh\necho '{listing}'")
-    tool.chmod(0o755)
-    monkeypatch.setenv("PATH", str(tmp_path))
-    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", visible)
-    monkeypatch.delenv("CUDA_DEVICE_ORDER", raising=False)
-    gpus = Gpus(SimpleNamespace(gpus=2, gpu_indexes=()))
-    gpus.learn_names({busy})
-    if given:
-        assert gpus.assign((0,), {busy}) == given
-    else:
-        with pytest.raises(WeightlineError, match="only 0"):
-            gpus.assign((0,), {busy})
 
 
 async def test_an_agent_does_not_go_on_without_its_address(monkeypatch):

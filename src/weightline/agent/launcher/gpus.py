@@ -5,6 +5,8 @@ import os
 import re
 import subprocess
 from collections.abc import Collection
+from functools import cached_property
+from typing import NamedTuple
 
 from weightline.common.config import AgentConfig
 from weightline.records.limits import MAX_GPUS
@@ -13,6 +15,16 @@ from weightline.records.reasons import Code, WeightlineError
 log = logging.getLogger(__name__)
 
 _LISTING_WAIT_S = 10.0
+_ORDER, _BY_BUS = "CUDA_DEVICE_ORDER", "PCI_BUS_ID"
+
+
+class _Device(NamedTuple):
+    """A GPU or one of its MIG slices, as nvidia-smi lists it."""
+
+    uuid: str
+    gpu: str
+    """The whole GPU's number."""
+    model: str
 
 
 class Gpus:
@@ -35,23 +47,38 @@ class Gpus:
         numbers = tuple(map(int, self.devices)) if numbered else ()
         self.numbers = () if numbers == tuple(range(len(names))) else numbers
         """For `MachineSpec.gpu_indexes`."""
-        self._uuids: dict[str, str] = {}
+        self._named: list[_Device] = []
+        """What nvidia-smi lists, once names of several kinds have had to be told apart."""
+        self.by_bus = bool(config.gpu_indexes) and _ORDER not in os.environ and not self._are_alike
+        """Operators read numbers off nvidia-smi, but CUDA puts the fastest first unless it is told not to."""
 
-    def learn_names(self, busy: Collection[str]) -> None:
-        """Finds out which UUID each number means, if earlier servers use the other kind. It blocks."""
-        if len({name.isdecimal() for name in (*self.devices, *busy) if name}) < 2:
-            return
+    @cached_property
+    def _listing(self) -> list[_Device]:
         try:
-            listing = subprocess.run(
+            run = subprocess.run(
                 ["nvidia-smi", "-L"], capture_output=True, text=True, timeout=_LISTING_WAIT_S
             )
         except (OSError, subprocess.TimeoutExpired) as error:
-            log.warning("cannot tell which GPUs the earlier servers use, so all count as busy: %s", error)
-            return
-        found = re.findall(r"(?m)^GPU (\d+): (.*) \(UUID: (GPU-[\w-]+)\)", listing.stdout)
-        # By default CUDA puts the fastest first, and then its numbers are not nvidia-smi's.
-        if len({model for _, model, _ in found}) == 1 or os.environ.get("CUDA_DEVICE_ORDER") == "PCI_BUS_ID":
-            self._uuids = {number: uuid for number, _, uuid in found}
+            log.warning("cannot ask nvidia-smi which GPU each name means: %s", error)
+            return []
+        devices: list[_Device] = []
+        for gpu, model, uuid in re.findall(r"(?m)^(?:GPU (\d+): (.*)| +MIG .*) \(UUID: (\S+)\)", run.stdout):
+            if gpu or devices:
+                devices.append(_Device(uuid.lower(), gpu or devices[-1].gpu, model or devices[-1].model))
+        return devices
+
+    @property
+    def _are_alike(self) -> bool:
+        return len({device.model for device in self._listing}) < 2
+
+    def as_busy(self, devices: tuple[str, ...], by_bus: bool) -> tuple[str, ...]:
+        """An earlier server's GPUs. If it numbers them in another order, they may be any."""
+        return tuple(f"#{name}" if name.isdecimal() and by_bus != self.by_bus else name for name in devices)
+
+    def learn_names(self, busy: Collection[str]) -> None:
+        """Finds out what each name means, if they are of several kinds. It blocks."""
+        if len({_kind(name) for name in (*self.devices, *busy) if name}) > 1:
+            self._named = self._listing
 
     def assign(self, booked: tuple[int, ...], busy: Collection[str]) -> tuple[str, ...]:
         """A start's CUDA_VISIBLE_DEVICES.
@@ -69,11 +96,32 @@ class Gpus:
         return tuple(name or free.popitem()[1] for name in own)
 
     def _may_be_one(self, name: str, other: str) -> bool:
-        """Only names of one kind can be told apart. CUDA takes any unique beginning of a UUID."""
+        """CUDA takes any unique beginning of a UUID. A slice is one with its own GPU."""
         if name.isdecimal() and other.isdecimal():
             return int(name) == int(other)
-        name, other = sorted((self._uuids.get(each, each).lower() for each in (name, other)), key=len)
-        return other.startswith(name) or name.partition("-")[0] != other.partition("-")[0]
+        if _kind(name) == _kind(other):
+            name, other = sorted((name.lower(), other.lower()), key=len)
+            return other.startswith(name)
+        gpu, other_gpu = self._gpu_of(name), self._gpu_of(other)
+        return gpu is None or other_gpu is None or gpu == other_gpu
+
+    def _gpu_of(self, name: str) -> str | None:
+        """nvidia-smi's number of the GPU that a name means or is a slice of, if that is certain."""
+        if not name.isdecimal():
+            found = {device.gpu for device in self._named if device.uuid.startswith(name.lower())}
+            return found.pop() if len(found) == 1 else None
+        is_smis = self._named and (self.by_bus or os.environ.get(_ORDER) == _BY_BUS or self._are_alike)
+        return str(int(name)) if is_smis else None
+
+
+def order_variable(by_bus: bool) -> dict[str, str]:
+    """What decides, in a server's environment, which GPU a number means."""
+    order = _BY_BUS if by_bus else os.environ.get(_ORDER)
+    return {_ORDER: order} if order else {}
+
+
+def _kind(name: str) -> str:
+    return "number" if name.isdecimal() else name.partition("-")[0].lower()
 
 
 def parse_gpus(text: str) -> dict[str, object]:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from weightline.agent.launcher.checksum import Entry
 from weightline.agent.launcher.confinement import SCRATCH, SERVER_HOME, Bind
+from weightline.agent.launcher.gpus import order_variable
 from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec
 from weightline.agent.launcher.processes import START_VARIABLE
 from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, PIN_ONLY, WITH, Runtime, fill
@@ -47,8 +48,6 @@ _NEIGHBOURS = ("weightline-controller", "weightline-origin", "../cache/weightlin
 
 The last has the etcd program, which a controller runs with all its keys in reach.
 """
-_GPU_ORDER = "CUDA_DEVICE_ORDER"
-"""Inherited too, since it decides which GPU a number means."""
 
 
 class CleanUp(Data):
@@ -78,6 +77,8 @@ class Launched(Data):
     """Its CUDA_VISIBLE_DEVICES."""
     cache_dir: str | None = None
     clean_up: CleanUp | None = None
+    by_bus: bool = False
+    """The agent told it to number GPUs as nvidia-smi does."""
 
     @property
     def keeps_notes(self) -> bool:
@@ -99,6 +100,7 @@ class Allotment(NamedTuple):
     stale_files: list[str]
     staged: str | None = None
     """Where the main version lies until it is committed, if its write-back has not ended."""
+    by_bus: bool = False
 
 
 class LaunchSpecBuilder:
@@ -145,7 +147,8 @@ class LaunchSpecBuilder:
             seen_at[key] = f"{SERVER_HOME}/{private}" if confined and not runtime.daemon else path
         values = self._values(start, name, runtime, given, seen_at)
         environment = {
-            **{key: os.environ[key] for key in (*INHERITED, _GPU_ORDER) if key in os.environ},
+            **{key: os.environ[key] for key in INHERITED if key in os.environ},
+            **order_variable(given.by_bus),
             "PYTHONUNBUFFERED": "1",
             **{variable: fill(value, values) for variable, value in runtime.env.items()},
             "WEIGHTLINE_MODEL_DIR": seen_at[start.spec.version],
@@ -167,6 +170,7 @@ class LaunchSpecBuilder:
             runtime.digest,
             given.devices,
             given.cache_dir,
+            by_bus=given.by_bus,
         )
         if daemon := runtime.daemon:
             stop, check = (

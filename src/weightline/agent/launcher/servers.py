@@ -106,8 +106,7 @@ class Servers:
         ending |= {start_id: self._kill_strays(start_id) for start_id in strays - ending.keys()}
         if ending:
             await asyncio.wait(map(self._tasks.create_task, ending.values()), timeout=_STRAYS_WAIT_S)
-        if busy := self._busy_devices():
-            await in_thread("look-up", self.gpus.learn_names, busy)
+        await in_thread("look-up", self.gpus.learn_names, self._busy_devices())
         supervisors = [self._supervisor(keeper, launched) for keeper, launched, _ in found]
         await asyncio.gather(*(supervisor.first_probe() for supervisor in supervisors))
         adopted = []
@@ -187,9 +186,8 @@ class Servers:
         if launched.port:
             with suppress(OSError):
                 held.callback(ports.Port(launched.port).release)
-        self._hold_devices(
-            launched.start.name, launched.devices or tuple(map(str, launched.start.gpus)), held
-        )
+        devices = launched.devices or tuple(map(str, launched.start.gpus))
+        self._hold_devices(launched.start.name, self.gpus.as_busy(devices, launched.by_bus), held)
         if launched.cache_dir:
             self._hold_cache(launched.cache_dir, held)
         return held
@@ -212,7 +210,8 @@ class Servers:
 
     async def _kill_strays(self, start_id: str) -> None:
         with ExitStack() as held:
-            self._hold_devices(start_id, tuple(self._survivors.starts[start_id].split(",")), held)
+            devices = tuple(self._survivors.starts[start_id].split(","))
+            self._hold_devices(start_id, self.gpus.as_busy(devices, by_bus=False), held)
             await processes.kill_strays(self._root, start_id)
 
     def _void_earlier_pin(self, start_id: str) -> None:
@@ -289,7 +288,14 @@ class Servers:
             logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
             number = port.number if port else None
             given = Allotment(
-                self._copies_of(start), devices, prepared.listen, number, prepared.cache, *logs, staged
+                self._copies_of(start),
+                devices,
+                prepared.listen,
+                number,
+                prepared.cache,
+                *logs,
+                staged,
+                self.gpus.by_bus,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             keeper = self._take_spare(start.name) or self._new_keeper()
