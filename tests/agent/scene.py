@@ -30,6 +30,7 @@ class Scene:
         self.wants = Wants()
         self.inventory: tuple[str, ...] = ()
         self.report = Report("m0", 0, 0, 0, 0)
+        self.generation = 1
         self.incarnation = self._revision = self._count = 0
         self.agent = FakeAgent("m0", cap_bytes, lambda: self.now, self._hear, scrub_period_s, memory_bytes)
         self.welcome()
@@ -37,7 +38,7 @@ class Scene:
 
     def welcome(self) -> None:
         self.incarnation += 1
-        self.agent.tell(events.Welcomed(1, self.incarnation))
+        self.agent.tell(events.Welcomed(self.generation, self.incarnation))
         self.send_orders()
         self.want()
 
@@ -45,11 +46,16 @@ class Scene:
         self.agent.restart()
         self.welcome()
 
+    def restore(self) -> None:
+        self.generation += 1
+        self.agent.tell(events.Welcomed(self.generation, self.incarnation))
+
     def send_orders(self) -> None:
         self._revision += 1
         self.agent.tell(events.ManifestsArrived(tuple(self.manifests.values())))
         machine = Machine("m0", SPEC, self.incarnation, "", lost=self.lost)
-        self.agent.tell(Orders(1, self._revision, machine, tuple(self.starts.values()), self.unmountable))
+        starts = tuple(self.starts.values())
+        self.agent.tell(Orders(self.generation, self._revision, machine, starts, self.unmountable))
 
     def want(self, *fetch: Manifest, **wants: object) -> None:
         self.manifests |= {manifest.version: manifest for manifest in fetch}

@@ -154,11 +154,9 @@ class Agent:
         if config.pods_socket:
             cleanup.callback((await self._pods.listen(config.pods_socket)).close)
         self._announce_runtimes()
-        if config.disk_fill:
-            # Others' files can fill this disk at any time.
-            if (versions := kept.load(self._credentials.folder)) is not None:
-                self._emit(events.KeptBefore(versions))
-            self._tasks.create_task(kept.keep_saved(self._credentials.folder, lambda: self._state.kept))
+        if (versions := kept.load(self._credentials.folder)) is not None:
+            self._emit(events.KeptBefore(versions))
+        self._tasks.create_task(kept.keep_saved(self._credentials.folder, lambda: self._state.kept))
         self._tasks.create_task(self._storage.run())
         self._tasks.create_task(self._storage.watch_memory())
         self._tasks.create_task(self._storage.watch_foreign_files())

@@ -147,6 +147,10 @@ class AgentState:
         """The copies that must never be evicted, or None before the scheduler has said."""
         return None if self._guidance is _NO_GUIDANCE else self._guidance.wants.protect
 
+    @property
+    def _wants(self) -> Wants:
+        return Wants(protect=self._kept_before) if self._guidance is _NO_GUIDANCE else self._guidance.wants
+
     def model_dir(self, version: str) -> str:
         return f"{self.settings.copies_dir}/{copy_folder(version)}"
 
@@ -163,6 +167,7 @@ class AgentState:
                 self._kept_before, self._alone_from = event.versions, now + GUIDANCE_WAIT_S
             case events.Welcomed():
                 if event.generation != self.generation:
+                    self._kept_before = self._wants.protect
                     self._guidance, self._guided_from = _NO_GUIDANCE, inf
                 self.generation, self.incarnation = event.generation, event.incarnation
                 self._sent_versions = self._sent_report = None
@@ -249,7 +254,7 @@ class AgentState:
                 self.holdings.pods.handle(event)
 
     def _advance(self, now: float) -> None:
-        wants = self._guidance.wants
+        wants = self._wants
         blind, damaged = self.store.condition is Condition.BROKEN, self.store.damage.versions
         self._reject_hopeless()
         self.store.damage.advance(self.store.usage.copies, now)
@@ -272,7 +277,7 @@ class AgentState:
                 self.holdings.advance(self.incarnation, self.store.may_be_sound, damaged, blind, now)
             self._reject_hopeless()
         elif now >= self._alone_from:
-            alone = Needs({}, pinned | self.holdings.recorded(), {}, Wants(protect=self._kept_before), {})
+            alone = Needs({}, pinned | self.holdings.recorded(), {}, wants, {})
             self.store.give_way(alone, now)
         self._container_checks.advance(blind, self.store.listed, now)
         self.memory.give_back(self.holdings.versions(UNLAUNCHED))
