@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, cast
 
 from weightline.records.catalog import Change, Deletion, MirroredRecord
+from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.leases import Lease
@@ -54,6 +55,7 @@ class CatalogState:
         self._pod_access: dict[str, PodAccess] = {}
         self.pod_groups: dict[str, PodGroup] = {}
         self.leases: dict[str, Lease] = {}
+        self.custody: dict[str, Custody] = {}
         self.sites: dict[str, Site] = {}
         self.teams: dict[str, Team] = {}
         self.tokens: dict[str, NamedToken] = {}
@@ -69,6 +71,7 @@ class CatalogState:
             PodAccess: self._pod_access,
             PodGroup: self.pod_groups,
             Lease: self.leases,
+            Custody: self.custody,
             Site: self.sites,
             Team: self.teams,
             NamedToken: self.tokens,
@@ -77,6 +80,11 @@ class CatalogState:
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         self.starts_of_deployment: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         self.holders: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        self.remains_on: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        """By version: the machines that have some of its files, but no listed copy."""
+        self.leases_on: defaultdict[str, dict[str, Lease]] = defaultdict(dict)
+        self.custody_on: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        """By machine: the versions of which it has custody."""
         self.start_of_pod: dict[str, Start] = {}
         """By the Pod's UID."""
 
@@ -112,6 +120,10 @@ class CatalogState:
             self._index_start(old, new)
         elif table is self.inventories:
             self._index_inventory(change.name, old, new)
+        elif table is self.custody:
+            self._index_custody(change.name, old, new)
+        elif table is self.leases:
+            self._index_lease(old, new)
         elif table is self.machines and new and new.dead:
             self._dead.add(change.name)
         elif table is self.machines:
@@ -132,10 +144,26 @@ class CatalogState:
         if new and new.deployment:
             self.starts_of_deployment[new.deployment][new.name] = new
 
+    def _index_custody(self, version: str, old: Custody | None, new: Custody | None) -> None:
+        for machine in old.machines if old else ():
+            del self.custody_on[machine][version]
+        for machine in new.machines if new else ():
+            self.custody_on[machine][version] = None
+
+    def _index_lease(self, old: Lease | None, new: Lease | None) -> None:
+        if old:
+            del self.leases_on[old.machine][old.name]
+        if new:
+            self.leases_on[new.machine][new.name] = new
+
     def _index_inventory(self, machine: str, old: Inventory | None, new: Inventory | None) -> None:
         self.unsynced_on.pop(machine, None)
         if new and new.unsynced:
             self.unsynced_on[machine] = None
+        for version in old.remains if old else ():
+            self.remains_on[version].pop(machine, None)
+        for version in new.remains if new else ():
+            self.remains_on[version][machine] = None
         before = set(old.versions) if old else set()
         after = set(new.versions) if new else set()
         for version in before - after:

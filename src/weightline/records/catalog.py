@@ -1,6 +1,7 @@
 """Everything that the catalog stores. A record's key is its tag and its name."""
 
 from weightline.records.base import Data
+from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.leases import Lease
@@ -54,6 +55,7 @@ MirroredRecord = (
     | PodAccess
     | PodGroup
     | Lease
+    | Custody
     | Site
     | Team
     | NamedToken

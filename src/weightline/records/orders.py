@@ -1,6 +1,7 @@
 """What an agent should hold, taken from committed state."""
 
 from weightline.records.base import Data
+from weightline.records.custody import CustodyOrders
 from weightline.records.leases import Lease
 from weightline.records.machines import Machine
 from weightline.records.reasons import Reason
@@ -18,4 +19,6 @@ class Orders(Data, tag="orders"):
     unmountable: dict[str, Reason] = {}
     """By id, the starts whose Pods may make no new mount just now."""
     leases: tuple[Lease, ...] = ()
-    """Those on the machine, other than the starts' own."""
+    """Those on the machine, other than the starts' own and those of custody."""
+    custody: CustodyOrders | None = None
+    """None until every controller has level 3."""

@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from weightline.records.base import Data
+from weightline.records.custody import CustodyReport
 from weightline.records.plans import FetchDetail
 from weightline.records.reasons import Reason
 from weightline.records.starts import Owner, StartSpec
@@ -100,6 +101,8 @@ class Report(Data, tag="report"):
     """The same for those whose last start failed because other Pods still use a damaged copy."""
     wrong_bytes: tuple[str, ...] = ()
     """The versions that its Pods use although their copies are known to differ from their manifests."""
+    custody: CustodyReport | None = None
+    """None from an agent of level 2."""
 
 
 class Presence(StrEnum):

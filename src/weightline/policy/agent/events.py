@@ -1,6 +1,7 @@
 """What can happen to an agent. The answer to a `job` that was since abandoned is ignored."""
 
 from enum import IntEnum, auto
+from math import inf
 from typing import NamedTuple
 
 from weightline.policy.footprint import Room
@@ -110,6 +111,8 @@ class Tick(Data):
     """What disk work is waiting for, if the system is short of something such as descriptors."""
     wire_bytes: int = 0
     """What `fetched_bytes` took on the link."""
+    orders_age_s: float = inf
+    """How long ago a controller that follows the catalog last showed that it had no newer orders."""
     disk_is_idle: bool = False
     """Disk work has lately been seen to wait for the agent's own processor time, and not for the disk."""
     memory_is_short: bool = False

@@ -1,0 +1,88 @@
+"""Which copies of a version the fleet relies on, so that the others may go without a question."""
+
+from weightline.records.base import Data
+
+CUSTODIANS = 3
+
+
+class Read(Data):
+    """Asks a custodian to read its copy from its disk."""
+
+    number: int
+    """The agent's report repeats it once the copy has proved sound."""
+    identity: str
+    """Of the saved files. A disk from another cluster may have others under that name."""
+    fresh: bool = False
+    """Another custody ends on the strength of it, so no earlier read or fetch counts."""
+    urgent: bool = False
+    """A start or a drain waits for it."""
+
+
+class Custodian(Data):
+    """A machine with a lease of custody. The lease is in force before the copy has been read."""
+
+    machine: str
+    sound: bool = False
+    """It has read its copy since it learnt of the lease, so it no longer acts on any earlier mark."""
+    read: Read | None = None
+
+
+class Custody(Data, tag="custody"):
+    """The leases of custody on one version, whose name it has. A version with none has no record."""
+
+    name: str
+    generation: int
+    """Of the catalog. What a backup says of soundness counts for nothing."""
+    custodians: tuple[Custodian, ...]
+    covered: bool = False
+    """A sound custodian answers and stays, so every other copy is marked as evictable."""
+    proving: tuple[str, ...] = ()
+    """Machines that want to give up their copies and that no holder can relieve. The origin is to be read."""
+
+    @property
+    def machines(self) -> list[str]:
+        return [each.machine for each in self.custodians]
+
+    def of(self, machine: str) -> Custodian | None:
+        return next((each for each in self.custodians if each.machine == machine), None)
+
+
+class CustodyOrders(Data):
+    """What custody means for the versions of which one machine has files."""
+
+    held: tuple[str, ...] = ()
+    """Its leases of custody."""
+    last: tuple[str, ...] = ()
+    """Those of `held` that have no other custodian."""
+    reads: dict[str, Read] = {}
+    evictable: tuple[str, ...] = ()
+    """These may go at once, while the orders are recent. Any other needs a read of the origin."""
+    guarded: tuple[str, ...] = ()
+    """Others have custody, but their word does not count just now. Ask the leader before the origin."""
+    prove: tuple[str, ...] = ()
+    """For these the origin is to be read, if the machine wants to give them up."""
+    purged: tuple[str, ...] = ()
+    """These are to go as soon as they may."""
+    room_bytes: int = 0
+    """The size of the largest version that a start could ask for."""
+
+
+class CustodyReport(Data):
+    """An agent's side of custody."""
+
+    hung: bool = False
+    """Its disk does not answer, or cannot be listed."""
+    read: dict[str, int] = {}
+    """By version: the number of the read that found its copy sound."""
+    doubted: tuple[str, ...] = ()
+    """Copies that could not be read, or that look changed."""
+    read_bytes: int = 0
+    """It grows during an urgent read."""
+    spare: tuple[str, ...] = ()
+    """The copies that will go next, and of which it therefore wants no custody."""
+    pressing: tuple[str, ...] = ()
+    """Those that it needs to give up now."""
+    proved: tuple[str, ...] = ()
+    """Those of `spare` and `pressing` whose files it has lately read right at the origin."""
+    ready_bytes: int | None = None
+    """The room that it can have without a read, if that is less than `CustodyOrders.room_bytes`."""
