@@ -17,7 +17,7 @@ import sys
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
@@ -34,6 +34,7 @@ from tests.support.kubernetes import ControlPlane, control_plane, pod, pod_spec
 from weightline.client import Client, ClusterFile
 from weightline.kubernetes.pods import GATE
 from weightline.lab.bench.meters import Meters
+from weightline.lab.bench.preloading import preloading
 from weightline.lab.blueprint import options_of_fleet
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import roomy_folder, scratch_folder
@@ -84,11 +85,16 @@ class Player:
         self._checkers = ThreadPoolExecutor(4)
         self._calls = asyncio.Semaphore(16)
 
-    async def play(self, kubelets: Kubelets, meters: Meters) -> None:
+    async def play(self, cluster: LocalCluster, kubelets: Kubelets, meters: Meters) -> None:
         workload = self._workload
         self._kubelets, kubelets.on_mounted = kubelets, self._on_mounted
-        for model in workload.published_at_outset():
-            await self._publish(model.version)
+        with ExitStack() as preparing:
+            if workload.preload:
+                preparing.enter_context(preloading(cluster, workload, self._sources))
+            for model in workload.published_at_outset():
+                await self._publish(model.version)
+            # In a thread, since the kubelets run on this loop.
+            await asyncio.to_thread(preparing.close)
         schedule = workload.schedule()
         if preparation := [event for event in schedule if event.at_s < workload.prepared_by_s]:
             await self._prepare(preparation)
@@ -223,7 +229,7 @@ async def measure(
         player = Player(workload, client, plane, cluster.layout.root, gated)
         async with running_kubelets(cluster, plane, nodes) as kubelets:
             say("the drivers are up")
-            await player.play(kubelets, meters)
+            await player.play(cluster, kubelets, meters)
         moved = sum("where Kubernetes put" in client.explain(s.id).decisions[-1] for s in _sample(client))
     waits, floor = sorted(player.waits), floor_s(workload)
     mean = fmean(waits)

@@ -120,11 +120,15 @@ def test_cold_bursts_finish_near_the_floor(name):
     assert 1.0 < summary.wait_max_s / summary.floor_s < 1.15
 
 
-def test_the_warm_up_fills_every_disk():
-    workload = generate("standard-burst", machines=33)
-    filling = tuple(event for event in workload.events if event.at_s < workload.prepared_by_s)
-    summary = simulate(msgspec.structs.replace(workload, events=filling, measure_from_s=0), OURS).summary
-    assert summary.fetched_bytes == pytest.approx(0.9 * 33 * workload.fleet.disk_bytes, rel=1e-3)
+@pytest.mark.parametrize("name", ["standard-burst", "mixed-victims", "mixed-lab", "sites-burst"])
+def test_the_disks_begin_at_their_caps_with_different_contents(name):
+    workload = generate(name, machines=33)
+    fleet, sizes = workload.fleet, {model.version: model.bytes for model in workload.models}
+    assert fleet.disk_bytes_per_s and len(workload.preload) == fleet.machines
+    assert len({frozenset(disk.versions) for disk in workload.preload}) > 0.9 * fleet.machines
+    assert all(sum(map(sizes.get, disk.versions)) > 0.88 * fleet.disk_bytes for disk in workload.preload)
+    idle = simulate(msgspec.structs.replace(workload, events=(), measure_from_s=0), BASELINE)
+    assert idle.summary.violations == idle.summary.fetched_bytes == idle.unused_copies == 0
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -146,7 +150,9 @@ def test_a_ramp_waits_little_and_a_stopped_one_wastes_little(seed):
     ],
 )
 def test_mixed_traffic_beats_the_baseline_even_when_forecasts_mislead(changes, share_of_baseline):
-    workload = replace(RECIPES["mixed-lab"], days=10, **changes).generate("mixed", Random(5))
+    # Only fetches are judged, so reads cost nothing, and the disks begin with nothing of use.
+    only_fetches = {"history": "unused", "disk_bytes_per_s": None, "page_cache_bytes": None}
+    workload = replace(RECIPES["mixed-lab"], days=10, **only_fetches, **changes).generate("mixed", Random(5))
     ours, baseline = (simulate(workload, settings).summary for settings in (OURS, BASELINE))
     assert ours.violations == baseline.violations == 0
     assert ours.fetch_wait_mean_s < share_of_baseline * baseline.fetch_wait_mean_s

@@ -12,7 +12,7 @@ from weightline.cli.output import print_json, print_table, printable
 from weightline.lab.blueprint import Kind, Policy, load_fleet, options_of_fleet
 from weightline.lab.cluster import Action, LocalCluster
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.units import parse_setting
+from weightline.records.units import parse_seconds, parse_setting
 
 if TYPE_CHECKING:
     from weightline.lab.bench.report import RunReport
@@ -32,8 +32,15 @@ def up(
     disk: str | None = None,
     memory: str | None = None,
     link: str | None = None,
+    disk_rate: str | None = None,
     origin_rate: str | None = None,
     far_origin: bool | None = None,
+    sites: int | None = None,
+    wan: str | None = None,
+    flow: str | None = None,
+    round_trip: str | None = None,
+    add: int | None = None,
+    site: str | None = None,
     fleet: Path | None = None,
     runtimes: Path | None = None,
     dead_after: float | None = None,
@@ -45,9 +52,9 @@ def up(
     Parameters
     ----------
     machines
-        Default: 4.
+        In each site. Default: 4.
     controllers
-        Default: 3.
+        In each site. Default: 3.
     racks
         Default: 2.
     gpus
@@ -58,10 +65,24 @@ def up(
         The page cache that each machine counts on for verified copies. Default: a share of half the memory.
     link
         Each machine's rate, each way, like 125MB/s. Default: no limit.
+    disk_rate
+        How fast each machine's disk reads, and how fast it writes. Default: no limit.
     origin_rate
         The origin's total rate. Default: no limit.
     far_origin
         The origin answers late and limits each connection, as object storage does.
+    sites
+        Makes so many whole clusters, named s0, s1 and so on, around one origin.
+    wan
+        Each site's rate, each way, for all its traffic with other sites and the origin. Default: no limit.
+    flow
+        The rate of one such connection. Default: no limit.
+    round_trip
+        Between any two sites, and from each to the origin, like 80ms. Default: none.
+    add
+        Adds so many empty machines to the running cluster.
+    site
+        The site to add them to. Default: the first.
     fleet
         A workload file, or its `fleet` object. Other options override it.
     runtimes
@@ -74,7 +95,8 @@ def up(
     if runtimes is not None and not runtimes.expanduser().is_file():
         raise WeightlineError(Code.BAD_CONFIG, f"--runtimes {runtimes} is not a file")
     quantities = {"disk_bytes": disk, "link_bytes_per_s": link, "origin_bytes_per_s": origin_rate}
-    quantities["memory_bytes"] = memory
+    quantities |= {"memory_bytes": memory, "disk_bytes_per_s": disk_rate}
+    quantities |= {"wan_bytes_per_s": wan, "flow_bytes_per_s": flow}
     given = {
         "machines": machines,
         "controllers": controllers,
@@ -84,16 +106,37 @@ def up(
         "dead_after_s": dead_after,
         "policy": policy,
         "far_origin": far_origin,
+        "sites": sites,
+        "round_trip_s": None if round_trip is None else parse_seconds(round_trip),
         **{name: parse_setting(name, text) for name, text in quantities.items() if text is not None},
     }
-    options = options_of_fleet(load_fleet(fleet)) if fleet else {}
+    options: dict[str, object] = {name: value for name, value in given.items() if value is not None}
     cluster = LocalCluster(folder)
-    shape = cluster.up(**options | {k: v for k, v in given.items() if v is not None}).options
-    path = cluster.layout.cluster_file
-    if json:
-        print_json({"cluster": str(path), "machines": shape.machines, "controllers": shape.controllers})
+    if add is None and site is None:
+        if fleet:
+            described = options_of_fleet(load_fleet(fleet))
+            if sites is not None and "sites" in described:
+                raise WeightlineError(Code.BAD_REQUEST, f"{fleet} lists its sites, so leave out --sites")
+            options = described | options
+        blueprint = cluster.up(**options)
+    elif add is None:
+        raise WeightlineError(Code.BAD_REQUEST, "--site goes with --add; for several sites, write --sites N")
+    elif options or fleet:
+        raise WeightlineError(
+            Code.BAD_REQUEST, "--add makes machines like the others, so it takes only --site"
+        )
     else:
-        print(f"# {shape.machines} machines, {shape.controllers} controllers and the origin are ready.")
+        blueprint = cluster.add(add, site)
+    path = cluster.layout.cluster_file
+    machines, controllers = len(blueprint.of(Kind.AGENT)), len(blueprint.of(Kind.CONTROLLER))
+    files = {each.name: str(cluster.layout.cluster_file_of(each.name)) for each in blueprint.options.sites}
+    if json:
+        counts = {"machines": machines, "controllers": controllers}
+        print_json({"cluster": str(path), **counts, **({"sites": files} if files else {})})
+    else:
+        print(f"# {machines} machines, {controllers} controllers and the origin are ready.")
+        if files:
+            print(f"# This is the first of {len(files)} sites. Each has a folder in {cluster.layout.sites}.")
         print(f"# The console is at {cluster.nodes(Kind.CONTROLLER)[0].url}/console/")
         print(f"export WEIGHTLINE_CLUSTER={shlex.quote(str(path))}")
 
@@ -113,9 +156,10 @@ def fault(action: Action, /, *nodes: str, folder: Folder, json: JsonOption = Fal
     ----------
     action
         `kill` ends a node and all it started, `crash` only its own process. `pause` freezes servers too.
+        `power` kills it and starts it again.
         `cut` stops its traffic with other nodes, `cut-in` and `cut-out` in one direction.
     nodes
-        Like m0, c1 or origin.
+        Like m0, c1 or origin, or site:NAME. A site that is cut off keeps the traffic inside it.
     """
     LocalCluster(folder).fault(action, *nodes)
     if json:
@@ -179,6 +223,7 @@ def bench(
 def _print_report(report: "RunReport") -> None:
     details, rows = report.details, report.summary.rows()
     ratios = {"p99 / floor": details.p99_over_floor, "origin copies": details.origin_copies}
+    ratios["copies read from disks"] = details.disk_read_copies
     rows |= {name: f"{ratio:.3g}" for name, ratio in ratios.items() if ratio is not None}
     rows |= {f"not ready: {reason}": str(count) for reason, count in details.not_ready.items()}
     print_table((report.summary.workload, report.summary.policy), rows.items())

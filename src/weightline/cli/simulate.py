@@ -22,6 +22,7 @@ def workload(
     seed: int = 0,
     machines: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=100_000))] = None,
     days: Annotated[float | None, Parameter(validator=validators.Number(gt=0, lte=365))] = None,
+    sites: Annotated[int | None, Parameter(validator=validators.Number(gte=2, lte=200))] = None,
     out: Path | None = None,
     json: JsonOption = False,
 ) -> None:
@@ -37,6 +38,8 @@ def workload(
         Another size of fleet, with replicas or starts in proportion.
     days
         How long mixed traffic is measured for, after its warm-up.
+    sites
+        Another number of sites, with machines in proportion.
     out
         The file to write. Default: standard output.
     """
@@ -49,9 +52,9 @@ def workload(
     elif name is None:
         print_table(("NAME", "WHAT"), ((key, recipe.about) for key, recipe in RECIPES.items()))
     elif out is None:
-        print_json(generate(name, seed, machines, days))
+        print_json(generate(name, seed, machines, days, sites))
     else:
-        out.write_bytes(msgspec.json.encode(generate(name, seed, machines, days)))
+        out.write_bytes(msgspec.json.encode(generate(name, seed, machines, days, sites)))
         print(f"wrote {out}", file=sys.stderr)
 
 

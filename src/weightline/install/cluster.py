@@ -23,6 +23,7 @@ from weightline.common.files import write_secret
 from weightline.net.channel import split_address
 from weightline.net.pki.authority import AUTHORITY_DAYS, Authority, credential_of, load_key
 from weightline.net.pki.identity import Role
+from weightline.net.pki.tokens import tokens_in
 from weightline.origin.machine_tokens import machine_token
 from weightline.protocol.enrolment import expiring_join_token, new_join_token
 from weightline.records.joining import DAY_S
@@ -45,13 +46,19 @@ class Installation:
         origin_url: str,
         origin_options: dict[str, str] | None = None,
         own_origin: bool = True,
+        *,
+        site: str | None = None,
+        sharing: "Installation | None" = None,
     ) -> None:
-        """`own_origin` is false for object storage, which takes its own credentials and not our tokens."""
+        """`own_origin` is false for object storage, which takes its own credentials and not our tokens.
+
+        Several sites may be made in one folder, each `sharing` the tokens of the first.
+        """
         self.folder = folder
         self.members = tuple(members)
         self._origin = OriginAccess(url=origin_url, options=origin_options or {})
         self._own_origin = own_origin
-        authorities = self._make_folder("authorities")
+        authorities = self._make_folder(f"authorities@{site}" if site else "authorities")
         self._nodes = Authority.create(authorities / "nodes")
         self._etcd = Authority.create(authorities / "etcd")
         self.tokens = Tokens(
@@ -63,6 +70,21 @@ class Installation:
             join=(new_join_token(self._nodes.pem.decode()),),
         )
         self._origin_tokens = {"read": _new_token(), "write": _new_token()}
+        if sharing:
+            self.tokens = msgspec.structs.replace(sharing.tokens, join=self.tokens.join)
+            self._origin_tokens.update(sharing._origin_tokens)
+
+    @classmethod
+    def reopen(cls, folder: Path, controller: str) -> "Installation":
+        """From what one of its controllers was given, which is enough for `add_agent`."""
+        settings = config.load(folder / controller / CONFIG_NAME, ControllerConfig)
+        installation = cls.__new__(cls)
+        installation.folder, installation.members = folder, settings.members
+        installation._origin = access = settings.agent_origin or settings.origin
+        installation._own_origin = access.token_file is not None
+        installation._nodes = Authority(Path(str(settings.authority)))
+        installation._origin_tokens = {"read": tokens_in(access.token_file)[0]} if access.token_file else {}
+        return installation
 
     def add_controller(self, name: str, dir: Path | str, **settings: Any) -> Path:
         home = self._make_folder(name)

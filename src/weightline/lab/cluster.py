@@ -2,31 +2,32 @@
 
 import fcntl
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Literal
 
-import msgspec
-
 from weightline.client import Client
-from weightline.lab.addresses import plan_nodes
+from weightline.lab.addresses import plan_machines, plan_nodes
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node, Options
 from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.lab.disks import remove_tree
 from weightline.lab.launch import Launch
 from weightline.lab.processes import NodeProcesses
+from weightline.lab.wan.calls import Counts, Crossed, ask
 from weightline.records.reasons import Code, WeightlineError
 
-Action = Literal["kill", "crash", "restart", "pause", "resume", "cut", "cut-in", "cut-out", "heal"]
+Action = Literal["kill", "crash", "restart", "power", "pause", "resume", "cut", "cut-in", "cut-out", "heal"]
 
 _SWITCH_FLAGS = {"cut": CUT_INBOUND | CUT_OUTBOUND, "cut-in": CUT_INBOUND, "cut-out": CUT_OUTBOUND, "heal": 0}
-_FIXED_OPTIONS = ("machines", "controllers", "racks")
+_SITE = "site:"
 _SERVER_GRACE_S = 10.0
+_SITES_ASKED_AT_ONCE = 8
 
 
 class LocalCluster:
-    """A cluster on this machine.
+    """A cluster on this machine, or several sites around one origin.
 
     It keeps no state but its folder, so any number of threads and processes may act on one cluster.
     """
@@ -34,8 +35,9 @@ class LocalCluster:
     def __init__(self, root: Path | str) -> None:
         self.layout = Layout(root)
 
-    def client(self) -> Client:
-        return Client.from_file(self.layout.cluster_file)
+    def client(self, site: str | None = None) -> Client:
+        """Of the first site, if none is named."""
+        return Client.from_file(self.layout.cluster_file_of(site))
 
     def nodes(self, *roles: Kind) -> list[Node]:
         return self.layout.read_blueprint().of(*roles)
@@ -53,7 +55,7 @@ class LocalCluster:
 
         is_new = not self.layout.blueprint.exists()
         if is_new:
-            _merge(Options(), options)
+            Options().merged(options)
             self._check_unused()
         # Here, so that a first download happens once and its failure is shown.
         find_etcd(None)
@@ -75,6 +77,38 @@ class LocalCluster:
                 raise
         return blueprint
 
+    def add(self, machines: int, site: str | None = None) -> Blueprint:
+        """Adds empty machines to a running cluster, by default to its first site. Any faults stay."""
+        from weightline.lab.provision import provision_machines
+
+        self.layout.read_blueprint()
+        if machines < 1:
+            raise WeightlineError(Code.BAD_REQUEST, f"cannot add {machines} machines; give 1 or more")
+        with self._lock():
+            old = self.layout.read_blueprint()
+            site = old.options.site_names[0] if site is None else _site_named(old, site)
+            if not any(map(NodeProcesses(self.layout, old).own, _names(old.in_site(site, Kind.CONTROLLER)))):
+                raise WeightlineError(
+                    Code.CONFLICT,
+                    f"no controller is running; run `weightline up --dir {self.layout.root}` first",
+                )
+            options = old.options.with_more(machines, site)
+            added = plan_machines(old, machines, site)
+            blueprint = Blueprint(old.root, options, (*old.nodes, *added))
+            provision_machines(self.layout, blueprint, added)
+            self._set_switches(_names(added), 0)
+            launch = Launch(self.layout, blueprint, NodeProcesses(self.layout, blueprint))
+            launch.start(added)
+        launch.wait_until_listening()
+        with Client.from_file(self.layout.cluster_file_of(site), timeout_s=2.0) as client:
+            launch.wait_for("to be ready", lambda: _not_ready(client, _names(added)), 0.05)
+        return blueprint
+
+    def crossed(self) -> list[Crossed]:
+        """The bytes that have passed between sites, and between them and the origin, since `up`."""
+        carriers = self.layout.read_blueprint().carriers()
+        return [each for node in carriers for each in ask(node.addresses["carrier"], Counts(), list[Crossed])]
+
     def down(self) -> None:
         blueprint = self.layout.read_blueprint()
         processes = NodeProcesses(self.layout, blueprint)
@@ -83,13 +117,14 @@ class LocalCluster:
             processes.kill(_names(blueprint.of(Kind.CONTROLLER, Kind.ORIGIN, Kind.SWITCH)))
             processes.terminate(_names(blueprint.of(Kind.AGENT)), _SERVER_GRACE_S)
 
-    def fault(self, action: Action, *names: str) -> None:
+    def fault(self, action: Action, *targets: str) -> None:
+        """A target is a node, or `site:NAME`. The nodes of a cut site still reach each other."""
         blueprint = self.layout.read_blueprint()
-        nodes = _select(blueprint, names)
-        processes = NodeProcesses(self.layout, blueprint)
+        nodes = select(blueprint, targets)
         if action in _SWITCH_FLAGS:
-            self._set_switches(nodes, _SWITCH_FLAGS[action])
+            self._set_switches(targets, _SWITCH_FLAGS[action])
             return
+        names, processes = _names(nodes), NodeProcesses(self.layout, blueprint)
         launch = Launch(self.layout, blueprint, processes)
         with self._lock():
             match action:
@@ -101,9 +136,9 @@ class LocalCluster:
                     processes.pause(names)
                 case "resume":
                     processes.resume(names)
-                case "restart":
+                case "restart" | "power":
                     switch = [node for node in blueprint.of(Kind.SWITCH) if not processes.own(node.name)]
-                    processes.crash(names)
+                    (processes.kill if action == "power" else processes.crash)(names)
                     self._clear_remains(processes, nodes)
                     launch.start([*switch, *nodes])
                 case _:
@@ -116,7 +151,7 @@ class LocalCluster:
         self.layout.disk(name).mkdir()
 
     def _check_unused(self) -> None:
-        for path in (self.layout.cluster_file, self.layout.disks):
+        for path in (self.layout.cluster_file, self.layout.disks, self.layout.sites):
             if path.exists():
                 raise WeightlineError(
                     Code.CONFLICT, f"{path} exists but was not made by `weightline up`; choose another --dir"
@@ -125,7 +160,7 @@ class LocalCluster:
     def _create(self, given: dict[str, object], claims: ExitStack) -> Blueprint:
         from weightline.lab.provision import provision
 
-        options = _merge(Options(), given)
+        options = Options().merged(given)
         blueprint = Blueprint(str(self.layout.root), options, plan_nodes(options, claims))
         provision(self.layout, blueprint)
         return blueprint
@@ -134,9 +169,10 @@ class LocalCluster:
         from weightline.lab.provision import amend
 
         old = self.layout.read_blueprint()
-        new = Blueprint(str(self.layout.root), _merge(old.options, given), old.nodes)
-        for name in _FIXED_OPTIONS:
-            if (count := getattr(old.options, name)) != getattr(new.options, name):
+        new = Blueprint(str(self.layout.root), old.options.merged(given), old.nodes)
+        wanted = _fixed_options(new.options)
+        for name, count in _fixed_options(old.options).items():
+            if count != wanted[name]:
                 raise WeightlineError(
                     Code.CONFLICT,
                     f"the cluster in {self.layout.root} has {count} {name}; "
@@ -153,22 +189,43 @@ class LocalCluster:
 
     def _start_all(self, blueprint: Blueprint, is_new: bool) -> None:
         processes = NodeProcesses(self.layout, blueprint)
-        self._set_switches(blueprint.nodes, 0)
+        sites = blueprint.options.site_names
+        self._set_switches([*_names(blueprint.nodes), *(_SITE + site for site in sites if site)], 0)
         stopped = [node for node in blueprint.nodes if not processes.own(node.name)]
         self._clear_remains(processes, stopped)
         processes.resume(_names(blueprint.nodes))
-        launch = Launch(self.layout, blueprint, processes)
-        launch.start(node for node in stopped if node.role is not Kind.AGENT)
+        launch, carriers = Launch(self.layout, blueprint, processes), blueprint.carriers()
+        launch.start(node for node in stopped if node in carriers)
         launch.wait_until_listening()
-        controllers, agents = _names(blueprint.of(Kind.CONTROLLER)), _names(blueprint.of(Kind.AGENT))
-        with Client.from_file(self.layout.cluster_file, timeout_s=2.0) as client:
-            launch.wait_for("to join the catalog", lambda: _not_voting(client, controllers), 0.05)
+        launch.start(node for node in stopped if node.role is not Kind.AGENT and node not in carriers)
+        launch.wait_until_listening()
+        with ExitStack() as exits:
+            pool = exits.enter_context(ThreadPoolExecutor(_SITES_ASKED_AT_ONCE))
+            files = {site: self.layout.cluster_file_of(site) for site in sites}
+            clients = {
+                s: exits.enter_context(Client.from_file(path, timeout_s=2.0)) for s, path in files.items()
+            }
+
+            def wait_for(what: str, role: Kind, lacking: Callable[[Client, list[str]], list[str]]) -> None:
+                left = {site: _names(blueprint.in_site(site, role)) for site in sites}
+
+                def missing() -> list[str]:
+                    asked = [site for site in left if left[site]]
+                    left.update(
+                        zip(asked, pool.map(lambda s: lacking(clients[s], left[s]), asked), strict=True)
+                    )
+                    return [name for names in left.values() for name in names]
+
+                launch.wait_for(what, missing, 0.05 + sum(map(len, left.values())) / 2000)
+
+            wait_for("to join the catalog", Kind.CONTROLLER, _not_voting)
             if not is_new:
                 # A machine that an operator has forgotten is turned away, and the rest must still come up.
-                launch.dispensable = set(agents) - _known_machines(client, launch)
+                known = {name for client in clients.values() for name in _known_machines(client, launch)}
+                launch.dispensable = set(_names(blueprint.of(Kind.AGENT))) - known
             launch.start(node for node in stopped if node.role is Kind.AGENT)
             launch.wait_until_listening()
-            launch.wait_for("to be ready", lambda: _not_ready(client, agents), 0.05 + len(agents) / 2000)
+            wait_for("to be ready", Kind.AGENT, _not_ready)
 
     def _clear_remains(self, processes: NodeProcesses, nodes: Sequence[Node]) -> None:
         """Ends what is left of nodes that are about to start again.
@@ -184,12 +241,12 @@ class LocalCluster:
             self.processes().kill(_names(self.layout.read_blueprint().nodes))
         for file in (self.layout.blueprint, self.layout.cluster_file):
             file.unlink(missing_ok=True)
-        for folder in (self.layout.disks, self.layout.configs):
+        for folder in (self.layout.disks, self.layout.configs, self.layout.sites):
             shutil.rmtree(folder, ignore_errors=True)
 
-    def _set_switches(self, nodes: Sequence[Node], flags: int) -> None:
-        for node in nodes:
-            path = self.layout.gate_file(node.name)
+    def _set_switches(self, targets: Iterable[str], flags: int) -> None:
+        for target in targets:
+            path = self.layout.gate_file(target)
             path.touch()
             # In place and never truncated: the node has it mapped.
             with open(path, "r+b") as file:
@@ -202,22 +259,38 @@ class LocalCluster:
             yield
 
 
-def _merge(options: Options, given: dict[str, object]) -> Options:
-    try:
-        return msgspec.convert(msgspec.structs.asdict(options) | given, Options)
-    except msgspec.ValidationError as error:
-        problem, _, field = str(error).partition(" - at `$.")
-        name = field.rstrip("`").partition("[")[0]
-        cause = f"{name} cannot be {given[name]}: {problem.replace('`', '').lower()}" if name else problem
-        raise WeightlineError(Code.BAD_REQUEST, cause) from None
+def _fixed_options(options: Options) -> dict[str, object]:
+    """What cannot change once a cluster has been made, as it is named in messages."""
+    counts = [str(options.machines_in(site)) for site in options.site_names]
+    return {
+        "sites": ", ".join(site.name for site in options.sites) + " as its" if options.sites else "no",
+        "machines": counts[0] if len(set(counts)) == 1 else " + ".join(counts),
+        "controllers": options.controllers,
+        "racks": options.racks,
+    }
 
 
 def _names(nodes: Sequence[Node]) -> list[str]:
     return [node.name for node in nodes]
 
 
-def _select(blueprint: Blueprint, names: Sequence[str]) -> list[Node]:
+def _site_named(blueprint: Blueprint, name: str) -> str:
+    if name not in blueprint.options.site_names:
+        known = ", ".join(site.name for site in blueprint.options.sites) or "none, since `up` had no --sites"
+        raise WeightlineError(Code.NOT_FOUND, f"there is no site {name!r}; this cluster has {known}")
+    return name
+
+
+def select(blueprint: Blueprint, targets: Sequence[str]) -> list[Node]:
+    """The nodes that these names of nodes and of sites stand for."""
     nodes = {node.name: node for node in blueprint.nodes if node.role is not Kind.SWITCH}
+    names = []
+    for target in targets:
+        if target.startswith(_SITE):
+            site = _site_named(blueprint, target.removeprefix(_SITE))
+            names += _names(blueprint.in_site(site, Kind.CONTROLLER, Kind.AGENT))
+        else:
+            names.append(target)
     if names and all(name in nodes for name in names):
         return [nodes[name] for name in dict.fromkeys(names)]
     groups = filter(None, (_names(blueprint.of(role)) for role in (Kind.AGENT, Kind.CONTROLLER, Kind.ORIGIN)))

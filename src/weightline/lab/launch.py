@@ -72,7 +72,8 @@ class Launch:
     def _spawn(self, node: Node) -> _Started:
         if node.role is not Kind.SWITCH:
             self._layout.disk(node.name).mkdir(parents=True, exist_ok=True)
-        return _Started(node.addresses.get("http", self._switch_address), self._processes.spawn(node))
+        address = node.addresses.get("http") or node.addresses.get("carrier") or self._switch_address
+        return _Started(address, self._processes.spawn(node))
 
     def _has_bowed_out(self, name: str) -> bool:
         return name in self.dispensable and name in self._started and bool(self._started[name].child.poll())

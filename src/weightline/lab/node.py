@@ -1,6 +1,6 @@
 """Runs one node of a local cluster: the real node, on a network that the lab can cut.
 
-    python -m weightline.lab.node [--baseline] weightline.{agent,controller,origin} CONFIG
+    python -m weightline.lab.node [--baseline] [--site=NAME@CARRIER] weightline.ROLE CONFIG
 
 Each role imports only its own code, since a local cluster may have a thousand agents.
 """
@@ -11,27 +11,38 @@ from pathlib import Path
 from weightline.common.priority import raise_priority
 
 
-def _run_agent() -> None:
-    from weightline.agent.process import run
+def _run_agent(site: str | None) -> None:
     from weightline.common.config import AgentConfig
     from weightline.common.node import run_from_command_line
-    from weightline.lab.cuts.network import network_of
+    from weightline.lab.cuts.network import network_of, with_origin_through
 
-    path = Path(sys.argv[1])
-    run_from_command_line(AgentConfig, lambda config: run(config, path, network_of(config.gate_file)))
+    def start(config: AgentConfig) -> None:
+        if config.disk_bytes_per_s:
+            from weightline.lab.disk_writes import hold_writes
+
+            hold_writes(config.disk_bytes_per_s)
+        from weightline.agent.process import run
+
+        network = network_of(config.gate_file, site)
+        run(with_origin_through(network, config), Path(sys.argv[1]), network)
+
+    run_from_command_line(AgentConfig, start)
 
 
-def _run_controller(baseline: bool) -> None:
+def _run_controller(baseline: bool, site: str | None) -> None:
     # On a starved host the imports alone would take a minute.
     raise_priority()
     from weightline.common.config import ControllerConfig
     from weightline.common.node import run_from_command_line
     from weightline.controller.process import run
     from weightline.lab.baseline import as_baseline
-    from weightline.lab.cuts.network import network_of
+    from weightline.lab.cuts.network import network_of, with_origin_through
 
-    amend = as_baseline if baseline else None
-    run_from_command_line(ControllerConfig, lambda config: run(config, amend, network_of(config.gate_file)))
+    def start(config: ControllerConfig) -> None:
+        network = network_of(config.gate_file, site)
+        run(with_origin_through(network, config), as_baseline if baseline else None, network)
+
+    run_from_command_line(ControllerConfig, start)
 
 
 def _run_origin() -> None:
@@ -46,8 +57,9 @@ def _run_origin() -> None:
 if __name__ == "__main__":
     *options, role, config_path = sys.argv[1:]
     sys.argv[1:] = [config_path]
+    site = next((option.removeprefix("--site=") for option in options if option.startswith("--site=")), None)
     {
-        "weightline.agent": _run_agent,
-        "weightline.controller": lambda: _run_controller("--baseline" in options),
+        "weightline.agent": lambda: _run_agent(site),
+        "weightline.controller": lambda: _run_controller("--baseline" in options, site),
         "weightline.origin": _run_origin,
     }[role]()

@@ -65,6 +65,7 @@ class NodeProcesses:
 
     def __init__(self, layout: Layout, blueprint: Blueprint) -> None:
         self._layout = layout
+        self._blueprint = blueprint
         self._baseline = blueprint.options.policy == "kubernetes"
         self._gpus = blueprint.options.gpus
         cluster = int.from_bytes(hashlib.blake2b(os.fsencode(layout.root), digest_size=5).digest())
@@ -78,10 +79,13 @@ class NodeProcesses:
             most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
             resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
-        if node.role is Kind.SWITCH:
+        if "carrier" in node.addresses:
+            command = ["weightline.lab.wan.carrier", str(layout.root), node.name]
+        elif node.role is Kind.SWITCH:
             command = ["weightline.lab.cuts.etcd_forwarder", str(layout.root)]
         else:
             options = ["--baseline"] if node.role is Kind.CONTROLLER and self._baseline else []
+            options += [f"--site={node.site}@{self._blueprint.carrier_of(node.site)}"] if node.site else []
             command = [
                 "weightline.lab.node",
                 *options,

@@ -1,6 +1,7 @@
 """Turning a blueprint into each node's configuration and credentials."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,29 +18,43 @@ from weightline.lab.blueprint import Blueprint, Kind, Layout, Node
 
 
 def provision(layout: Layout, blueprint: Blueprint) -> None:
-    """Makes a new cluster's secrets and files."""
-    members = [
-        MemberConfig(
-            name=node.name,
-            api=node.url,
-            address=node.addresses["nodes"],
-            etcd_client=node.addresses["etcd_client"],
-            etcd_peer=node.addresses["switch"],
-        )
-        for node in blueprint.of(Kind.CONTROLLER)
-    ]
-    installation = Installation(layout.configs, members, blueprint.of(Kind.ORIGIN)[0].url)
-    for node in blueprint.nodes:
-        match node.role:
-            case Kind.ORIGIN:
-                installation.add_origin(**_settings(layout, blueprint, node))
-            case Kind.CONTROLLER:
-                path = installation.add_controller(node.name, **_settings(layout, blueprint, node))
-                allow_bootstrap(config.load(path, ControllerConfig))
-            case Kind.AGENT:
-                installation.add_agent(node.name, **_settings(layout, blueprint, node))
-    _write_json(layout.blueprint, blueprint)
-    installation.write_cluster_file(layout.cluster_file, nodes=_describe_nodes(layout, blueprint))
+    """Makes a new cluster's secrets and files. Sites share their tokens, but no authority."""
+    [origin], first = blueprint.of(Kind.ORIGIN), None
+    for site in blueprint.options.site_names:
+        controllers = blueprint.in_site(site, Kind.CONTROLLER)
+        members = [
+            MemberConfig(
+                name=node.name,
+                api=node.url,
+                address=node.addresses["nodes"],
+                etcd_client=node.addresses["etcd_client"],
+                etcd_peer=node.addresses["switch"],
+            )
+            for node in controllers
+        ]
+        installation = Installation(layout.configs, members, origin.url, site=site, sharing=first)
+        if first is None:
+            first = installation
+            installation.add_origin(**_settings(layout, blueprint, origin))
+            installation.write_cluster_file(layout.cluster_file)
+        for node in controllers:
+            path = installation.add_controller(node.name, **_settings(layout, blueprint, node))
+            allow_bootstrap(config.load(path, ControllerConfig))
+        for node in blueprint.in_site(site, Kind.AGENT):
+            installation.add_agent(node.name, **_settings(layout, blueprint, node))
+        if site:
+            layout.cluster_file_of(site).parent.mkdir(parents=True, exist_ok=True)
+            installation.write_cluster_file(layout.cluster_file_of(site))
+    _record(layout, blueprint)
+
+
+def provision_machines(layout: Layout, blueprint: Blueprint, machines: Sequence[Node]) -> None:
+    """For machines of one site that are new in the blueprint."""
+    controller = blueprint.in_site(machines[0].site, Kind.CONTROLLER)[0]
+    installation = Installation.reopen(layout.configs, controller.name)
+    for node in machines:
+        installation.add_agent(node.name, **_settings(layout, blueprint, node))
+    _record(layout, blueprint)
 
 
 def amend(layout: Layout, blueprint: Blueprint) -> None:
@@ -49,8 +64,20 @@ def amend(layout: Layout, blueprint: Blueprint) -> None:
         table = msgspec.toml.decode(path.read_text("utf-8-sig")) | _settings(layout, blueprint, node)
         table.pop("policy", None)
         write_secret(path, msgspec.toml.encode({k: v for k, v in table.items() if v is not None}))
-    described = json.loads(layout.cluster_file.read_bytes())
-    _write_json(layout.cluster_file, described | {"nodes": _describe_nodes(layout, blueprint)})
+    _record(layout, blueprint)
+
+
+def _record(layout: Layout, blueprint: Blueprint) -> None:
+    """Writes the blueprint, and lists the nodes in the cluster files."""
+    nodes = _describe_nodes(layout, blueprint)
+    sites = {site.name: str(layout.cluster_file_of(site.name)) for site in blueprint.options.sites}
+    listings: dict[Path, dict[str, object]] = {layout.cluster_file: {"nodes": nodes}}
+    for site in sites:
+        listings[layout.cluster_file]["sites"] = sites
+        own = [node for node in nodes if node["site"] in (site, None)]
+        listings[layout.cluster_file_of(site)] = {"nodes": own}
+    for path, listing in listings.items():
+        _write_json(path, json.loads(path.read_bytes()) | listing)
     _write_json(layout.blueprint, blueprint)
 
 
@@ -61,15 +88,17 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
         pace = {"bytes_per_s": options.origin_bytes_per_s, "far": options.far_origin}
         return common | {"listen": addresses["http"]} | pace
     if node.role is Kind.CONTROLLER:
+        from_origin = filter(None, (options.origin_bytes_per_s, options.wan_of(node.site)))
         return common | {
             "listen_etcd_peer": addresses["etcd_peer"],
             "dead_after_s": options.dead_after_s,
-            "link_bytes_per_s": options.link_bytes_per_s,
+            "link_bytes_per_s": options.link_in(node.site),
             "rack_bytes_per_s": options.rack_bytes_per_s,
-            "origin_bytes_per_s": options.origin_bytes_per_s,
+            "origin_bytes_per_s": min(from_origin, default=None),
             "local": True,
         }
-    memory_share = default_memory_bytes() // options.machines
+    memory_share = default_memory_bytes() // sum(map(options.machines_in, options.site_names))
+    secrets = [layout.disks, layout.configs, layout.cluster_file, *([layout.sites] if node.site else [])]
     return common | {
         "rack": node.rack,
         "gpus": options.gpus,
@@ -81,20 +110,23 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
         "runtimes_file": options.runtimes,
         "default_runtime": "checksum",
         # On real machines, the other nodes' disks and keys would be out of a server's reach.
-        "hide": [str(path) for path in (layout.disks, layout.configs, layout.cluster_file)],
-        "link_bytes_per_s": options.slow.get(int(node.name[1:]), options.link_bytes_per_s),
+        "hide": list(map(str, secrets)),
+        "link_bytes_per_s": options.slow.get(int(node.name[1:]), options.link_in(node.site)),
         "disk_bytes_per_s": options.disk_bytes_per_s,
         "rack_bytes_per_s": options.rack_bytes_per_s,
-        "rack_link_file": str(layout.rack_link(str(node.rack))) if options.rack_bytes_per_s else None,
+        "rack_link_file": str(layout.rack_link(str(node.rack), node.site))
+        if options.rack_bytes_per_s
+        else None,
     }
 
 
-def _describe_nodes(layout: Layout, blueprint: Blueprint) -> list[dict[str, str]]:
+def _describe_nodes(layout: Layout, blueprint: Blueprint) -> list[dict[str, str | None]]:
     return [
         {
             "name": node.name,
             "role": node.role,
             **({"rack": node.rack} if node.rack else {}),
+            **({"site": node.site} if blueprint.options.sites else {}),
             "dir": str(layout.disk(node.name)),
             "metrics": f"{node.url}/metrics",
             "config": str(layout.config(node.name)),

@@ -18,6 +18,15 @@ def weights(values: Values, size: int, seed: int) -> bytes:
     return convert(numbers.ravel(), values)[:size]
 
 
+def with_changes(data: bytes, share: float, seed: int) -> bytes:
+    """Gives that share of its 16-bit values another low byte, as a step of training does."""
+    rng, changed = np.random.default_rng(seed), np.frombuffer(data, np.uint8).copy()
+    count = len(data) // 2
+    places = rng.choice(count, int(share * count + rng.random()), replace=False)
+    changed[2 * places] ^= rng.integers(1, 256, len(places), np.uint8)
+    return changed.tobytes()
+
+
 def convert(numbers: np.ndarray, values: Values) -> bytes:
     """32-bit floats in another type. FP8 is E4M3, scaled so that the largest number just fits."""
     if values == "f32":

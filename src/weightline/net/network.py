@@ -36,7 +36,16 @@ class Network:
     ) -> Channel[In]:
         """An open connection for messages. Raises OSError."""
         await self.route(timeout_s)
-        return await channel.connect(address, context, lambda: self.channel(decoder, peer_role), timeout_s)
+        return await channel.connect(
+            self.via(address), context, lambda: self.channel(decoder, peer_role), timeout_s
+        )
+
+    def via(self, address: str, version: str | None = None) -> str:
+        """The address to dial in order to reach `address`. Every connection to a node or the origin uses it.
+
+        `version` names the version whose bytes it will bring, if there is one. Raises OSError.
+        """
+        return address
 
     def stream(
         self, kind: Callable[[socket.socket, float], S], connection: socket.socket, timeout_s: float

@@ -47,6 +47,7 @@ class ArrivingCopy:
         """While bytes left by an earlier attempt are being hashed, how many are done."""
         self.writes: set[int] = set()
         """The threads that are in the middle of a write."""
+        self.version = manifest.version
         self._manifest = manifest
         self._served = served
         self._write_back = write_back

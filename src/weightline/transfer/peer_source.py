@@ -30,6 +30,7 @@ class PeerSource:
         self,
         context: TransferContext,
         peer: Peer,
+        version: str,
         stripe: int,
         timeout_s: float,
         cancelled: Callable[[], bool],
@@ -37,7 +38,9 @@ class PeerSource:
         self._stripe = stripe
         self._inbound = context.inbound
         self._run_bytes = 0
-        self._stream = context.streams.connect(peer, timeout_s, cancelled, context.inbound.packet_bytes)
+        self._stream = context.streams.connect(
+            peer, timeout_s, cancelled, context.inbound.packet_bytes, version
+        )
         self._open = context.source_streams
         # Listed before the check, so that no revocation falls between the two.
         self._open.add(self._stream)

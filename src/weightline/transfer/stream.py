@@ -175,13 +175,14 @@ class Streams:
         timeout_s: float,
         cancelled: Callable[[], bool] = lambda: False,
         packet_bytes: int = 0,
+        version: str | None = None,
     ) -> Stream:
-        """Connects to a peer.
+        """Connects to a peer, to fetch `version` if one is named.
 
         Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails.
         """
         try:
-            connection = dial(peer.address, timeout_s, cancelled, packet_bytes)
+            connection = dial(self._network.via(peer.address, version), timeout_s, cancelled, packet_bytes)
         except OSError as error:
             if cancelled() or is_shortage(error):
                 raise

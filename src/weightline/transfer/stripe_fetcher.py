@@ -166,7 +166,7 @@ class StripeFetcher:
         def cancelled() -> bool:
             return self._interrupted or self._stop.is_set()
 
-        return PeerSource(self._context, peer, self._stripe, timeout_s, cancelled)
+        return PeerSource(self._context, peer, self._copy.version, self._stripe, timeout_s, cancelled)
 
     def _read(self, action: events.Read) -> events.Event:
         """Carries out a Read.

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 from weightline.lab.bench.replicas import PlayedReplica
-from weightline.lab.workloads.model import Model, Workload
+from weightline.lab.workloads.model import Model, PublishEvent, Workload
 from weightline.records.reasons import Code
 from weightline.records.starts import ENDED_STATES, State
 from weightline.records.views import CopyView, StartView
@@ -106,11 +106,13 @@ class Checks:
             model.version: sum(size for file, size in _least_wire_bytes(model).items() if users[file] == 1)
             for model in workload.models
         }
-        rate = min(workload.fleet.link_bytes_per_s, workload.fleet.origin_bytes_per_s)
+        own_bytes |= {e.saved_as: 0 for e in workload.events if isinstance(e, PublishEvent) and e.name}
         for replica in replicas:
             if replica.settled and replica.ready_s is not None:
                 took_s = replica.ready_s - copyable_from_s[replica.event.version]
-                least_s = own_bytes[replica.event.version] / rate
+                least_s = own_bytes[replica.event.version] / workload.fleet.path_bytes_per_s(
+                    replica.event.site
+                )
                 if took_s < least_s - _LIMITER_SLACK_S:
                     self._add("beat_the_floor", replica.settled.id, f"{took_s:.3f} s, not {least_s:.3f} s")
 
@@ -127,8 +129,9 @@ class Checks:
 
 
 def _least_wire_bytes(model: Model) -> dict[tuple[int, int], float]:
-    """The fewest bytes in which each distinct file can travel."""
+    """The fewest bytes in which each distinct file can travel. One with a base could be a delta."""
     return {
         (file.content, file.bytes): file.bytes * (1 if file.values == "random" else _LEAST_PACKED)
         for file in model.files
+        if file.base is None
     }

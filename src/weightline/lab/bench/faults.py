@@ -1,19 +1,27 @@
 """A workload's faults, done to a local cluster."""
 
-import os
 import threading
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
+from itertools import groupby
 
 from weightline.client import Client
+from weightline.lab.bench.origin_disk import OriginDisk
 from weightline.lab.blueprint import Kind
-from weightline.lab.cluster import Action, LocalCluster
+from weightline.lab.cluster import Action, LocalCluster, select
 from weightline.lab.disks import files_under, flip_byte
 from weightline.lab.workloads.model import FaultEvent
 from weightline.records.reasons import Code, WeightlineError
 
-_UNDO: dict[Action, Action] = {"kill": "restart", "pause": "resume", "cut": "heal"}
+_UNDO: dict[Action, Action] = {"kill": "restart", "pause": "resume"}
+_CUTS: dict[tuple[bool, bool], Action] = {
+    (False, False): "heal",
+    (True, False): "cut-in",
+    (False, True): "cut-out",
+    (True, True): "cut",
+}
+"""By whether what comes in is held, and what goes out."""
 
 
 class Faults:
@@ -22,95 +30,118 @@ class Faults:
     They may overlap: a node is mended when the last fault of that kind on it ends.
     """
 
-    def __init__(self, cluster: LocalCluster, client: Client, before_kill: Callable[[list[str]], None]):
+    def __init__(
+        self, cluster: LocalCluster, clients: Mapping[str, Client], before_kill: Callable[[list[str]], None]
+    ):
         self._cluster = cluster
-        self._client = client
+        self._clients = clients
+        """By site."""
+        self._blueprint = cluster.layout.read_blueprint()
         self._before_kill = before_kill
         self._active: Counter[tuple[Action, str]] = Counter()
         self._lock = threading.RLock()
 
-    def do(self, alike: list[FaultEvent], over: threading.Event) -> None:
-        """Returns when the fault has been undone, which is early if the run is `over`."""
+    def do(self, alike: list[FaultEvent], over: threading.Event) -> list[str]:
+        """Returns the nodes that were hit, once the fault is undone. That is early if the run is `over`."""
         event = alike[0]
-        names = sorted({name for each in alike for name in self._targets(each.target, over)})
+        targets = sorted({target for each in alike for target in self._targets(each, over)})
+        names = [node.name for node in select(self._blueprint, targets)] if targets else []
         if not names:
-            return
+            return []
         if event.kind == "corrupt":
             self._corrupt(names)
-            return
-        action: Action = "kill" if event.kind == "wipe" else event.kind
+            return names
+        action: Action = "kill" if event.kind == "wipe" or event.kills else event.kind
+        # A site is cut off as a whole, but killed or paused node by node.
+        hit = names if action in _UNDO else targets
         with self._lock:
             if action == "kill":
                 self._before_kill(names)
-            self._begin(action, names)
+            self._begin(action, hit)
             if event.kind == "wipe":
                 for name in names:
                     self._cluster.wipe(name)
         over.wait(event.for_s)
-        self._end(action, names)
+        self._end(action, hit)
+        return names
 
     def _begin(self, action: Action, names: list[str]) -> None:
         with self._lock:
             self._active.update((action, name) for name in names)
-            self._cluster.fault(action, *names)
+            if action in _UNDO:
+                self._cluster.fault(action, *names)
+            else:
+                self._set_cuts(names)
 
     def _end(self, action: Action, names: list[str]) -> None:
         with self._lock:
             self._active.subtract((action, name) for name in names)
-            if mended := [name for name in names if not self._active[action, name]]:
+            if action not in _UNDO:
+                self._set_cuts(names)
+            elif mended := [name for name in names if not self._active[action, name]]:
                 self._cluster.fault(_UNDO[action], *mended)
 
-    def _targets(self, target: str, over: threading.Event) -> list[str]:
-        match target.split(":"):
+    def _set_cuts(self, targets: list[str]) -> None:
+        def cut_of(target: str) -> Action:
+            both, inward, outward = (self._active[cut, target] for cut in ("cut", "cut-in", "cut-out"))
+            return _CUTS[both + inward > 0, both + outward > 0]
+
+        for action, alike in groupby(sorted(targets, key=cut_of), cut_of):
+            self._cluster.fault(action, *alike)
+
+    def _targets(self, event: FaultEvent, over: threading.Event) -> list[str]:
+        """A rack or a controller is that of the event's site."""
+        site = event.site or next(iter(self._clients))
+        place = site or self._blueprint.options.site_names[0]
+        match event.target.split(":"):
             case ["machine", index]:
                 return [f"m{int(index)}"]
             case ["rack", index]:
-                return [n.name for n in self._cluster.nodes(Kind.AGENT) if n.rack == f"r{int(index)}"]
+                return [
+                    n.name for n in self._blueprint.in_site(place, Kind.AGENT) if n.rack == f"r{int(index)}"
+                ]
             case ["catalog", "leader"]:
-                return self._leader(over)
+                return _leader(self._clients[site], over)
             case ["catalog", index]:
-                return [f"c{int(index)}"]
-        return [target]
-
-    def _leader(self, over: threading.Event) -> list[str]:
-        while True:
-            with suppress(WeightlineError):
-                if leader := self._client.cluster().leader:
-                    return [leader]
-            if over.wait(0.05):
-                return []
+                return [self._blueprint.in_site(place, Kind.CONTROLLER)[int(index)].name]
+        return [event.target]
 
     def _corrupt(self, names: list[str]) -> None:
         if "origin" in names:
-            self._corrupt_origin()
-        if machines := [node.name for node in self._cluster.nodes(Kind.AGENT) if node.name in names]:
+            for path in OriginDisk(self._cluster.layout.disk("origin")).weights():
+                flip_byte(path)
+        if machines := [node for node in self._blueprint.of(Kind.AGENT) if node.name in names]:
             # Frozen, so that no copy is pinned between our look and our write.
-            self._begin("pause", machines)
+            self._begin("pause", [node.name for node in machines])
             try:
-                for machine in machines:
-                    self._corrupt_unpinned(machine)
+                for node in machines:
+                    _corrupt_unpinned(self._clients.get(node.site or "") or self._clients[""], node.name)
             except WeightlineError as error:
                 # With no catalog there is no telling which copies are pinned.
                 if error.reason.code is not Code.CATALOG_UNAVAILABLE:
                     raise
             finally:
-                self._end("pause", machines)
+                self._end("pause", [node.name for node in machines])
 
-    def _corrupt_unpinned(self, machine: str) -> None:
-        # A queued start may hold a pin that has not been reported yet.
-        in_use = {start.version for start in self._client.starts(machine=machine, state="live")}
-        spared: set[int] = set()
-        files: dict[int, str] = {}
-        for copy in self._client.copies(machine=machine):
-            found = {status.st_ino: path for path, status in files_under(copy.path) if status.st_size}
-            files.update(found)
-            if copy.pins or copy.version in in_use:
-                spared.update(found)
-        for inode in files.keys() - spared:
-            flip_byte(files[inode])
 
-    def _corrupt_origin(self) -> None:
-        hashes = {file.sha256 for version in self._client.versions() for file in version.files}
-        for path, status in files_under(self._cluster.layout.disk("origin")):
-            if os.path.basename(path) in hashes and status.st_size:
-                flip_byte(path)
+def _leader(client: Client, over: threading.Event) -> list[str]:
+    while True:
+        with suppress(WeightlineError):
+            if leader := client.cluster().leader:
+                return [leader]
+        if over.wait(0.05):
+            return []
+
+
+def _corrupt_unpinned(client: Client, machine: str) -> None:
+    # A queued start may hold a pin that has not been reported yet.
+    in_use = {start.version for start in client.starts(machine=machine, state="live")}
+    spared: set[int] = set()
+    files: dict[int, str] = {}
+    for copy in client.copies(machine=machine):
+        found = {status.st_ino: path for path, status in files_under(copy.path) if status.st_size}
+        files.update(found)
+        if copy.pins or copy.version in in_use:
+            spared.update(found)
+    for inode in files.keys() - spared:
+        flip_byte(files[inode])

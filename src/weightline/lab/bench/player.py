@@ -1,19 +1,22 @@
 """Sends a workload's events on schedule, whether or not earlier ones have finished."""
 
-import heapq
+import math
 import os
-import shutil
 import threading
 import time
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
-from pathlib import Path
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 from weightline.client import Client
 from weightline.lab.bench.replicas import PlayedReplica
+from weightline.lab.bench.versions import Versions
+from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, Played
 from weightline.lab.workloads.model import (
+    DeleteEvent,
     Event,
     FaultEvent,
     Model,
@@ -28,39 +31,66 @@ from weightline.records.starts import ENDED_STATES, State
 from weightline.records.views import StartView
 
 T = TypeVar("T")
-DoFault = Callable[[list[FaultEvent], threading.Event], None]
 
+RUNTIME = "bench"
+"""The name of `server.py` in a cluster that was made for a run."""
 _MOST_IN_FLIGHT = 1024
 _RETRY_FOR_S = 330.0
 _TICK_S = 0.02
 _SETTLE_S = 1.0
+_LOSS_SHOWS_WITHIN_S = 10.0
+"""After a machine has been started again."""
+_WATCHED_FOR_S = ANSWER_WITHIN_S + 3
+"""How long the run goes on for a start that needs only an answer, so that a silent one is noticed."""
+_PASSING = (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED, Code.ORIGIN_UNAVAILABLE)
+
+
+class DoFault(Protocol):
+    def __call__(self, alike: list[FaultEvent], over: threading.Event) -> list[str]:
+        """Returns the nodes that were hit, once the fault has been undone."""
 
 
 class Player:
     """Plays a workload's events.
 
-    Its threads mostly sleep in calls, and one event stream tells it of every start.
+    Its threads mostly sleep in calls, and one event stream for each site tells it of every start.
     """
 
     def __init__(
-        self, client: Client, workload: Workload, sources: Mapping[str, Path], tag: str, do_fault: DoFault
+        self,
+        clients: Mapping[str, Client],
+        workload: Workload,
+        versions: Versions,
+        do_fault: DoFault,
+        has_runtime: bool,
     ) -> None:
-        """`tag` is added to each version's name, since a name can never be used for other bytes."""
+        """`clients` are by site. Without RUNTIME, the servers are the agents' built-in `checksum`."""
         self.replicas: list[PlayedReplica] = []
         self.lateness_s = 0.0
         """The furthest that a request left behind its schedule."""
-        self.copyable_from_s: dict[str, float] = {}
+        self.copyable_from_s = dict.fromkeys(workload.preloaded(), -math.inf)
         """The earliest time at which a machine can have begun to fetch each version."""
-        self._client = client
+        self.refused_calls: list[str] = []
+        """Deletions, and saves in further sites, that were refused although that was not expected."""
+        self._clients = clients
         self._workload = workload
         self._models = {model.version: model for model in workload.models}
-        self._sources = sources
-        self._tag = tag
+        self._versions = versions
         self._do_fault = do_fault
+        self._has_runtime = has_runtime
         self._origin = time.monotonic()
-        self._published: dict[str, Future[float]] = {version: Future() for version in self._models}
-        self._unsettled: dict[str, PlayedReplica] = {}
-        self._stops: list[tuple[float, str]] = []
+        names = workload.models_by_name()
+        self._saved = {(site, name): Future[float]() for name in names for site in clients}
+        """When each name was first saved, or its last try failed. It is set once the site has it."""
+        self._publishes_left = Counter(e.saved_as for e in workload.events if isinstance(e, PublishEvent))
+        self._spread: set[str] = set()
+        self._outcomes: dict[int, Outcome] = {}
+        """By the `id` of an event that is not a start."""
+        self._calls: list[Future[None]] = []
+        """Those that the run must wait for."""
+        self._unsettled: dict[tuple[str, str], PlayedReplica] = {}
+        self._held: dict[tuple[str, str], PlayedReplica] = {}
+        """Both by site and id."""
         self._lock = threading.Lock()
         self._over = threading.Event()
         self._failure: BaseException | None = None
@@ -70,31 +100,48 @@ class Player:
         return time.monotonic() - self._origin
 
     def publish_at_outset(self) -> None:
+        models, (home, *others) = self._workload.published_at_outset(), self._clients
         with ThreadPoolExecutor(4) as pool:
-            list(pool.map(self._publish, self._workload.published_at_outset()))
+            list(pool.map(lambda model: self._publish(home, model.version, model, self._insist), models))
+        with ThreadPoolExecutor(16) as pool:
+            saves = (partial(self._versions.save_again, s, m.version, m) for m in models for s in others)
+            list(pool.map(self._insist, saves))
 
     def play(self, on_measuring: Callable[[], None]) -> None:
         """Returns once every replica is ready or has ended. Those that still run are left running."""
         self._set_clock(0.0)
         schedule, prepared_by_s = self._workload.schedule(), self._workload.prepared_by_s
         for model in self._workload.published_at_outset():
-            self._published[model.version].set_result(0.0)
-        with self._client.tracker(self._on_change) as tracker, ThreadPoolExecutor(_MOST_IN_FLIGHT) as pool:
-            self._tracker, self._pool = tracker, pool
+            for site in self._clients:
+                self._saved[site, model.version].set_result(0.0)
+        with ExitStack() as exits:
+            self._pool = exits.enter_context(ThreadPoolExecutor(_MOST_IN_FLIGHT))
+            self._trackers = {
+                site: exits.enter_context(client.tracker(partial(self._on_change, site)))
+                for site, client in self._clients.items()
+            }
             try:
                 if preparation := [event for event in schedule if event.at_s < prepared_by_s]:
-                    self._wait_for(self._send(preparation))
+                    self._play(preparation)
                     self._stop_all()
                     self._set_clock(prepared_by_s)
                 self._submit(self._stop_when_due)
                 self._submit(partial(self._call_at, self._workload.measure_from_s, on_measuring))
-                self._wait_for(self._send(schedule[len(preparation) :]))
+                self._play(schedule[len(preparation) :])
             finally:
                 self._over.set()
-                for published in self._published.values():
-                    published.cancel()
+                for saved in self._saved.values():
+                    saved.cancel()
         if self._failure:
             raise self._failure
+
+    def played(self) -> list[Played]:
+        """What became of each event that has `expect`."""
+        replicas = defaultdict(list)
+        for replica in self.replicas:
+            replicas[id(replica.event)].append(replica)
+        outcomes = self._outcomes | {event: _outcome_of(group) for event, group in replicas.items()}
+        return [(e, outcomes.get(id(e), Outcome.SILENT)) for e in self._workload.schedule() if e.expect]
 
     def _set_clock(self, now_s: float) -> None:
         step_s = now_s - self.now_s()
@@ -104,15 +151,7 @@ class Player:
             replica.due_s += step_s
             replica.ready_s = None if replica.ready_s is None else replica.ready_s + step_s
 
-    def _stop_all(self) -> None:
-        running, self._stops = [start_id for _, start_id in self._stops], []
-        stopping = self._insist(partial(self._client.stop, running))
-        self._tracker.wait(stopping, until=(), timeout_s=_RETRY_FOR_S)
-        self._over.wait(_SETTLE_S)
-
-    def _send(self, events: list[Event]) -> list[Future[None]]:
-        """Returns the calls that the run must wait for."""
-        calls = []
+    def _play(self, events: list[Event]) -> None:
         # Faults that differ only in their target are done as one, or they would not be simultaneous.
         alike: dict[object, list[FaultEvent]] = {}
         for event in events:
@@ -123,24 +162,27 @@ class Player:
                 break
             match event:
                 case StartEvent():
-                    calls.append(self._submit(partial(self._start, event)))
+                    self._await(partial(self._start, event))
                 case PublishEvent():
-                    calls.append(self._submit(partial(self._publish_now, event)))
-                case RetireEvent():
-                    calls.append(self._submit(partial(self._retire, event)))
-                case FaultEvent():
-                    if faults := alike.pop((event.at_s, event.kind, event.for_s), None):
-                        self._submit(partial(self._do_fault, faults, self._over))
-        return calls
-
-    def _wait_for(self, calls: list[Future[None]]) -> None:
+                    self._await(partial(self._publish_now, event))
+                case RetireEvent() | DeleteEvent():
+                    self._await(partial(self._remove, event))
+                case FaultEvent() if faults := alike.pop((event.at_s, event.kind, event.for_s), None):
+                    outlasting = any(r.until_s > event.at_s + event.for_s for r in list(self._held.values()))
+                    (self._await if event.kills and outlasting else self._submit)(
+                        partial(self._fault, faults)
+                    )
         # Longer than the cluster's own deadline for a start that is stuck.
         patience_s = _RETRY_FOR_S + 5 * floor_s(self._workload)
         self._last_change_s = self.now_s()
         while not self._over.wait(_TICK_S) and self.now_s() < self._last_change_s + patience_s:
-            calls = [call for call in calls if not call.done()]
-            if not calls and not self._unsettled:
-                return
+            with self._lock:
+                self._calls = [call for call in self._calls if not call.done()]
+                if not self._calls and not any(map(self._is_awaited, self._unsettled.values())):
+                    return
+
+    def _is_awaited(self, replica: PlayedReplica) -> bool:
+        return replica.event.expect != "answered" or self.now_s() < replica.due_s + _WATCHED_FOR_S
 
     def _submit(self, work: Callable[[], None]) -> Future[None]:
         def guarded() -> None:
@@ -153,74 +195,167 @@ class Player:
 
         return self._pool.submit(guarded)
 
+    def _await(self, work: Callable[[], None]) -> None:
+        """Submits work that the run must not end without."""
+        with self._lock:
+            self._calls.append(self._submit(work))
+
     def _call_at(self, at_s: float, call: Callable[[], None]) -> None:
         if at_s > 0 and not self._over.wait(max(0.0, at_s - self.now_s())):
             call()
 
-    def _publish(self, model: Model) -> None:
+    def _site_of(self, event: Event) -> str:
+        return self._workload.fleet.site(event.site).name
+
+    def _fault(self, alike: list[FaultEvent]) -> None:
+        began_s = self.now_s()
+        hit = self._do_fault(alike, self._over)
+        give_up_s = self.now_s() + _LOSS_SHOWS_WITHIN_S
+
+        def is_lost(replica: PlayedReplica) -> bool:
+            return (replica.ready_s or 0.0) < began_s and bool(
+                replica.settled and replica.settled.machine in hit
+            )
+
+        while alike[0].kills and any(map(is_lost, list(self._held.values()))) and self.now_s() < give_up_s:
+            if self._over.wait(_TICK_S):
+                return
+
+    # Versions
+
+    def _publish(
+        self, site: str, name: str, model: Model, attempt: Callable[[Callable[[], None]], object]
+    ) -> None:
         if model.warm != 0:
-            self.copyable_from_s[model.version] = self.now_s()
-        source = str(self._sources[model.version])
-        self._insist(
-            lambda: self._client.publish(model.version + self._tag, source, gpus=model.gpus, warm=model.warm)
-        )
-        shutil.rmtree(source)
+            self.copyable_from_s.setdefault(name, self.now_s())
+        attempt(partial(self._versions.publish, site, name, model))
+        self._versions.used(model.version)
 
     def _publish_now(self, event: PublishEvent) -> None:
+        home, name, model = self._site_of(event), event.saved_as, self._models[event.version]
+        self._publish(home, name, model, partial(self._attempt, event))
+        saved_s, is_saved = self.now_s(), self._outcomes[id(event)] is Outcome.DONE
         with self._lock:
-            published = self._published[event.version]
-            if published.running() or published.done():
+            self._publishes_left[name] -= 1
+            if name in self._spread or not (is_saved or self._publishes_left[name] == 0):
                 return
-            published.set_running_or_notify_cancel()
-        try:
-            self._publish(self._models[event.version])
-        except BaseException as error:
-            published.set_exception(error)
-            raise
-        published.set_result(self.now_s())
+            self._spread.add(name)
 
-    def _retire(self, event: RetireEvent) -> None:
-        self._published[event.version].result()
-        self._insist(lambda: self._client.retire(event.version + self._tag))
+        def tell(site: str) -> None:
+            if is_saved and site != home:
+                self._attempt_once_reachable(partial(self._versions.save_again, site, name, model))
+            self._saved[site, name].set_result(saved_s)
+
+        for site in self._clients:
+            self._submit(partial(tell, site))
+
+    def _attempt_once_reachable(self, call: Callable[[], None]) -> None:
+        """A site that has other bytes under that name, or stays away, then refuses the starts itself."""
+        try:
+            self._insist(call)
+        except WeightlineError as error:
+            self.refused_calls.append(str(error))
+
+    def _remove(self, event: RetireEvent | DeleteEvent) -> None:
+        site = self._site_of(event)
+        for each in self._clients:
+            self._saved[each, event.version].result()
+        remove = self._versions.delete if isinstance(event, DeleteEvent) else self._versions.retire
+        try:
+            self._attempt(event, partial(remove, site, event.version))
+        except WeightlineError as error:
+            if error.reason.code is not Code.CONFLICT:
+                raise
+            self.refused_calls.append(str(error))
+
+    def _attempt(self, event: Event, call: Callable[[], None]) -> None:
+        """An event with `expect` gets one try, and may be refused."""
+        try:
+            call() if event.expect else self._insist(call)
+        except WeightlineError:
+            if not event.expect:
+                raise
+            self._outcomes[id(event)] = Outcome.REFUSED
+        else:
+            self._outcomes[id(event)] = Outcome.DONE
+
+    # Replicas
 
     def _start(self, event: StartEvent) -> None:
-        due_s = max(event.at_s, self._published[event.version].result())
-        replicas = [PlayedReplica(event, due_s) for _ in range(event.replicas)]
+        site = self._site_of(event)
+        due_s = max(event.at_s, self._saved[site, event.version].result())
+        self._ask_for([PlayedReplica(event, due_s, site) for _ in range(event.replicas)])
+
+    def _ask_for(self, replicas: list[PlayedReplica]) -> None:
+        event, due_s, site = replicas[0].event, replicas[0].due_s, replicas[0].site
         with self._lock:
             self.replicas += replicas
             self.lateness_s = max(self.lateness_s, self.now_s() - due_s)
             self.copyable_from_s.setdefault(event.version, due_s)
-        version, key = event.version + self._tag, os.urandom(16).hex()
-        starts = self._insist(
-            lambda: self._client.start(version, event.replicas, runtime="checksum", key=key)
+        start = partial(
+            self._clients[site].start,
+            event.version + self._versions.tag,
+            len(replicas),
+            runtime=RUNTIME if self._has_runtime else "checksum",
+            params={"digest": self._versions.digests.get(event.version, "")} if self._has_runtime else None,
+            key=os.urandom(16).hex(),
         )
-        for replica, start in zip(replicas, starts, strict=True):
-            replica.first = start
-            self._unsettled[start.id] = replica
-        self._tracker.follow(starts)
+        asked_s = self.now_s()
+        try:
+            starts = start() if event.expect else self._insist(start)
+        except WeightlineError as error:
+            if not event.expect and error.reason.code is not Code.NOT_FOUND:
+                raise
+            starts = []
+            for replica in replicas:
+                replica.refusal = error.reason
+        with self._lock:
+            for replica in replicas:
+                replica.answer_s = self.now_s() - asked_s
+            for replica, first in zip(replicas, starts, strict=False):
+                replica.first = first
+                self._unsettled[site, first.id] = replica
+        self._trackers[site].follow(starts)
 
-    def _on_change(self, start: StartView) -> None:
+    def _on_change(self, site: str, start: StartView) -> None:
         self._last_change_s = now_s = self.now_s()
-        replica = self._unsettled.get(start.id)
-        if replica is None or start.state in (State.QUEUED, State.PLACED):
+        if start.state in (State.QUEUED, State.PLACED):
             return
-        replica.settled = start
-        if start.running_at is not None:
-            replica.ready_s = now_s
-        if start.state not in ENDED_STATES:
-            with self._lock:
-                heapq.heappush(self._stops, (now_s + replica.event.hold_s, start.id))
-        del self._unsettled[start.id]
+        with self._lock:
+            if replica := self._unsettled.pop((site, start.id), None):
+                replica.settled = start
+                if start.running_at is not None:
+                    replica.ready_s = now_s
+                    replica.until_s = min(replica.until_s, now_s + replica.event.hold_s)
+                    self._held[site, start.id] = replica
+            ended = self._held.pop((site, start.id), None) if start.state in ENDED_STATES else None
+            if ended and now_s < ended.until_s and not self._over.is_set():
+                again = PlayedReplica(ended.event, now_s, site, until_s=ended.until_s, replaces=True)
+                self._calls.append(self._submit(partial(self._ask_for, [again])))
+
+    def _take_held(self, until_s: float) -> dict[str, list[str]]:
+        """Gives up the replicas whose holds end by then. Returns their ids by site."""
+        due = defaultdict(list)
+        with self._lock:
+            for site, start_id in [key for key, replica in self._held.items() if replica.until_s <= until_s]:
+                del self._held[site, start_id]
+                due[site].append(start_id)
+        return due
+
+    def _stop_all(self) -> None:
+        for site, ids in self._take_held(math.inf).items():
+            stopping = self._insist(partial(self._clients[site].stop, ids))
+            self._trackers[site].wait(stopping, until=(), timeout_s=_RETRY_FOR_S)
+        self._over.wait(_SETTLE_S)
 
     def _stop_when_due(self) -> None:
         while not self._over.wait(_TICK_S):
-            due = []
-            with self._lock:
-                while self._stops and self._stops[0][0] <= self.now_s():
-                    due.append(heapq.heappop(self._stops)[1])
-            if due:
-                self._tracker.forget(due)
-                self._insist(partial(self._client.stop, due))
+            for site, ids in self._take_held(self.now_s()).items():
+                self._submit(partial(self._stop, site, ids))
+
+    def _stop(self, site: str, ids: list[str]) -> None:
+        self._trackers[site].forget(ids)
+        self._insist(partial(self._clients[site].stop, ids))
 
     def _insist(self, call: Callable[[], T]) -> T:
         """Repeats a call through the workload's own faults, as an autoscaler would."""
@@ -229,6 +364,16 @@ class Player:
             try:
                 return call()
             except WeightlineError as error:
-                passing = (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED, Code.ORIGIN_UNAVAILABLE)
-                if error.reason.code not in passing or self.now_s() > deadline_s or self._over.wait(0.2):
+                if error.reason.code not in _PASSING or self.now_s() > deadline_s or self._over.wait(0.2):
                     raise
+
+
+def _outcome_of(replicas: list[PlayedReplica]) -> Outcome:
+    asked = [replica for replica in replicas if not replica.replaces]
+    if asked[0].answer_s > ANSWER_WITHIN_S and asked[0].event.expect == "answered":
+        return Outcome.SILENT
+    if any(replica.ready_s is not None for replica in asked):
+        return Outcome.DONE
+    return (
+        Outcome.REFUSED if all(replica.refusal or replica.settled for replica in asked) else Outcome.WAITING
+    )

@@ -1,9 +1,11 @@
 """What the player records of each replica."""
 
+import math
 from dataclasses import dataclass
 
 from weightline.lab.workloads.model import StartEvent
 from weightline.lab.workloads.summary import Sample
+from weightline.records.reasons import Reason
 from weightline.records.starts import State
 from weightline.records.views import StartView
 
@@ -15,10 +17,24 @@ class PlayedReplica:
     event: StartEvent
     due_s: float
     """Waits count from here, so a player that falls behind cannot flatter the cluster."""
+    site: str = ""
     first: StartView | None = None
+    refusal: Reason | None = None
+    """The error that the request got instead."""
+    answer_s: float = math.inf
+    """How long the request took."""
     settled: StartView | None = None
     """Its first form that was neither queued nor placed."""
     ready_s: float | None = None
+    until_s: float = math.inf
+    """When its hold ends."""
+    replaces: bool = False
+    """It was asked for because another was lost."""
+
+    @property
+    def at_s(self) -> float:
+        """Its time in the workload, which says whether it is measured."""
+        return self.due_s if self.replaces else self.event.at_s
 
     @property
     def wait_s(self) -> float | None:
@@ -49,10 +65,11 @@ class PlayedReplica:
     def sample(self) -> Sample:
         return Sample(
             version=self.event.version,
-            at_s=self.event.at_s,
+            at_s=self.at_s,
             wait_s=self.wait_s,
             fetch_wait_s=self.phases().get("fetch", 0.0),
             fetched=self.fetched,
-            refused=self.settled is not None and self.settled.state is State.REFUSED,
+            refused=bool(self.refusal or (self.settled and self.settled.state is State.REFUSED)),
             moved=self.moved,
+            label=self.event.label,
         )

@@ -1,7 +1,7 @@
 """The figures of a live run."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from statistics import fmean
 from typing import TypeVar
 
@@ -47,7 +47,11 @@ class Details(Struct, frozen=True):
 
     p99_over_floor: float | None
     origin_copies: float | None
-    """What the origin sent, over the bytes of the measured versions."""
+    """What the origin sent, over the bytes of the measured versions that no disk held at the outset."""
+    disk_read_bytes: int
+    """What agents read back from their disks, to check it. It is 0 for a cluster that is not local."""
+    disk_read_copies: float | None
+    """The same, in the unit of `origin_copies`."""
     wire_bytes: int
     """What `fetched_bytes` took on the links."""
     groups: dict[str, Waits]
@@ -78,15 +82,15 @@ def describe(
     summary: Summary,
     replicas: Iterable[PlayedReplica],
     lateness_s: float,
-    violations: Mapping[tuple[str, str], str],
+    violations: Sequence[str],
     wire_bytes: int,
+    disk_read_bytes: int,
 ) -> RunReport:
-    measured = [replica for replica in replicas if replica.event.at_s >= workload.measure_from_s]
+    measured = [replica for replica in replicas if replica.at_s >= workload.measure_from_s]
     ready = sorted((r for r in measured if r.wait_s is not None), key=lambda r: r.wait_s or 0.0)
     served = {replica.event.version for replica in ready}
-    files = {
-        f: size for m in workload.models if m.version in served for f, size in m.distinct_files().items()
-    }
+    models, new = workload.models_by_name(), served - workload.preloaded() or served
+    files = {file: size for version in new for file, size in models[version].distinct_files().items()}
     model_bytes = sum(files.values())
     groups = _group(measured, lambda r: "moved" if r.moved else "unmoved") | _group(
         measured, lambda r: "cold" if r.fetched else "warm"
@@ -94,6 +98,8 @@ def describe(
     details = Details(
         p99_over_floor=summary.wait_p99_s / summary.floor_s if summary.floor_s and ready else None,
         origin_copies=summary.origin_bytes / model_bytes if model_bytes else None,
+        disk_read_bytes=disk_read_bytes,
+        disk_read_copies=disk_read_bytes / model_bytes if model_bytes else None,
         wire_bytes=wire_bytes,
         groups={name: Waits.of(group) for name, group in groups.items()},
         versions={v: Waits.of(group) for v, group in _group(measured, lambda r: r.event.version).items()},
@@ -102,9 +108,7 @@ def describe(
         not_ready=Counter(_why_not_ready(replica) for replica in measured if replica.wait_s is None),
         unexpectedly_served=sum(replica.event.expect == "refused" for replica in ready),
         player_lateness_s=lateness_s,
-        violation_details=[f"{kind}: {subject}: {text}" for (kind, subject), text in violations.items()][
-            :_MOST_LISTED
-        ],
+        violation_details=list(violations[:_MOST_LISTED]),
     )
     return RunReport(summary, details)
 
@@ -133,6 +137,8 @@ def _phases(replicas: Sequence[PlayedReplica]) -> dict[str, float]:
 
 def _why_not_ready(replica: PlayedReplica) -> str:
     start = replica.settled
+    if replica.refusal:
+        return str(replica.refusal.code)
     if start is None:
-        return "hung"
+        return "waiting" if replica.event.expect == "answered" else "hung"
     return str(start.reason.code if start.reason else start.state)

@@ -20,8 +20,11 @@ _DISKS_A_POLL = 50
 class Watcher:
     """Follows the event stream and polls the cluster during a run."""
 
-    def __init__(self, client: Client, checks: Checks, meters: Meters, disks: Mapping[str, Path]) -> None:
-        """`disks` are the machines' folders, if they are on this machine."""
+    def __init__(
+        self, client: Client, checks: Checks, meters: Meters, disks: Mapping[str, Path], sites: int = 1
+    ) -> None:
+        """`disks` are the machines' folders, if they are on this machine. Each site has its own watcher."""
+        self._disks_a_poll = min(len(disks), max(1, _DISKS_A_POLL // sites))
         self._client = client
         self._checks = checks
         self._meters = meters
@@ -73,7 +76,7 @@ class Watcher:
         for machine in machines:
             self._caps[machine.name] = machine.disk_bytes
             self._checks.see_disk(machine.name, machine.used_bytes, machine.disk_bytes)
-        for name in itertools.islice(self._turns, min(len(self._disks), _DISKS_A_POLL)):
+        for name in itertools.islice(self._turns, self._disks_a_poll):
             self._measure_disk(name)
         known, asked_s = self._checks.live(), time.monotonic()
         try:

@@ -17,7 +17,7 @@ import uvloop
 
 from weightline.common.priority import raise_priority
 from weightline.lab.addresses import hold
-from weightline.lab.blueprint import Kind, Layout
+from weightline.lab.blueprint import Kind, Layout, Node
 from weightline.lab.cuts.switch import POLL_S, PartitionSwitch
 from weightline.lab.processes import NodeProcesses, Process
 from weightline.net.channel import split_address
@@ -50,23 +50,25 @@ class EtcdForwarder:
                 with suppress(OSError):
                     claims.enter_context(hold(node.addresses["http"]))
             for node in self._controllers:
-                carry = partial(self._carry, node.name, node.addresses["etcd_peer"])
+                carry = partial(self._carry, node, node.addresses["etcd_peer"])
                 await asyncio.start_server(carry, *split_address(node.addresses["switch"]), limit=_READ_BYTES)
             await asyncio.Event().wait()
 
     async def _carry(
-        self, callee: str, address: str, from_caller: asyncio.StreamReader, to_caller: asyncio.StreamWriter
+        self, node: Node, address: str, from_caller: asyncio.StreamReader, to_caller: asyncio.StreamWriter
     ) -> None:
         try:
             from_callee, to_callee = await asyncio.open_connection(*split_address(address), limit=_READ_BYTES)
         except OSError:
             to_caller.transport.abort()
             return
+        callee = node.name
+        switches = [self._switches[each.name] for each in self._controllers if each.site == node.site]
         ends = to_caller.get_extra_info("peername"), to_caller.get_extra_info("sockname")
         caller = cache(partial(self._find_caller, *ends))
 
         def is_open(towards_callee: bool) -> bool:
-            if all(switch.can_send and switch.can_receive for switch in self._switches.values()):
+            if all(switch.can_send and switch.can_receive for switch in switches):
                 return True
             # A caller that has hung up cannot be found, and may be the one that is cut off.
             if (name := caller()) is None:

@@ -3,19 +3,37 @@
 import asyncio
 import socket
 from collections.abc import Callable
-from typing import cast
+from typing import TypeVar, cast
+from urllib.parse import urlsplit
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
+from weightline.common.config import AgentConfig, ControllerConfig
 from weightline.lab.cuts.switch import POLL_S, PartitionSwitch
+from weightline.lab.wan.calls import Via, ask
 from weightline.net.channel import Channel, In
 from weightline.net.network import HOST_NETWORK, Network, S
 from weightline.net.pki.identity import Role
 
+Settings = TypeVar("Settings", AgentConfig, ControllerConfig)
 
-def network_of(gate_file: str | None) -> Network:
-    """The network of a node whose configuration has that `gate_file`."""
+
+def network_of(gate_file: str | None, site: str | None = None) -> Network:
+    """The network of a node whose configuration has that `gate_file`. `site` is NAME@CARRIER."""
+    if gate_file and site:
+        return SiteNetwork(PartitionSwitch(gate_file), *site.split("@"))
     return SwitchedNetwork(PartitionSwitch(gate_file)) if gate_file else HOST_NETWORK
+
+
+def with_origin_through(network: Network, config: Settings) -> Settings:
+    """The origin's client dials by itself, so it is given the address at which the network takes it."""
+    if not isinstance(network, SiteNetwork):
+        return config
+    url = urlsplit(config.origin.url)
+    return replace(
+        config, origin=replace(config.origin, url=url._replace(netloc=network.via(url.netloc)).geturl())
+    )
 
 
 class SwitchedNetwork(Network):
@@ -49,6 +67,21 @@ class SwitchedNetwork(Network):
 
     def _is_open(self) -> bool:
         return self._switch.can_send and self._switch.can_receive
+
+
+class SiteNetwork(SwitchedNetwork):
+    """The same in one of several sites, whose carrier takes every connection that leaves it."""
+
+    def __init__(self, switch: PartitionSwitch, site: str, carrier: str) -> None:
+        super().__init__(switch)
+        self._site = site
+        self._carrier = carrier
+        self._entrances: dict[tuple[str, str | None], str] = {}
+
+    def via(self, address: str, version: str | None = None) -> str:
+        if (address, version) not in self._entrances:
+            self._entrances[address, version] = ask(self._carrier, Via(self._site, address, version), str)
+        return self._entrances[address, version]
 
 
 class _SwitchedChannel(Channel[In]):

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import count
 from random import Random
@@ -12,8 +13,8 @@ from weightline.common.chunks import chunk_bytes_for
 from weightline.lab.baseline import Baseline, Serverless, chooser_for
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.machine import SimulatedMachine, World
-from weightline.lab.simulator.network import Network
-from weightline.lab.workloads.model import Model, StartEvent, Workload
+from weightline.lab.simulator.network import Network, Uplink
+from weightline.lab.workloads.model import Fleet, Model, StartEvent
 from weightline.lab.workloads.summary import Sample
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.planner import Planner, PlannerSettings
@@ -40,6 +41,9 @@ class SimulatedReplica:
 
     event: StartEvent
     start: Start
+    at_s: float
+    until_s: float = math.inf
+    """When its hold ends."""
     machine: SimulatedMachine | None = None
     phase: Phase = Phase.WAITING
     reason: Reason | None = None
@@ -69,27 +73,36 @@ class _WantsOnly:
         }
 
 
-def _manifest(model: Model) -> Manifest:
+def _manifest(name: str, model: Model) -> Manifest:
     files = (
         FileEntry(file.path, file.bytes, "", chunk_bytes_for(file.bytes), f"{file.content}-{file.bytes}")
         for file in model.files
     )
-    return Manifest(MANIFEST_FORMAT, model.version, tuple(sorted(files, key=lambda file: file.path)))
+    return Manifest(MANIFEST_FORMAT, name, tuple(sorted(files, key=lambda file: file.path)))
 
 
 class SimulatedCluster:
     """Plays the catalog, whose commits take no time, and each agent's part in the life of a start."""
 
     def __init__(
-        self, workload: Workload, settings: PlannerSettings, clock: VirtualClock, rng: Random
+        self,
+        fleet: Fleet,
+        settings: PlannerSettings,
+        uplink: Uplink,
+        clock: VirtualClock,
+        rng: Random,
     ) -> None:
-        fleet = self._fleet = workload.fleet
+        self._fleet = fleet
         self._clock = clock
         self._scheduler = Scheduler(SchedulerSettings(planner=settings, chooser=chooser_for(settings)), rng)
         self.state, self.planner = self._scheduler.state, self._scheduler.planner
-        self.network = Network(fleet, clock, self._has_source)
-        self.manifests = {model.version: _manifest(model) for model in workload.models}
-        sizes = {model.version: sum(model.distinct_files().values()) for model in workload.models}
+        self.network = Network(fleet, clock, self._has_source, uplink)
+        self.manifests: dict[str, Manifest] = {}
+        self._sizes: dict[str, int] = {}
+        self.on_lost: Callable[[StartEvent, float], None] = lambda event, until_s: None
+        """A replica has ended before its hold."""
+        self.served: set[int] = set()
+        """The `id` of each event with `expect` of which a replica became ready."""
         verifies = not isinstance(settings, Baseline)
         reports_memory = verifies or isinstance(settings, Serverless)
         world = World(
@@ -97,7 +110,7 @@ class SimulatedCluster:
             clock,
             self.network,
             self.manifests,
-            sizes,
+            self._sizes,
             self._copies_changed,
             self._hear,
             verifies,
@@ -130,20 +143,25 @@ class SimulatedCluster:
             machine.report()
         self._scheduler.lead(1, clock.now, _WantsOnly(self.planner, clock))
 
-    def publish(self, model: Model) -> None:
-        self._submit(commands.SaveVersion(self.manifests[model.version], model.gpus, model.warm))
+    def publish(self, name: str, model: Model) -> None:
+        self.manifests[name], self._sizes[name] = _manifest(name, model), sum(model.distinct_files().values())
+        self._submit(commands.SaveVersion(self.manifests[name], model.gpus, model.warm))
 
-    def retire(self, version: str) -> None:
-        self._submit(commands.RetireVersion(version))
+    def retire(self, version: str) -> bool:
+        return self._submit(commands.RetireVersion(version)).refusal is None
 
-    def request(self, event: StartEvent) -> None:
-        starts = self._submit(commands.CreateStarts("", StartSpec(event.version), event.replicas)).starts
+    def purge(self, version: str) -> bool:
+        return self._submit(commands.PurgeVersion(version)).refusal is None
+
+    def request(self, event: StartEvent, replicas: int, at_s: float, until_s: float = math.inf) -> None:
+        starts = self._submit(commands.CreateStarts("", StartSpec(event.version), replicas)).starts
         queued = [start for start in starts if start.state is State.QUEUED]
-        self._replicas |= {start.name: SimulatedReplica(event, start) for start in queued}
+        self._replicas |= {start.name: SimulatedReplica(event, start, at_s, until_s) for start in queued}
         self.unready += len(queued)
-        self.samples += [Sample(event.version, event.at_s, None, refused=True)] * (
-            event.replicas - len(queued)
-        )
+        self.refuse(event, replicas - len(queued), at_s)
+
+    def refuse(self, event: StartEvent, replicas: int, at_s: float) -> None:
+        self.samples += [Sample(event.version, at_s, None, refused=True, label=event.label)] * replicas
 
     def _submit(self, command: commands.Command) -> commands.Outcome:
         self._undecided = True
@@ -231,14 +249,29 @@ class SimulatedCluster:
             replica.phase, replica.ready = Phase.READY, True
             self._unreported[replica.machine.name] = None
             self.unready -= 1
-            wait_s, moved = self._clock.now - event.at_s, start.attempt > 1
+            wait_s, moved = self._clock.now - replica.at_s, start.attempt > 1
             self.samples.append(
-                Sample(event.version, event.at_s, wait_s, replica.fetch_wait_s, start.fetched, moved=moved)
+                Sample(
+                    event.version,
+                    replica.at_s,
+                    wait_s,
+                    replica.fetch_wait_s,
+                    start.fetched,
+                    moved=moved,
+                    label=event.label,
+                )
             )
-            self._clock.after(event.hold_s, self._stop, start.name)
+            if event.expect:
+                self.served.add(id(event))
+            replica.until_s = min(replica.until_s, self._clock.now + event.hold_s)
+            self._clock.at(replica.until_s, self._stop, start.name)
+
+    def holds_beyond(self, time: float) -> bool:
+        return any(replica.ready and replica.until_s > time for replica in self._replicas.values())
 
     def _stop(self, name: str) -> None:
-        self._submit(commands.StopStarts((name,)))
+        if name in self._replicas:
+            self._submit(commands.StopStarts((name,)))
 
     def _release(self, replica: SimulatedReplica, phase: Phase, reason: Reason | None = None) -> None:
         """Its machine stops waiting for the copy, or drops the pin."""
@@ -261,10 +294,12 @@ class SimulatedCluster:
 
     def _ended(self, replica: SimulatedReplica) -> None:
         self._leave(replica)
+        event, fetched = replica.event, replica.start.fetched
         if not replica.ready:
             self.unready -= 1
-            event = replica.event
-            self.samples.append(Sample(event.version, event.at_s, None, fetched=replica.start.fetched))
+            self.samples.append(Sample(event.version, replica.at_s, None, fetched=fetched, label=event.label))
+        elif self._clock.now < replica.until_s:
+            self.on_lost(event, replica.until_s)
 
     def _copies_changed(self, machine: SimulatedMachine) -> None:
         self._unadvanced.pop(machine, None)

@@ -72,9 +72,9 @@ class SimulatedMachine:
     def versions(self) -> tuple[str, ...]:
         return tuple([v for v, copy in self.store.usage.copies.items() if copy.stage is Stage.LISTED])
 
-    def preload(self, manifest: Manifest, used_at: float) -> bool:
+    def preload(self, manifest: Manifest, used_at: float, most_share: float = math.inf) -> bool:
         usage = self.store.usage
-        if usage.used_bytes + self._world.sizes[manifest.version] > 0.98 * usage.capacity_bytes:
+        if usage.used_bytes + self._world.sizes[manifest.version] > most_share * usage.capacity_bytes:
             return False
         usage.add(Copy(manifest, used_at, Stage.LISTED))
         return True

@@ -1,14 +1,17 @@
 """Fetches as flows. Fan-out is taken to work: every receiver runs near its own link's speed."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from weightline.lab.simulator.clock import VirtualClock
-from weightline.lab.workloads.model import Fleet
+from weightline.lab.workloads.fleet import Fleet
 
 EFFICIENCY = 0.97
 """The share of a link that a pipelined fan-out delivers."""
+_ROUND_TRIPS_TO_BEGIN = 8
+"""What connecting, finding the files and widening the reads cost a fetch from the origin."""
 
 
 @dataclass(slots=True, eq=False)
@@ -27,10 +30,64 @@ class Flow:
     """Rises whenever the time of its end changes; negative once it has ended."""
 
 
-class Network:
-    """Shares the links and the origin among the fetches under way, and says when each ends."""
+class Origin:
+    """The origin, which shares its rate evenly among the copies that it sends into all the sites."""
 
-    def __init__(self, fleet: Fleet, clock: VirtualClock, has_source: Callable[[str], bool]) -> None:
+    def __init__(self, bytes_per_s: float) -> None:
+        self.networks: list[Network] = []
+        self.gone: set[str] = set()
+        """The versions that it has lost."""
+        self.share = bytes_per_s
+        """The rate of one copy, unless its site's link allows less."""
+        self._bytes_per_s = bytes_per_s
+        self._outages = 0
+
+    @property
+    def is_up(self) -> bool:
+        return not self._outages
+
+    def count_outage(self, change: int) -> None:
+        self._outages += change
+        self.review(*self.networks)
+
+    def lose(self, versions: Iterable[str]) -> None:
+        self.gone.update(versions)
+        self.review(*self.networks)
+
+    def review(self, *changed: "Network") -> None:
+        """Gives the others what a site behind a narrow link cannot use."""
+        pulling = sorted((n for n in self.networks if n.copies_entering), key=lambda n: n.wan_share)
+        left, copies = self._bytes_per_s * self.is_up, sum(network.copies_entering for network in pulling)
+        share = left
+        for network in pulling:
+            if network.wan_share >= (share := left / copies):
+                break
+            left -= network.wan_share * network.copies_entering
+            copies -= network.copies_entering
+        before, self.share = self.share, share
+        for network in changed if share == before else pulling:
+            network.rerate_origin()
+
+
+class Uplink(NamedTuple):
+    """A site's path to the origin."""
+
+    origin: Origin
+    bytes_per_s: float
+    round_trip_s: float
+
+
+class Network:
+    """Shares one site's links among the fetches under way, and says when each ends."""
+
+    def __init__(
+        self, fleet: Fleet, clock: VirtualClock, has_source: Callable[[str], bool], uplink: Uplink
+    ) -> None:
+        self._origin, self._wan_bytes_per_s, self._round_trip_s = uplink
+        self._origin.networks.append(self)
+        self._flowing_at: dict[str, float] = {}
+        """When the first bytes of each version in `_from_origin` come."""
+        self._cuts = 0
         self._fleet = fleet
         self._clock = clock
         self._has_source = has_source
@@ -41,10 +98,21 @@ class Network:
         self._from_origin: dict[str, float] = {}
         """Versions that no machine can supply, with the bytes that the origin has sent so far."""
         self._offline: set[int] = set()
-        self._origin_up = True
-        self._gone_from_origin: set[str] = set()
         self.fetched_bytes = 0.0
-        self.origin_bytes = 0.0
+        self.origin_bytes: Counter[str] = Counter()
+        """By version."""
+
+    @property
+    def copies_entering(self) -> int:
+        return len(self._from_origin)
+
+    @property
+    def reaches_origin(self) -> bool:
+        return self._origin.is_up and not self._cuts
+
+    @property
+    def wan_share(self) -> float:
+        return 0.0 if self._cuts else self._wan_bytes_per_s / max(1, self.copies_entering)
 
     def begin(self, flow: Flow) -> None:
         flow.began_at = flow.settled_at = self._clock.now
@@ -69,13 +137,10 @@ class Network:
         for version in list(self.of_version):
             self.review_source(version)
 
-    def set_origin_up(self, up: bool) -> None:
-        self._origin_up = up
-        self._rerate_origin()
-
-    def lose_at_origin(self, versions: Iterable[str]) -> None:
-        self._gone_from_origin.update(versions)
-        self._rerate_origin()
+    def count_cut(self, change: int) -> None:
+        """Begins or ends one cut of the site from the outside."""
+        self._cuts += change
+        self._origin.review(self)
 
     def review_source(self, version: str) -> None:
         needs_origin = version in self.of_version and not self._has_source(version)
@@ -86,10 +151,13 @@ class Network:
             self.settle(flow)
         if needs_origin:
             self._from_origin[version] = max(flow.done for flow in flows)
+            self._flowing_at[version] = self._clock.now + _ROUND_TRIPS_TO_BEGIN * self._round_trip_s
+            if self._round_trip_s:
+                self._clock.at(self._flowing_at[version], self.rerate_origin)
         else:
-            del self._from_origin[version]
+            del self._from_origin[version], self._flowing_at[version]
             self._rerate(flows)
-        self._rerate_origin()
+        self._origin.review(self)
 
     def settle(self, flow: Flow) -> None:
         moved = min(flow.size - flow.done, flow.rate * (self._clock.now - flow.settled_at))
@@ -97,7 +165,7 @@ class Network:
         flow.settled_at = self._clock.now
         self.fetched_bytes += moved
         if flow.done > self._from_origin.get(flow.version, flow.size):
-            self.origin_bytes += flow.done - self._from_origin[flow.version]
+            self.origin_bytes[flow.version] += round(flow.done) - round(self._from_origin[flow.version])
             self._from_origin[flow.version] = flow.done
 
     def settle_all(self) -> None:
@@ -117,13 +185,13 @@ class Network:
                 self._rerate(f for flows in self._on_machine[rack :: self._fleet.racks] for f in flows)
         self._rerate(self._on_machine[flow.machine])
 
-    def _rerate_origin(self) -> None:
+    def rerate_origin(self) -> None:
         self._rerate(flow for version in self._from_origin for flow in self.of_version[version])
 
     def _rerate(self, flows: Iterable[Flow]) -> None:
         for flow in flows:
             rate = EFFICIENCY * self._share(flow)
-            if rate and flow.version in self._gone_from_origin and flow.version in self._from_origin:
+            if rate and flow.version in self._origin.gone and flow.version in self._from_origin:
                 rate, flow.lost = 0.0, True
                 self._clock.after(0.0, self._finish, flow)
             if rate != flow.rate:
@@ -141,7 +209,8 @@ class Network:
         if uplink := self._fleet.rack_bytes_per_s:
             rate = min(rate, uplink / max(1, len(self._entering_rack[flow.machine % self._fleet.racks])))
         if flow.version in self._from_origin:
-            rate = min(rate, self._origin_up * self._fleet.origin_bytes_per_s / len(self._from_origin))
+            rate = min(rate, self._origin.share, self.wan_share)
+            rate *= self._clock.now >= self._flowing_at[flow.version]
         return rate
 
     def _finish(self, flow: Flow, turn: int | None = None) -> None:

@@ -1,21 +1,35 @@
 """Plays a workload's events and sums up what happened."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from random import Random
-
-from msgspec.structs import replace
 
 from weightline.lab.baseline import policy_of
 from weightline.lab.simulator.clock import VirtualClock
-from weightline.lab.simulator.cluster import SimulatedCluster
-from weightline.lab.simulator.faults import Faults
-from weightline.lab.workloads.model import Event, FaultEvent, PublishEvent, RetireEvent, StartEvent, Workload
-from weightline.lab.workloads.summary import Sample, Summary, summarize
+from weightline.lab.simulator.faults import hit_origin, outage_s
+from weightline.lab.simulator.network import Origin
+from weightline.lab.simulator.site import SimulatedSite
+from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, breaches
+from weightline.lab.workloads.fleet import ORIGIN
+from weightline.lab.workloads.model import (
+    DeleteEvent,
+    Event,
+    FaultEvent,
+    Model,
+    PublishEvent,
+    RetireEvent,
+    StartEvent,
+    Workload,
+)
+from weightline.lab.workloads.summary import Crossings, Sample, Summary, summarize
 from weightline.policy.planner import PlannerSettings
 
 _DAY_S = 86_400
+_FULL_SHARE = 0.98
+"""A model's `copies` fill a disk no further."""
 _STEP_S = 0.005
 """The least time between two of the scheduler's batches when nothing else happens."""
 _CHART_POINTS = 200
@@ -40,116 +54,211 @@ class Result:
 
 
 def simulate(workload: Workload, settings: PlannerSettings, seed: int = 0) -> Result:
-    """The planner is told the fleet's nominal rates, as in a cluster made by `up`."""
-    fleet = workload.fleet
-    told = replace(
-        settings, link_bytes_per_s=fleet.link_bytes_per_s, origin_bytes_per_s=fleet.origin_bytes_per_s
-    )
-    return _Player(workload, told, seed).play()
+    workload.refuse_unbuilt()
+    return _Player(workload, settings, seed).play()
 
 
 class _Player:
-    """One play of a workload on a simulated cluster."""
+    """One play of a workload. Sites do not share their names, so each is told of every version."""
 
     def __init__(self, workload: Workload, settings: PlannerSettings, seed: int) -> None:
         self._workload = workload
         self._policy = policy_of(settings)
         self._clock = VirtualClock()
-        self._cluster = SimulatedCluster(workload, settings, self._clock, Random(seed))
-        self._faults = Faults(self._cluster, workload.fleet.racks, self._clock)
+        self._origin = Origin(workload.fleet.origin_bytes_per_s)
+        self._sites = {
+            site.name: SimulatedSite(workload, site, settings, self._origin, self._clock, seed + index)
+            for index, site in enumerate(workload.fleet.every_site())
+        }
+        self._clusters = [site.cluster for site in self._sites.values()]
+        for site in self._sites.values():
+            site.cluster.on_lost = partial(self._ask_again, site)
         self._models = {model.version: model for model in workload.models}
+        self._saved: dict[str, Model] = {}
+        self._publishes_left = Counter(e.saved_as for e in workload.events if isinstance(e, PublishEvent))
         self._unpublished: defaultdict[str, list[Event]] = defaultdict(list)
-        self._pending = len(workload.events)
-        self._copies_before: dict[str, tuple[str, ...]] = {}
+        self._done: set[int] = set()
+        """The `id` of each event other than a start that was not refused."""
+        self._pending = 0
+        self._copies_before: list[list[tuple[str, ...]]] = []
         self._fetched_by_time: list[tuple[float, float]] = []
         self._preload(Random(seed))
 
     def _preload(self, rng: Random) -> None:
-        cluster = self._cluster
         models = self._workload.published_at_outset()
         for model in models:
-            cluster.publish(model)
+            self._saved[model.version] = model
+            for cluster in self._clusters:
+                cluster.publish(model.version, model)
+        sites = sorted(self._sites.values(), key=lambda site: site.indexes.start)
+        machines = [machine for site in sites for machine in site.cluster.machines]
+        manifests = self._clusters[0].manifests
+        for disk in self._workload.preload:
+            for age, version in enumerate(disk.versions, -len(disk.versions)):
+                machines[disk.machine].preload(manifests[version], age)
         rng.shuffle(models)
         for model in models:
-            for machine in rng.sample(cluster.machines, min(model.copies, len(cluster.machines))):
-                machine.preload(cluster.manifests[model.version], -_DAY_S * rng.random())
-        for machine in cluster.machines:
+            for machine in rng.sample(machines, min(model.copies, len(machines))):
+                if not machine.store.listed(model.version):
+                    machine.preload(manifests[model.version], -_DAY_S * rng.random(), _FULL_SHARE)
+        for machine in machines:
             machine.advance()
-        cluster.step()
+        for cluster in self._clusters:
+            cluster.step()
 
     def play(self) -> Result:
-        workload, clock, cluster = self._workload, self._clock, self._cluster
+        workload, clock, sites = self._workload, self._clock, list(self._sites.values())
         begin_s = workload.measure_from_s
         end_s = max((event.at_s for event in workload.events), default=0.0)
         clock.at(begin_s, self._begin_measuring)
         for point in range(_CHART_POINTS):
             clock.at(begin_s + max(0.0, end_s - begin_s) * point / _CHART_POINTS, self._note_bytes)
         for event in workload.schedule():
-            clock.at(event.at_s, self._happen, event)
-        while self._pending or cluster.unready or not self._copies_before:
-            step_at = max(cluster.next_step_at(), clock.now + _STEP_S, self._faults.catalog_back_at)
+            self._at(event.at_s, self._happen, event)
+        while self._pending or any(c.unready for c in self._clusters) or not self._copies_before:
+            step_at = max(min(map(_step_at, sites)), clock.now + _STEP_S)
             if math.isinf(next_at := min(clock.next_at(), step_at)):
-                raise RuntimeError(f"{cluster.unready} starts would wait for ever")
+                raise RuntimeError(f"{sum(c.unready for c in self._clusters)} starts would wait for ever")
             clock.advance_to(next_at)
-            if clock.now >= self._faults.catalog_back_at:
-                cluster.step()
+            for site in sites:
+                # Among many sites, most have nothing to decide at any one instant.
+                if clock.now >= (_step_at(site) if sites[1:] else site.faults.catalog_back_at):
+                    site.cluster.step()
+                    site.sweep_at = site.cluster.next_step_at() if sites[1:] else math.inf
         self._note_bytes()
         return self._result()
 
-    def _happen(self, event: Event) -> None:
-        cluster = self._cluster
-        if isinstance(event, FaultEvent):
-            self._faults.inject(event)
-        elif self._clock.now < self._faults.catalog_back_at:
-            self._clock.at(self._faults.catalog_back_at, self._happen, event)
-            return
-        elif isinstance(event, PublishEvent):
-            if event.version not in cluster.state.versions:
-                cluster.publish(self._models[event.version])
-            for held_back in self._unpublished.pop(event.version, ()):
-                self._happen(held_back)
-        elif event.version not in cluster.state.versions:
-            self._unpublished[event.version].append(event)
-            return
-        elif isinstance(event, RetireEvent):
-            cluster.retire(event.version)
-        elif isinstance(event, StartEvent):
-            cluster.request(event)
+    def _at(self, time: float, action: Callable[..., object], *arguments: object) -> None:
+        """Schedules something that the run must not end without."""
+        self._pending += 1
+        self._clock.at(time, self._do, action, arguments)
+
+    def _do(self, action: Callable[..., object], arguments: tuple[object, ...]) -> None:
         self._pending -= 1
+        action(*arguments)
+
+    def _once_serving(self, site: SimulatedSite, action: Callable[..., object], *arguments: object) -> None:
+        if self._clock.now < site.faults.catalog_back_at:
+            self._at(site.faults.catalog_back_at, self._once_serving, site, action, *arguments)
+        else:
+            action(*arguments)
+
+    def _site_of(self, event: Event) -> SimulatedSite:
+        return self._sites[event.site] if event.site else next(iter(self._sites.values()))
+
+    def _happen(self, event: Event) -> None:
+        site = self._site_of(event)
+        # An event with `expect` gets one try, and the others are repeated until they get through.
+        is_away = event.expect and site.faults.catalog_back_at > self._clock.now + ANSWER_WITHIN_S
+        if isinstance(event, FaultEvent):
+            self._inject(event)
+        elif isinstance(event, PublishEvent):
+            if is_away or (event.expect and not site.cluster.network.reaches_origin):
+                self._end_publish(event)
+            else:
+                self._once_serving(site, self._publish, event)
+        elif event.version not in self._saved and self._publishes_left[event.version]:
+            self._unpublished[event.version].append(event)
+        elif isinstance(event, StartEvent) and is_away:
+            site.cluster.refuse(event, event.replicas, event.at_s)
+        elif isinstance(event, StartEvent):
+            self._once_serving(site, site.cluster.request, event, event.replicas, event.at_s)
+        elif isinstance(event, RetireEvent | DeleteEvent) and not is_away:
+            self._once_serving(site, self._remove, event)
+
+    def _publish(self, event: PublishEvent) -> None:
+        name, model = event.saved_as, self._models[event.version]
+        if name not in self._saved:
+            self._saved[name] = model
+            for site in self._sites.values():
+                self._once_serving(site, site.cluster.publish, name, model)
+        if set(self._saved[name].files) == set(model.files):
+            self._done.add(id(event))
+        self._end_publish(event)
+
+    def _end_publish(self, event: PublishEvent) -> None:
+        self._publishes_left[event.saved_as] -= 1
+        for held_back in self._unpublished.pop(event.saved_as, ()):
+            self._happen(held_back)
+
+    def _remove(self, event: RetireEvent | DeleteEvent) -> None:
+        home = self._site_of(event).cluster
+        clusters = sorted(self._clusters, key=lambda cluster: cluster is not home)
+        if not all(cluster.retire(event.version) for cluster in clusters):
+            return
+        for cluster in clusters if isinstance(event, DeleteEvent) else ():
+            if not cluster.purge(event.version):
+                return
+            self._origin.lose([event.version])
+        self._done.add(id(event))
+
+    def _ask_again(self, site: SimulatedSite, event: StartEvent, until_s: float) -> None:
+        now = self._clock.now
+        self._at(now, self._once_serving, site, site.cluster.request, event, 1, now, until_s)
+
+    def _inject(self, event: FaultEvent) -> None:
+        kind, _, which = event.target.partition(":")
+        if kind == ORIGIN:
+            hit_origin(self._origin, self._saved, event, self._clock)
+            return
+        if kind == "machine":
+            site = self._sites[self._workload.fleet.site_of(int(which)).name]
+        else:
+            site = self._sites[which] if kind == "site" else self._site_of(event)
+        site.faults.inject(event)
+        if event.kills and site.cluster.holds_beyond(back_at := self._clock.now + outage_s(event)):
+            # Its losses show only once it is over.
+            self._at(back_at + ANSWER_WITHIN_S, lambda: None)
 
     def _begin_measuring(self) -> None:
-        network = self._cluster.network
-        network.settle_all()
-        network.fetched_bytes = network.origin_bytes = 0.0
-        self._cluster.used_copies.clear()
-        self._copies_before = {machine.name: machine.versions() for machine in self._cluster.machines}
+        for cluster in self._clusters:
+            cluster.network.settle_all()
+            cluster.network.fetched_bytes = 0.0
+            cluster.network.origin_bytes.clear()
+            cluster.used_copies.clear()
+        self._copies_before = [[machine.versions() for machine in c.machines] for c in self._clusters]
 
     def _note_bytes(self) -> None:
-        self._cluster.network.settle_all()
-        self._fetched_by_time.append((self._clock.now, self._cluster.network.fetched_bytes))
+        for cluster in self._clusters:
+            cluster.network.settle_all()
+        self._fetched_by_time.append((self._clock.now, sum(c.network.fetched_bytes for c in self._clusters)))
 
     def _result(self) -> Result:
-        workload, cluster = self._workload, self._cluster
-        fleet, network = workload.fleet, cluster.network
+        workload, clusters = self._workload, self._clusters
+        fleet, fetched_bytes = workload.fleet, self._fetched_by_time[-1][1]
+        samples = [sample for cluster in clusters for sample in cluster.samples]
+        done = self._done.union(*(cluster.served for cluster in clusters))
+        played = [
+            (e, Outcome.DONE if id(e) in done else Outcome.REFUSED) for e in workload.schedule() if e.expect
+        ]
+        crossings: Crossings = Counter()
+        for name, site in self._sites.items():
+            crossings.update({(ORIGIN, name, v): n for v, n in site.cluster.network.origin_bytes.items()})
         summary = summarize(
             workload,
-            cluster.samples,
+            samples,
             policy=self._policy,
             simulated=True,
-            fetched_bytes=round(network.fetched_bytes),
-            origin_bytes=round(network.origin_bytes),
-            violations=cluster.violations,
+            fetched_bytes=round(fetched_bytes),
+            origin_bytes=crossings.total(),
+            violations=sum(cluster.violations for cluster in clusters) + len(list(breaches(played))),
+            crossings=crossings,
         )
         days = (self._clock.now - workload.measure_from_s) / _DAY_S
         unused = sum(
             (machine.name, version) not in cluster.used_copies
+            for cluster, before in zip(clusters, self._copies_before, strict=True)
             for machine in cluster.machines
-            for version in machine.store.usage.copies.keys() - self._copies_before[machine.name]
+            for version in machine.store.usage.copies.keys() - before[machine.index]
         )
         return Result(
             summary,
-            [sample for sample in cluster.samples if sample.at_s >= workload.measure_from_s],
-            network.fetched_bytes / (fleet.machines * fleet.disk_bytes * days) if days else 0.0,
+            [sample for sample in samples if sample.at_s >= workload.measure_from_s],
+            fetched_bytes / (fleet.machines * fleet.disk_bytes * days) if days else 0.0,
             unused,
             self._fetched_by_time,
         )
+
+
+def _step_at(site: SimulatedSite) -> float:
+    return max(min(site.sweep_at, site.cluster.next_step_at()), site.faults.catalog_back_at)

@@ -6,11 +6,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate
 from random import Random
+from typing import Literal
 
 from msgspec.structs import replace
 
-from weightline.lab.workloads.model import Event, Fleet, Model, PublishEvent, StartEvent, Workload
-from weightline.lab.workloads.parts import fill_disks, make_model
+from weightline.lab.workloads.model import Event, Fleet, Model, Preload, PublishEvent, StartEvent, Workload
+from weightline.lab.workloads.parts import fill_disks, make_model, old_models, popularity
 
 DAY_S = 86_400.0
 _GPUS = 8
@@ -56,8 +57,10 @@ class MixedTraffic:
     """A few starts of any model in quick succession, and then none."""
     releases_per_day: float = 10.0
     release_uptake: float = 0.9
-    preloaded: bool = True
-    """Whether disks begin with a plausible history. If not, warm-up starts fill them with others."""
+    history: Literal["counted", "listed", "unused"] = "counted"
+    """What disks begin with: a plausible history, as counts of copies that only the simulator lays out;
+    the same as `preload`; or versions that nobody starts.
+    """
 
     def generate(self, name: str, rng: Random) -> Workload:
         fleet = Fleet(
@@ -106,17 +109,11 @@ class _Generator:
         traffic = self.traffic
         families = [self._family(rank) for rank in range(traffic.models)]
         events: list[Event] = []
-        begin_s = 0.0
-        if traffic.preloaded:
-            self.models = self._with_history(families)
-        else:
-            self.models, filling, begin_s = fill_disks(self.fleet, self.rng)
-            self.models += [family.current for family in families]
-            events += filling
+        preload = self._fill_disks(families)
         step_s = traffic.day_s / _DRIFT_STEPS
         steps = math.ceil((traffic.warm_up_days + traffic.days) * _DRIFT_STEPS)
         for step in range(steps):
-            self._play_step(families, begin_s + step * step_s, step_s)
+            self._play_step(families, step * step_s, step_s)
         gpu_holds = sum(model.gpus * replicas * hold for _, model, replicas, hold in self.requests)
         hold_s = traffic.load * traffic.machines * _GPUS * steps * step_s / max(1.0, gpu_holds)
         events += self.publishes
@@ -124,8 +121,8 @@ class _Generator:
             StartEvent(round(at, 3), m.version, n, round(h * hold_s, 1)) for at, m, n, h in self.requests
         ]
         events.sort(key=lambda event: event.at_s)
-        measure_from_s = begin_s + traffic.warm_up_days * traffic.day_s
-        return Workload(name, self.fleet, tuple(self.models), tuple(events), measure_from_s, begin_s)
+        measure_from_s = traffic.warm_up_days * traffic.day_s
+        return Workload(name, self.fleet, tuple(self.models), tuple(events), measure_from_s, preload=preload)
 
     def _family(self, rank: int) -> _Family:
         size_class = self.rng.random()
@@ -136,14 +133,30 @@ class _Generator:
         habit = self.rng.gauss(0, self.traffic.burst_habit) if self.traffic.burst_habit else 0.0
         return _Family(name, -self.traffic.skew * math.log(rank + 1), model, habit)
 
-    def _with_history(self, families: list[_Family]) -> list[Model]:
-        """Disks as weeks of fetching on demand leave them: a third is superseded versions."""
-        rng, machines = self.rng, self.traffic.machines
+    def _fill_disks(self, families: list[_Family]) -> tuple[Preload, ...]:
+        traffic, machines, disk_bytes = self.traffic, range(self.fleet.machines), self.fleet.disk_bytes
+        if traffic.history == "unused":
+            old = old_models(40, disk_bytes / 40, disk_bytes / 4, self.rng)
+            self.models = [*old, *(family.current for family in families)]
+            return fill_disks(machines, disk_bytes, old, popularity(len(old)), self.rng)
+        pool = self._history(families)
+        if traffic.history == "counted":
+            self.models = self._with_copies(pool)
+            return ()
+        self.models = [model for model, _ in pool]
+        return fill_disks(machines, disk_bytes, self.models, [weight for _, weight in pool], self.rng)
+
+    def _history(self, families: list[_Family]) -> list[tuple[Model, float]]:
+        """Versions, and how common weeks of fetching on demand leave them: a third is superseded versions."""
         pool = [
             (family.current, math.exp(family.home * 0.7) * family.current.gpus**0.5) for family in families
         ]
         for family, (model, weight) in zip(families, list(pool), strict=True):
-            pool.append((make_model(f"{family.name}:0", model.bytes, model.gpus, rng), weight / 2))
+            pool.append((make_model(f"{family.name}:0", model.bytes, model.gpus, self.rng), weight / 2))
+        return pool
+
+    def _with_copies(self, pool: list[tuple[Model, float]]) -> list[Model]:
+        machines = self.traffic.machines
         low, high = 0.0, 1e12
         for _ in range(60):
             scale = (low + high) / 2

@@ -1,53 +1,25 @@
 """A workload: a fleet, its models and what happens when. `bench` and `simulate` both play it."""
 
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta
 
 from weightline.common.documents import read_json
+from weightline.lab.workloads.fleet import Count, Index
+from weightline.lab.workloads.fleet import Fleet as Fleet
 from weightline.records.base import Data
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.units import format_bytes
 
-Count = Annotated[int, Meta(ge=1)]
-Index = Annotated[int, Meta(ge=0)]
-Rate = Annotated[float, Meta(gt=0)]
 Seconds = Annotated[float, Meta(ge=0)]
-Target = Annotated[str, Meta(pattern=r"^((machine|rack|catalog):\d+|catalog:leader|origin)$")]
+Target = Annotated[
+    str, Meta(pattern=r"^((machine|rack|catalog):\d+|catalog:leader|origin|(site|member):.+)$")
+]
 Values = Literal["random", "bf16", "f16", "f32", "fp8"]
-
-
-class SlowMachine(Data):
-    machine: Index
-    link_bytes_per_s: Rate
-
-
-class Fleet(Data):
-    """A workload's machines and links. Machine `i` is `m<i>`, in rack `r<i mod racks>`."""
-
-    machines: Count
-    racks: Count
-    gpus: Count
-    disk_bytes: Count
-    link_bytes_per_s: Rate
-    origin_bytes_per_s: Rate
-    rack_bytes_per_s: Rate | None = None
-    disk_bytes_per_s: Rate | None = None
-    slow: tuple[SlowMachine, ...] = ()
-    page_cache_bytes_per_s: Rate | None = None
-    """Simulator only: how fast a server reads files that are in memory. None takes no time."""
-    page_cache_bytes: Count | None = None
-    """The memory that a machine has for copies. In the simulator, None is an eighth of the disk."""
-    far_origin: bool = False
-    """The origin answers late and limits each connection, like a bucket. The simulator ignores it."""
-
-    def __post_init__(self) -> None:
-        for slow in self.slow:
-            if slow.machine >= self.machines:
-                raise ValueError(f"slow machine {slow.machine} is not among the {self.machines} machines")
-
-    def link_of(self, machine: int) -> float:
-        return next((s.link_bytes_per_s for s in self.slow if s.machine == machine), self.link_bytes_per_s)
+Expectation = Literal["refused", "one-refused", "at-most-one", "answered"]
 
 
 class ModelFile(Data):
@@ -58,6 +30,14 @@ class ModelFile(Data):
     content: int
     values: Values = "random"
     """What `bench` fills it with. Only floating-point weights can travel packed."""
+    base: int | None = None
+    """An earlier content, from which this one differs in the low byte of some 16-bit values."""
+    changed: Annotated[float, Meta(gt=0, le=1)] | None = None
+    """The share of such values."""
+
+    def __post_init__(self) -> None:
+        if (self.base is None) != (self.changed is None):
+            raise ValueError(f"{self.path} needs both `base` and `changed`, or neither")
 
 
 class Model(Data):
@@ -70,6 +50,9 @@ class Model(Data):
     """As `publish --warm`."""
     copies: Index = 0
     """Simulator only: how many machines hold it at the outset, standing in for weeks of warm-up."""
+    machines: Count = 1
+    only_in: tuple[str, ...] = ()
+    adapter_of: str | None = None
 
     @property
     def bytes(self) -> int:
@@ -80,15 +63,40 @@ class Model(Data):
         return {(file.content, file.bytes): file.bytes for file in self.files}
 
 
-class _Event(Data, tag_field="do"):
+class Preload(Data):
+    machine: Index
+    versions: tuple[str, ...]
+    """The least recently used comes first."""
+
+
+class _Timed(Data, tag_field="do"):
     at_s: Seconds
+
+
+class _Event(_Timed, kw_only=True):
+    site: str | None = None
+    """Where the request is made. Default: the first site."""
+    label: str | None = None
+    expect: Expectation | None = None
 
 
 class PublishEvent(_Event, tag="publish"):
     version: str
+    name: str | None = None
+    """Saves the version's files under this name instead."""
+
+    @property
+    def saved_as(self) -> str:
+        return self.name or self.version
 
 
 class RetireEvent(_Event, tag="retire"):
+    version: str
+
+
+class DeleteEvent(_Event, tag="delete"):
+    """Retires and purges a version."""
+
     version: str
 
 
@@ -96,17 +104,32 @@ class StartEvent(_Event, tag="start"):
     version: str
     replicas: Count
     hold_s: Seconds
-    """How long a replica runs once ready."""
-    expect: Literal["refused"] | None = None
+    """How long a replica runs once it was first ready. One that is lost sooner is asked for again."""
+    anywhere: bool = False
+
+
+class UpdateEvent(_Event, tag="update"):
+    of: str
+    version: str
+
+
+class AttachEvent(_Event, tag="attach"):
+    of: str
+    version: str
+    hold_s: Seconds
 
 
 class FaultEvent(_Event, tag="fault"):
-    kind: Literal["kill", "pause", "cut", "wipe", "corrupt"]
+    kind: Literal["kill", "power", "pause", "cut", "cut-in", "cut-out", "wipe", "corrupt"]
     target: Target
     for_s: Seconds = 0.0
 
+    @property
+    def kills(self) -> bool:
+        return self.kind in ("kill", "power", "wipe")
 
-Event = PublishEvent | RetireEvent | StartEvent | FaultEvent
+
+Event = PublishEvent | RetireEvent | DeleteEvent | StartEvent | UpdateEvent | AttachEvent | FaultEvent
 
 
 class Workload(Data):
@@ -121,32 +144,121 @@ class Workload(Data):
     prepared_by_s: Seconds = 0.0
     """Earlier events only prepare the fleet. `bench` holds their replicas until all are ready, stops them,
     and then sets its clock to this time."""
+    preload: tuple[Preload, ...] = ()
+    """What the disks hold at time 0."""
 
     def __post_init__(self) -> None:
-        versions = Counter(model.version for model in self.models)
-        for version, count in versions.items():
-            if count > 1:
-                raise ValueError(f"{version} is in `models` {count} times")
-        sizes = {"machine": self.fleet.machines, "rack": self.fleet.racks}
-        for event in self.events:
-            if isinstance(event, FaultEvent):
-                kind, _, index = event.target.partition(":")
-                if kind in sizes and int(index) >= sizes[kind]:
-                    raise ValueError(
-                        f"the fault at {event.at_s} s names {event.target}, which the fleet lacks"
-                    )
-            elif event.version not in versions:
-                raise ValueError(
-                    f"the event at {event.at_s} s names {event.version}, which is not in `models`"
-                )
+        for fault in (*self._faults_of_models(), *self._faults_of_events(), *self._faults_of_preload()):
+            raise ValueError(fault)
 
     def schedule(self) -> list[Event]:
         """Events by time; those at the same time keep their order."""
         return sorted(self.events, key=lambda event: event.at_s)
 
     def published_at_outset(self) -> list[Model]:
-        later = {event.version for event in self.events if isinstance(event, PublishEvent)}
+        """All but those that an event saves under their own names, or that only lend their files to one."""
+        publishes = [event for event in self.events if isinstance(event, PublishEvent)]
+        later = {event.saved_as for event in publishes}
+        if lent := {event.version for event in publishes} - later:
+            used = {e.version for e in self.events if not isinstance(e, PublishEvent | FaultEvent)}
+            later |= lent - used - self.preloaded()
         return [model for model in self.models if model.version not in later]
+
+    def preloaded(self) -> set[str]:
+        return {version for disk in self.preload for version in disk.versions}
+
+    def models_by_name(self) -> dict[str, Model]:
+        """By every name that events may use. A name that several publishes contend for gets the first's."""
+        models = {model.version: model for model in self.models}
+        named = [event for event in self.events if isinstance(event, PublishEvent) and event.name]
+        return {event.saved_as: models[event.version] for event in reversed(named)} | models
+
+    def refuse_unbuilt(self) -> None:
+        """Refuses a workload that needs what Weightline cannot do yet. No stand-in would time it rightly."""
+        for what, feature in self._unbuilt():
+            raise WeightlineError(
+                Code.BAD_REQUEST, f"cannot play {self.name}: {what}, and this release has no {feature}"
+            )
+
+    def _unbuilt(self) -> Iterator[tuple[str, str]]:
+        groups = "replicas of several machines"
+        for model in self.models:
+            if model.machines > 1:
+                yield f"{model.version} has `machines`", groups
+            if model.only_in:
+                yield f"{model.version} has `only_in`", "versions that are bound to a region"
+        for event in self.events:
+            which = f"the event at {event.at_s:g} s"
+            match event:
+                case StartEvent(anywhere=True):
+                    yield f"{which} has `anywhere`", "starts across sites"
+                case UpdateEvent():
+                    yield f"{which} is an `update`", "way to move a running start to another version"
+                case AttachEvent():
+                    yield f"{which} is an `attach`", "way to attach a version to a running server"
+                case FaultEvent() if event.target.startswith("member:"):
+                    yield f"{which} names {event.target}", groups
+
+    def _faults_of_models(self) -> Iterator[str]:
+        versions = Counter(model.version for model in self.models)
+        yield from (f"{v} is in `models` {count} times" for v, count in versions.items() if count > 1)
+        bases: dict[tuple[int, int], int] = {}
+        for model in self.models:
+            if model.adapter_of and model.adapter_of not in versions:
+                yield f"{model.version} is an adapter of {model.adapter_of}, which is not in `models`"
+            bases |= {(f.content, f.bytes): f.base for f in model.files if f.base is not None}
+        for (content, size), base in bases.items():
+            seen = {content}
+            while base not in seen and (base, size) in bases:
+                seen.add(base)
+                base = bases[base, size]
+            if base in seen:
+                yield f"content {base} is its own `base`, directly or through others"
+                return
+
+    def _faults_of_events(self) -> Iterator[str]:
+        versions = {model.version for model in self.models}
+        names = versions | {event.saved_as for event in self.events if isinstance(event, PublishEvent)}
+        sites = {site.name for site in self.fleet.sites}
+        labels = {event.label for event in self.events if isinstance(event, StartEvent)}
+        sizes = {"machine": self.fleet.machines, "rack": self.fleet.racks}
+        for event in self.events:
+            if event.site is not None and event.site not in sites:
+                yield f"the event at {event.at_s} s is made in {event.site}, which is not in `fleet.sites`"
+            if isinstance(event, FaultEvent):
+                kind, _, which = event.target.partition(":")
+                known = sites if kind == "site" else labels if kind == "member" else {which}
+                if which not in known or (kind in sizes and int(which) >= sizes[kind]):
+                    yield f"the fault at {event.at_s} s names {event.target}, which the fleet lacks"
+                if event.expect:
+                    yield f"the fault at {event.at_s} s has `expect`, which is for requests"
+            elif event.version not in (versions if isinstance(event, PublishEvent) else names):
+                yield f"the event at {event.at_s} s names {event.version}, which is not in `models`"
+            elif isinstance(event, UpdateEvent | AttachEvent) and event.of not in labels:
+                yield f"the event at {event.at_s} s is `of` {event.of}, which is no start's label"
+        for expect, count in Counter(event.expect for event in self.events).items():
+            if expect in ("one-refused", "at-most-one") and count % 2:
+                yield f"`expect: {expect}` is for pairs of events, but {count} have it"
+
+    def _faults_of_preload(self) -> Iterator[str]:
+        if not self.preload:
+            return
+        files = {model.version: model.distinct_files() for model in self.published_at_outset()}
+        for machine, count in Counter(disk.machine for disk in self.preload).items():
+            if machine >= self.fleet.machines:
+                yield f"`preload` names machine {machine}, which is not among the {self.fleet.machines}"
+            if count > 1:
+                yield f"machine {machine} is in `preload` {count} times"
+        for disk in self.preload:
+            held: dict[tuple[int, int], int] = {}
+            for version in disk.versions:
+                if version not in files:
+                    yield f"`preload` names {version}, which is not in `models` or is only published later"
+                held |= files.get(version, {})
+            if len(set(disk.versions)) < len(disk.versions):
+                yield f"`preload` gives machine {disk.machine} a version twice"
+            if (size := sum(held.values())) > self.fleet.disk_bytes:
+                yield f"`preload` gives machine {disk.machine} {format_bytes(size)}, more than its disk holds"
 
 
 def load(path: Path | str) -> Workload:

@@ -6,6 +6,7 @@ from random import Random
 from weightline.lab.workloads.cold import ColdBurst
 from weightline.lab.workloads.mixed import MixedTraffic
 from weightline.lab.workloads.model import Workload
+from weightline.lab.workloads.sites import SitesBurst, SitesTraffic
 from weightline.records.reasons import Code, WeightlineError
 
 _AT_ONCE = (0.0, 1.0)
@@ -25,14 +26,35 @@ _LAB = MixedTraffic(
     burst_sizes=(6, 30),
     burst_spread_s=(8.0, 30.0),
     releases_per_day=1.0,
-    preloaded=False,
+    history="listed",
+    disk_bytes_per_s=12.5e6,
+    page_cache_bytes=120 * 10**6,
+    page_cache_bytes_per_s=1e9,
+)
+_VICTIMS = ColdBurst(
+    "8 replicas of 32 MB on 24 machines, which must evict different versions",
+    machines=24,
+    racks=2,
+    model_bytes=32 * 10**6,
+    link_bytes_per_s=4e6,
+    busy_share=8 / 24,
+    disk_size=2.5,
+    old_versions=20,
+    old_sizes=(1 / 17.5, 1.0),
+    quiet_floors=4.0,
 )
 
-RECIPES: dict[str, ColdBurst | MixedTraffic] = {
+RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
     "standard-burst": ColdBurst("300 replicas of 128 MiB at once, on 330 machines"),
     "bf16-burst": ColdBurst("the standard burst, of BF16 weights", values="bf16"),
     "ramp": ColdBurst("the standard burst, arriving over 120 s", over_s=120.0),
     "stopped-ramp": ColdBurst("the ramp, stopping at 20 replicas", over_s=120.0, stops_at_share=20 / 300),
+    "ramp-amid-traffic": ColdBurst(
+        "the standard burst over 5 floors, with slow machines and other versions' steady starts",
+        over_s=5 * ColdBurst("").floor_s,
+        slow_share=0.05,
+        steady_per_s=2,
+    ),
     "four-steps": ColdBurst(
         "300 replicas in four steps, over 0.6 of a fetch time, on 1,000 machines",
         machines=1_000,
@@ -44,7 +66,7 @@ RECIPES: dict[str, ColdBurst | MixedTraffic] = {
     "slow-machines": ColdBurst("the standard burst with 5% of machines at quarter speed", slow_share=0.05),
     "killed-halfway": ColdBurst("5% of machines and the leader die halfway through", killed_share=0.05),
     "three-bursts": ColdBurst(
-        "three bursts of 100 at once, and steady warm starts", bursts=3, steady_per_s=2
+        "three bursts of 100 at once, and other versions' steady starts", bursts=3, steady_per_s=2
     ),
     "narrow-racks": ColdBurst("the standard burst with rack uplinks 4 links wide", uplink_links=4),
     "thousand": ColdBurst(
@@ -58,14 +80,31 @@ RECIPES: dict[str, ColdBurst | MixedTraffic] = {
     "large-model": ColdBurst(
         "16 replicas of 2 GB", machines=18, racks=2, model_bytes=2 * 10**9, link_bytes_per_s=125e6
     ),
+    "mixed-victims": _VICTIMS,
+    "mixed-victims-slow-disks": replace(
+        _VICTIMS, about="the same with disks at half the link's rate", disk_over_link=0.5
+    ),
+    "bursts-in-a-row": replace(
+        _VICTIMS,
+        about="three bursts of mixed-victims, 1.25 floors apart",
+        bursts=3,
+        floors_apart=1.25,
+        busy_share=1.0,
+    ),
+    "sole-victims": replace(
+        _VICTIMS,
+        about="16 replicas on 18 machines that each hold a version's only copy, after a quiet spell",
+        machines=18,
+        busy_share=16 / 18,
+        disk_size=1.12,
+        sole=True,
+        quiet_floors=10.0,
+    ),
     "mixed-lab": _LAB,
     "capped-disks": replace(
         _LAB,
-        about="mixed traffic for a local cluster of 16 machines, whose disks are no faster than their links",
+        about="mixed traffic for a local cluster of 16 machines and 40 models, without bursts",
         machines=16,
-        disk_bytes_per_s=12.5e6,
-        page_cache_bytes=120 * 10**6,
-        page_cache_bytes_per_s=1e9,
         models=40,
         skew=0.6,
         days=2.0,
@@ -99,22 +138,55 @@ RECIPES: dict[str, ColdBurst | MixedTraffic] = {
         "40 releases a day that nobody starts", releases_per_day=40, release_uptake=0
     ),
     "small-disks": MixedTraffic("mixed-65 with disks that hold about three models", disk_bytes=160 * 10**9),
-    "no-history": MixedTraffic("mixed-65 with disks that begin full of unused versions", preloaded=False),
+    "no-history": MixedTraffic("mixed-65 with disks that begin full of unused versions", history="unused"),
     "overloaded": MixedTraffic("more starts than the GPUs can hold", load=1.05),
+    "sites-burst": SitesBurst("a cold burst in 8 uneven sites, 5 to 340 ms apart, on 40 machines"),
+    "sites-bf16": SitesBurst("the same, of BF16 weights", values="bf16"),
+    "sites-held": SitesBurst("the same, where every other site holds a copy", twist="held"),
+    "sites-origin-away": SitesBurst(
+        "the same, with the only copy in the slowest site and the origin away", twist="origin-away"
+    ),
+    "sites-one-dies": SitesBurst("the same, where the fastest site loses power halfway", twist="one-dies"),
+    "sites-cut-off": SitesBurst("two sites start what they hold, and s0 is cut off", twist="cut-off"),
+    "hundred-sites": SitesBurst(
+        "a cold burst in 100 sites, with an origin only twice as fast as one site's link",
+        sites=100,
+        machines=240,
+        model_bytes=16 * 10**6,
+        link_bytes_per_s=2e6,
+        wan_bytes_per_s=(1e6, 1e6),
+    ),
+    "world": SitesBurst(
+        "25,000 machines in 100 sites; a burst of 140 GB and about 2,000 replicas in 20 of them",
+        sites=100,
+        machines=25_000,
+        model_bytes=140 * 10**9,
+        link_bytes_per_s=3e9,
+        wan_bytes_per_s=(1.25e9, 12.5e9),
+        bursting_sites=20,
+        busy_share=0.4,
+    ),
+    "sites-mixed": SitesTraffic("mixed-lab over 4 uneven sites with tastes of their own", _LAB),
 }
 
 
-def generate(name: str, seed: int = 0, machines: int | None = None, days: float | None = None) -> Workload:
+def generate(
+    name: str, seed: int = 0, machines: int | None = None, days: float | None = None, sites: int | None = None
+) -> Workload:
     """The same arguments always give the same workload."""
     recipe = RECIPES.get(name)
     if recipe is None:
         raise WeightlineError(
             Code.BAD_REQUEST, f"no workload is named {name!r}; there are {', '.join(RECIPES)}"
         )
+    if sites is not None:
+        if not isinstance(recipe, SitesBurst | SitesTraffic):
+            raise WeightlineError(Code.BAD_REQUEST, f"{name} is for one cluster, so it has no --sites")
+        recipe = replace(recipe, sites=sites, machines=recipe.machines * sites // recipe.sites)
     if machines is not None:
         recipe = replace(recipe, machines=machines)
     if days is not None:
         if not isinstance(recipe, MixedTraffic):
-            raise WeightlineError(Code.BAD_REQUEST, f"{name} is one burst, so it has no --days")
+            raise WeightlineError(Code.BAD_REQUEST, f"{name} has a fixed length, so it has no --days")
         recipe = replace(recipe, days=days)
     return recipe.generate(name, Random(seed))

@@ -1,13 +1,18 @@
 """What the generators have in common."""
 
+from collections.abc import Iterable, Sequence
 from random import Random
 
-from weightline.lab.workloads.model import Fleet, Model, ModelFile, StartEvent, Values
+from weightline.lab.workloads.model import Model, ModelFile, Preload, Values
+from weightline.policy.agent.layout import DiskBudget
+from weightline.policy.footprint import BLOCK_BYTES
 
 _SHARDS = 4
 _SMALL_FILES = {"config.json": 700, "tokenizer.json": 20_000}
-# A version, its GPUs and its share of a disk. The GPUs add up to 8, so every machine of 8 gets one of each.
-_FILLERS = (("other-a:1", 5, 0.45), ("other-b:1", 2, 0.35), ("other-c:1", 1, 0.10))
+_BOOKKEEPING_BYTES = 32 * BLOCK_BYTES
+"""At least what an agent books for such a model's folder, manifest and last blocks."""
+_CHUNK_LIST_SHARE = 1 / 2048
+_SKEW = 0.7
 
 
 def make_model(
@@ -23,14 +28,31 @@ def make_model(
     return Model(version, gpus, tuple(files), warm)
 
 
-def fill_disks(fleet: Fleet, rng: Random) -> tuple[list[Model], list[StartEvent], float]:
-    """Models and starts that leave every disk 90% full, and the time by which all their servers have gone."""
-    models = [make_model(name, int(share * fleet.disk_bytes), gpus, rng, 0) for name, gpus, share in _FILLERS]
-    fill_s = 0.9 * fleet.disk_bytes / min(fleet.link_bytes_per_s, fleet.origin_bytes_per_s)
-    slowest_s = max([fill_s, *(0.9 * fleet.disk_bytes / slow.link_bytes_per_s for slow in fleet.slow)])
-    # A replica keeps its GPUs until the last machine is filled, or a queued start would move onto them.
-    events = [
-        StartEvent(float(index), model.version, fleet.machines, round(slowest_s - 0.2 * fill_s + 2, 1))
-        for index, model in enumerate(models)
+def old_models(count: int, least_bytes: float, most_bytes: float, rng: Random) -> list[Model]:
+    """Versions to fill disks with. Their names say nothing of their sizes or their order."""
+    return [
+        make_model(f"old-{label}:1", int(least_bytes * (most_bytes / least_bytes) ** rng.random()), 1, rng, 0)
+        for label in rng.sample(range(10 * count), count)
     ]
-    return models, events, round(slowest_s * 2.1 + 8)
+
+
+def popularity(count: int) -> list[float]:
+    """Weights for so many versions, of which the first few are far more common than the rest."""
+    return [rank**-_SKEW for rank in range(1, count + 1)]
+
+
+def fill_disks(
+    machines: Iterable[int], disk_bytes: int, models: Sequence[Model], weights: Sequence[float], rng: Random
+) -> tuple[Preload, ...]:
+    """Gives each machine its own draw from the models, until no further one fits under its cap."""
+    costs = [model.bytes * (1 + _CHUNK_LIST_SHARE) + _BOOKKEEPING_BYTES for model in models]
+    disks = []
+    for machine in machines:
+        room: float = DiskBudget.of_cap(disk_bytes).store_bytes
+        held = []
+        for index in sorted(range(len(models)), key=lambda index: rng.expovariate(weights[index])):
+            if costs[index] <= room:
+                room -= costs[index]
+                held.append(models[index].version)
+        disks.append(Preload(machine, tuple(reversed(held))))
+    return tuple(disks)

@@ -1,11 +1,13 @@
 """The result of playing a workload, live or simulated."""
 
 import math
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from statistics import fmean
 
 from msgspec import Struct
 
+from weightline.lab.workloads.fleet import ORIGIN
 from weightline.lab.workloads.model import StartEvent, Workload
 from weightline.records.base import Data
 from weightline.records.units import format_bytes
@@ -24,6 +26,33 @@ class Sample(Data):
     fetched: bool = False
     refused: bool = False
     moved: bool = False
+    label: str | None = None
+
+
+Crossings = Counter[tuple[str, str, str | None]]
+"""Bytes by the place that sent them, the place that received them, and their version if they are of one."""
+
+
+class LabelFigures(Struct, frozen=True):
+    """The waits of the replicas with one label."""
+
+    replicas: int
+    not_ready: int
+    wait_mean_s: float
+    wait_p99_s: float
+    floor_s: float
+    """For its largest version, in its slowest site."""
+
+
+class Traffic(Struct):
+    received_bytes: int = 0
+    sent_bytes: int = 0
+
+
+class SiteFigures(Traffic):
+    """What a site, or the origin, exchanged with all the others."""
+
+    versions: dict[str, Traffic] = {}
 
 
 class Summary(Struct, frozen=True):
@@ -47,6 +76,8 @@ class Summary(Struct, frozen=True):
     fetched_bytes: int
     origin_bytes: int
     violations: int
+    labels: dict[str, LabelFigures]
+    sites: dict[str, SiteFigures]
 
     def rows(self) -> dict[str, str]:
         """The results as labelled text."""
@@ -64,6 +95,14 @@ class Summary(Struct, frozen=True):
             "fetched": format_bytes(self.fetched_bytes),
             "from the origin": format_bytes(self.origin_bytes),
             "violations": f"{self.violations:,}",
+            **{
+                f"{label}: mean, p99": f"{each.wait_mean_s:.3g} s, {each.wait_p99_s:.3g} s"
+                for label, each in self.labels.items()
+            },
+            **{
+                f"{name}: in, out": f"{format_bytes(each.received_bytes)}, {format_bytes(each.sent_bytes)}"
+                for name, each in self.sites.items()
+            },
         }
 
 
@@ -80,12 +119,28 @@ def floor_s(workload: Workload) -> float:
     starts = [e for e in workload.events if isinstance(e, StartEvent) and e.expect is None]
     before = {e.version for e in starts if e.at_s < workload.measure_from_s}
     after = {e.version for e in starts if e.at_s >= workload.measure_from_s}
-    known = {file for m in workload.models if m.version in before for file in m.distinct_files()}
-    measured = [m.distinct_files() for m in workload.models if m.version in after]
-    new = {file: size for files in measured for file, size in files.items() if file not in known}
-    largest = max((sum(files.values()) for files in measured), default=0)
+    models = workload.models_by_name()
+    known = {file for version in before | workload.preloaded() for file in models[version].distinct_files()}
+    new = {
+        file: size for v in after for file, size in models[v].distinct_files().items() if file not in known
+    }
+    measured = (event for event in starts if event.at_s >= workload.measure_from_s)
+    one_copy_s = _one_copy_s(workload, _stored_bytes(workload), measured)
+    return max(one_copy_s, sum(new.values()) / workload.fleet.origin_bytes_per_s)
+
+
+def _stored_bytes(workload: Workload) -> dict[str, int]:
+    return {name: sum(model.distinct_files().values()) for name, model in workload.models_by_name().items()}
+
+
+def _one_copy_s(workload: Workload, sizes: Mapping[str, int], starts: Iterable[StartEvent]) -> float:
+    """The longest that one of these starts needs for its bytes to reach the disk of a healthy machine."""
     fleet = workload.fleet
-    return max(largest / fleet.link_bytes_per_s, sum(new.values()) / fleet.origin_bytes_per_s)
+    times = (
+        sizes[version] / min(fleet.path_bytes_per_s(site), fleet.disk_bytes_per_s or math.inf)
+        for version, site in {(event.version, event.site) for event in starts}
+    )
+    return max(times, default=0.0)
 
 
 def summarize(
@@ -97,14 +152,14 @@ def summarize(
     fetched_bytes: int,
     origin_bytes: int,
     violations: int,
+    crossings: Crossings,
 ) -> Summary:
     """Drops the samples of the warm-up. The byte counts must already leave it out."""
     measured = [sample for sample in samples if sample.at_s >= workload.measure_from_s]
     waits = sorted(sample.wait_s for sample in measured if sample.wait_s is not None)
     refused = sum(sample.refused for sample in measured)
-    whole_fetch_s = {
-        model.version: model.bytes / workload.fleet.link_bytes_per_s for model in workload.models
-    }
+    link = workload.fleet.link_bytes_per_s
+    whole_fetch_s = {name: model.bytes / link for name, model in workload.models_by_name().items()}
     fetch_waits = [whole_fetch_s[s.version] if s.wait_s is None else s.fetch_wait_s for s in measured]
     return Summary(
         workload=workload.name,
@@ -123,4 +178,41 @@ def summarize(
         fetched_bytes=fetched_bytes,
         origin_bytes=origin_bytes,
         violations=violations,
+        labels=_labels(workload, measured),
+        sites=_sites(workload, crossings),
     )
+
+
+def _labels(workload: Workload, measured: Sequence[Sample]) -> dict[str, LabelFigures]:
+    samples: defaultdict[str, list[Sample]] = defaultdict(list)
+    for sample in measured:
+        if sample.label is not None:
+            samples[sample.label].append(sample)
+    starts: defaultdict[str | None, list[StartEvent]] = defaultdict(list)
+    for event in workload.schedule():
+        if isinstance(event, StartEvent):
+            starts[event.label].append(event)
+    sizes, figures = _stored_bytes(workload), {}
+    for label in starts:
+        if label is not None and (group := samples.get(label)):
+            waits = [sample.wait_s for sample in group if sample.wait_s is not None]
+            figures[label] = LabelFigures(
+                len(group),
+                len(group) - len(waits),
+                fmean(waits or [0.0]),
+                percentile(waits, 0.99),
+                _one_copy_s(workload, sizes, starts[label]),
+            )
+    return figures
+
+
+def _sites(workload: Workload, crossings: Crossings) -> dict[str, SiteFigures]:
+    names = [site.name for site in workload.fleet.sites]
+    figures = {name: SiteFigures() for name in (*names, ORIGIN)} if names else {}
+    for (sender, receiver, version), count in crossings.items() if names else ():
+        figures[sender].sent_bytes += count
+        figures[receiver].received_bytes += count
+        if version and count:
+            figures[sender].versions.setdefault(version, Traffic()).sent_bytes += count
+            figures[receiver].versions.setdefault(version, Traffic()).received_bytes += count
+    return figures

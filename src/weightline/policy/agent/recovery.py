@@ -79,7 +79,7 @@ def recover(
         name = copy_folder(manifest.version)
         copy = Copy(manifest, now, Stage.RESERVED if name in early else Stage.LISTED, exposed=name in early)
         if record := survey.files.get(layout.manifest_path(manifest.version)):
-            copy.checked_at = min(now, record.modified_ns / 1e9)
+            copy.used_at = copy.checked_at = min(now, record.modified_ns / 1e9)
         _list(usage, copy, folders[name], links, inodes)
     for version in stranded:
         manifest = found.get(version, Manifest(MANIFEST_FORMAT, version, ()))

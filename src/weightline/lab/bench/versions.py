@@ -1,0 +1,83 @@
+"""Saves, retires and purges a workload's versions. Sites do not share their names, so each is told."""
+
+import shutil
+import threading
+from collections import Counter
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from weightline.client import Client
+from weightline.lab.bench.release import Release
+from weightline.lab.bench.server import digest_of
+from weightline.lab.synthetic import write_models
+from weightline.lab.workloads.model import Model, PublishEvent, Workload
+from weightline.records.views import FileView
+
+
+class Versions:
+    """A run's files, and the calls that make them versions. Each call is tried once."""
+
+    def __init__(
+        self,
+        workload: Workload,
+        folder: Path,
+        clients: Mapping[str, Client],
+        cluster_files: Mapping[str, Path],
+        release: Release,
+        tag: str,
+    ) -> None:
+        """`tag` is added to each name, since a name can never be used for other bytes."""
+        self.tag = tag
+        self.sources = write_models(workload.models, folder)
+        self.digests: dict[str, str] = {}
+        """By name, what a server must find."""
+        self.before_purge: Callable[[], None] = lambda: None
+        self._files: dict[str, tuple[FileView, ...]] = {}
+        self._clients = clients
+        self._cluster_files = cluster_files
+        self._release = release
+        self._uses = Counter(event.version for event in workload.events if isinstance(event, PublishEvent))
+        self._uses.update(
+            [model.version for model in workload.published_at_outset()] + [*workload.preloaded()]
+        )
+        self._lock = threading.Lock()
+        with ThreadPoolExecutor(4) as pool:
+            digests = pool.map(digest_of, map(str, self.sources.values()))
+            self._source_digests = dict(zip(self.sources, digests, strict=True))
+
+    def hashes(self) -> dict[str, set[str]]:
+        return {name: {file.sha256 for file in files} for name, files in list(self._files.items())}
+
+    def publish(self, site: str, name: str, model: Model) -> None:
+        client, source = self._clients[site], self.sources[model.version]
+        self._release.publish(client, self._cluster_files[site], name + self.tag, source, model)
+        self.digests.setdefault(name, self._source_digests[model.version])
+        if site and name not in self._files:
+            self._files[name] = tuple(client.get_version(name + self.tag).files)
+
+    def save_again(self, site: str, name: str, model: Model) -> None:
+        """In a further site. The files are at the origin already."""
+        files = [(file.path, file.bytes, file.sha256) for file in self._files[name]]
+        self._clients[site].save_version(name + self.tag, files, gpus=model.gpus, warm=model.warm)
+
+    def used(self, version: str) -> None:
+        """Frees its files after their last use, since they lie in the same memory as the machines' disks."""
+        with self._lock:
+            self._uses[version] -= 1
+            if self._uses[version]:
+                return
+        shutil.rmtree(self.sources[version])
+
+    def retire(self, site: str, name: str) -> None:
+        for each in self._beginning_with(site):
+            each.retire(name + self.tag)
+
+    def delete(self, site: str, name: str) -> None:
+        self.retire(site, name)
+        self.before_purge()
+        for each in self._beginning_with(site):
+            each.purge(name + self.tag)
+
+    def _beginning_with(self, site: str) -> list[Client]:
+        return [self._clients[each] for each in sorted(self._clients, key=lambda each: each != site)]

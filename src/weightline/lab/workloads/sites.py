@@ -1,0 +1,154 @@
+"""Workloads for uneven sites that lie far apart, around one origin."""
+
+import dataclasses
+import math
+from itertools import combinations
+from random import Random
+from typing import Literal
+
+from msgspec.structs import replace
+
+from weightline.lab.workloads.fleet import ORIGIN, Fleet, RoundTrip, Site
+from weightline.lab.workloads.mixed import MixedTraffic
+from weightline.lab.workloads.model import Event, FaultEvent, Model, Preload, StartEvent, Values, Workload
+from weightline.lab.workloads.parts import fill_disks, make_model, old_models, popularity
+
+_GPUS = 8
+_ROUND_TRIP_MS = (5.0, 340.0)
+_REGIONS = ("americas", "europe", "asia", "oceania")
+_BUSY_SHARE = 0.8
+_QUIET_S = 10.0
+
+
+def uneven_sites(
+    count: int, machines: int, link_bytes_per_s: float, wan_bytes_per_s: tuple[float, float], rng: Random
+) -> tuple[tuple[Site, ...], tuple[RoundTrip, ...]]:
+    """Sites around a ring, in order of size. A site's links have nothing to do with its size or its place."""
+    weights = popularity(count)
+    sizes = [2 + int(max(0, machines - 2 * count) * weight / sum(weights)) for weight in weights]
+    sizes[0] += max(0, machines - sum(sizes))
+    least, most = wan_bytes_per_s
+    wans = [round(least * (most / least) ** (rank / max(1, count - 1))) for rank in range(count)]
+    rng.shuffle(wans)
+    turns = {f"s{index}": rng.random() for index in range(count)}
+    sites = tuple(
+        Site(name, size, _REGIONS[int(turn * len(_REGIONS))], link_bytes_per_s * rng.choice((1, 1, 2)), wan)
+        for (name, turn), size, wan in zip(turns.items(), sizes, wans, strict=True)
+    )
+    turns[ORIGIN] = turns["s0"]
+    nearest, furthest = _ROUND_TRIP_MS
+
+    def round_trip_ms(one: str, other: str) -> float:
+        return round(nearest + (furthest - nearest) * math.sin(math.pi * (turns[one] - turns[other])) ** 2, 1)
+
+    return sites, tuple(RoundTrip(pair, round_trip_ms(*pair)) for pair in combinations(turns, 2))
+
+
+@dataclasses.dataclass(frozen=True)
+class SitesBurst:
+    """A cold burst in many sites at once. Each site's replicas have its name for a label."""
+
+    about: str
+    sites: int = 8
+    machines: int = 40
+    model_bytes: int = 64 * 10**6
+    link_bytes_per_s: float = 6e6
+    wan_bytes_per_s: tuple[float, float] = (2e6, 4e6)
+    """The slowest and the fastest. A connection gets a tenth of the first; the origin twice the last."""
+    bursting_sites: int | None = None
+    """Default: all."""
+    busy_share: float = _BUSY_SHARE
+    values: Values = "random"
+    twist: Literal["held", "origin-away", "one-dies", "cut-off"] | None = None
+
+    def generate(self, name: str, rng: Random) -> Workload:
+        sites, round_trips = uneven_sites(
+            self.sites, self.machines, self.link_bytes_per_s, self.wan_bytes_per_s, rng
+        )
+        fleet = Fleet(
+            racks=max(2, self.machines // self.sites // 40),
+            gpus=_GPUS,
+            disk_bytes=self.model_bytes * 3 // 2,
+            origin_bytes_per_s=2 * self.wan_bytes_per_s[1],
+            disk_bytes_per_s=2 * self.link_bytes_per_s,
+            sites=sites,
+            flow_bytes_per_s=self.wan_bytes_per_s[0] / 10,
+            round_trips=round_trips,
+        )
+        model = make_model("cold-0:1", self.model_bytes, _GPUS, rng, 0, self.values)
+        others = old_models(20, 0.05 * self.model_bytes, 0.2 * self.model_bytes, rng)
+        by_speed = sorted(fleet.sites, key=lambda site: site.wan_bytes_per_s or 0)
+        holding = {"held": fleet.sites[::2], "origin-away": by_speed[:1], "cut-off": fleet.sites[:2]}
+        holders = {site.indexes.start for site in holding.get(self.twist or "", ())}
+        preload = self._fill_disks(fleet, holders, model, others, rng)
+        events = self._events(fleet, model, by_speed[-1], rng)
+        return Workload(name, fleet, (*others, model), tuple(events), _QUIET_S, preload=preload)
+
+    def _fill_disks(
+        self, fleet: Fleet, holders: set[int], model: Model, others: list[Model], rng: Random
+    ) -> tuple[Preload, ...]:
+        weights, rest = popularity(len(others)), sorted(set(range(fleet.machines)) - holders)
+        beside = fill_disks(sorted(holders), fleet.disk_bytes - int(1.03 * model.bytes), others, weights, rng)
+        with_model = (replace(disk, versions=(*disk.versions, model.version)) for disk in beside)
+        return (*with_model, *fill_disks(rest, fleet.disk_bytes, others, weights, rng))
+
+    def _events(self, fleet: Fleet, model: Model, fastest: Site, rng: Random) -> list[Event]:
+        floor_s = self.model_bytes / self.wan_bytes_per_s[0]
+        bursting = (
+            rng.sample(fleet.sites, min(self.sites, self.bursting_sites))
+            if self.bursting_sites
+            else fleet.sites
+        )
+        faults: list[Event] = []
+        match self.twist:
+            case "origin-away":
+                faults = [FaultEvent(_QUIET_S - 1, "cut", ORIGIN, round(2 * floor_s, 3))]
+            case "one-dies":
+                at_s = _QUIET_S + self.model_bytes / (fastest.wan_bytes_per_s or 0) / 2
+                faults = [FaultEvent(round(at_s, 3), "power", f"site:{fastest.name}", round(floor_s, 3))]
+            case "cut-off":
+                bursting = fleet.sites[:2]
+                faults = [FaultEvent(_QUIET_S / 2, "cut", "site:s0", round(3 * floor_s, 3))]
+        # No replica may end while another waits, even if each site must wait its turn at the origin.
+        hold_s = round(len(bursting) * floor_s, 3)
+        starts = [
+            StartEvent(
+                _QUIET_S,
+                model.version,
+                max(1, int(self.busy_share * s.machines)),
+                hold_s,
+                site=s.name,
+                label=s.name,
+            )
+            for s in bursting
+        ]
+        return sorted([*faults, *starts], key=lambda event: event.at_s)
+
+
+@dataclasses.dataclass(frozen=True)
+class SitesTraffic:
+    """Mixed traffic, of which each site gets a share by its size. Each model is far busier in some sites."""
+
+    about: str
+    traffic: MixedTraffic
+    sites: int = 4
+    machines: int = 48
+
+    def generate(self, name: str, rng: Random) -> Workload:
+        link = self.traffic.link_bytes_per_s
+        sites, round_trips = uneven_sites(self.sites, self.machines, link, (link / 2, 2 * link), rng)
+        machines = sum(site.machines for site in sites)
+        whole = dataclasses.replace(self.traffic, machines=machines).generate(name, rng)
+        fleet = replace(
+            whole.fleet, racks=2, sites=sites, flow_bytes_per_s=link / 10, round_trips=round_trips
+        )
+        families = dict.fromkeys(model.version.partition(":")[0] for model in whole.models)
+        tastes = {family: [site.machines * rng.expovariate(1) for site in sites] for family in families}
+
+        def placed(event: Event) -> Event:
+            if isinstance(event, FaultEvent):
+                return event
+            [site] = rng.choices(sites, tastes[event.version.partition(":")[0]])
+            return replace(event, site=site.name)
+
+        return replace(whole, fleet=fleet, events=tuple(map(placed, whole.events)))
