@@ -8,7 +8,7 @@
 
 **Fix.** The bytes are written first, as they always were for larger files. The test then passed 200 of 200 runs, unchanged.
 
-**Test.** `tests/publish/test_order_of_writes.py`.
+**Test.** `tests/publish`.
 
 **Cost.** One more round trip to the origin for each such file, which was not timed. A client of 0.5.0 still writes both at once.
 

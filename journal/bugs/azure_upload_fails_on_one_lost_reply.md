@@ -12,7 +12,7 @@ a file is sent again.
 **Tried and dropped.** Adding it to the list of S3's codes passed a first test but not the script, since that list applies only to a
 request that obstore has not repeated. The test now has the repeat.
 
-**Test.** `tests/publish/test_whereabouts.py`.
+**Test.** `tests/publish`.
 
 **Cost.** The first object stays until a purge a week later.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Larger blocks were worked out on paper. The traffic stays quadratic, and sixteen files at once take gigabytes of memory.
 
-**Test.** `tests/publish/test_unpacking_cost.py`.
+**Test.** `tests/publish`.
 
 **Cost.** None beyond the one further reading of that member.
 

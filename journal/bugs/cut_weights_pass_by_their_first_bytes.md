@@ -10,7 +10,7 @@ safetensors with a flipped brace, and a GGUF blob of Ollama. Sound HDF5 after 4 
 **Fix.** Protocols 2 to 5 are known, HDF5's signature is sought at each power of two, a `.safetensors` file with a header's words
 must have a sound header, and files named `sha256-HASH` are inspected if they begin as GGUF.
 
-**Test.** `tests/publish/test_unusual_input.py`.
+**Test.** `tests/publish`.
 
 **Cost.** One small read for each blob with such a name. Other GGUF files with no suffix are still taken as they are, since pieces
 made by `split` look cut.

@@ -12,7 +12,7 @@ so it passes if the next piece is there, and `--allow-incomplete` lets it throug
 
 **Tried and dropped.** Looking into every remote file. It doubles the requests for a source of small files.
 
-**Test.** `tests/publish/test_disguised_damage.py`, the first three tests.
+**Test.** `tests/publish`, the first three tests.
 
 **Cost.** One more request for each remote file with no suffix. A remote GGUF called `model.dat` is still taken as it is.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `publish/formats/distributed.py` skims that pickle, without running it, for each tensor's file and end.
 
-**Test.** `tests/publish/test_disguised_damage.py`, the two tests of distributed checkpoints. A checkpoint from PyTorch 2.10.0 passed
+**Test.** `tests/publish`, the two tests of distributed checkpoints. A checkpoint from PyTorch 2.10.0 passed
 the inspection whole, and was refused when cut after its first archive and without its last file.
 
 **Cost.** `.metadata` is read in full. Without one, such a cut still cannot be seen.

@@ -9,7 +9,7 @@ held one byte.
 
 **Fix.** Such a file must end with an archive's end record.
 
-**Test.** `tests/publish/test_unusual_input.py`.
+**Test.** `tests/publish`.
 
 **Cost.** Bytes missing from its middle, or a cut exactly between two archives, are not seen.
 

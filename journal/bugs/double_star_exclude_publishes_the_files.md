@@ -9,7 +9,7 @@ least one folder.
 
 **Fix.** Each `**/` gives two readings, with folders and without.
 
-**Test.** `tests/publish/test_unusual_input.py`, the first test.
+**Test.** `tests/publish`, the first test.
 
 **Cost.** None.
 

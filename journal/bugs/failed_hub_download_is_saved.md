@@ -11,7 +11,7 @@ a folder whose update had failed was saved with shards of two commits.
 wanted. A lock in the cache with no blob shows a failed download. In a folder, every file must be of the commit that was
 downloaded last, or unchanged in that commit's listing.
 
-**Test.** `tests/publish/test_one_state.py`: the tests of failed downloads and of a failed update.
+**Test.** `tests/publish`: the tests of failed downloads and of a failed update.
 
 **Cost.** A folder that mixes commits on purpose needs `--allow-incomplete`. A download that failed before it began the weights,
 beside another format's whole weights, still looks like a choice.

@@ -14,7 +14,7 @@ under a link is refused as unclear.
 
 **Tried and dropped.** Looking among the listed files, which do not include what a hidden folder holds.
 
-**Test.** `tests/publish/test_remaining_gaps.py`. The fixes were not tried with the real rsync or a real registry.
+**Test.** `tests/publish`. The fixes were not tried with the real rsync or a real registry.
 
 **Cost.** None measured.
 

@@ -11,7 +11,7 @@ so the marker replaced the object in the listing.
 **Fix.** Files that Git holds are compared with their Git id before their last piece is passed on. A reply with more bytes than
 the file is refused. An object with bytes wins over a marker.
 
-**Test.** `tests/publish/test_one_state.py`: the tests of the Git id and of the marker.
+**Test.** `tests/publish`: the tests of the Git id and of the marker.
 
 **Cost.** A SHA-1 of each small file.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Letting any other weights lift it, on paper: a download that stopped early would then pass with its `config.json` beside another model's weights.
 
-**Test.** `tests/publish/test_own_weights.py`.
+**Test.** `tests/publish`.
 
 **Cost.** A checkpoint that took other files too, such as `config.json`, still needs an `--exclude` of the hub's weights, or `--allow-incomplete`.
 

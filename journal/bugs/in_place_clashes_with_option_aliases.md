@@ -9,7 +9,7 @@ several schemes, were not remembered in the link at all.
 
 **Fix.** `origin/providers.py` knows each setting's spellings, for both the link and the merge.
 
-**Test.** `tests/publish/test_whereabouts.py`.
+**Test.** `tests/publish`.
 
 **Cost.** None.
 

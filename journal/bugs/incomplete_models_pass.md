@@ -8,7 +8,7 @@
 
 **Fix.** A part counts if the patterns would take its absent file, and a link if they would take a file under it. Ranks begin at 0, unless they are all powers of two, as those of adapters are. Folds, epochs and steps are no parts.
 
-**Test.** `tests/publish/test_other_tools.py`: the tests of patterns and of ranks.
+**Test.** `tests/publish`: the tests of patterns and of ranks.
 
 **Cost.** A broken link with no suffix must be excluded by name.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A layer of a compressed tar type is unpacked, unless its title is that of an archive.
 
-**Test.** The last test of `tests/publish/test_other_tools.py`.
+**Test.** The last test of `tests/publish`.
 
 **Cost.** A plain file that was pushed with such a type is refused as no tar archive.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The service and the bucket's name are compared. An `abfss://CONTAINER@ACCOUNT...` URL names its own account, and still takes the variables alone.
 
-**Test.** The last test of `tests/publish/test_whereabouts.py`.
+**Test.** The last test of `tests/publish`.
 
 **Cost.** None.
 

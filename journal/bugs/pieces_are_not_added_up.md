@@ -14,7 +14,7 @@ while whole, and refused with 40 bytes cut. That found a mistake in the first ve
 Eight layouts from `torch.distributed.checkpoint` were saved, among them two ranks with and without collectives. A ninth, `SerializationFormat.SAFETENSORS`
 with a value that is no tensor, was and is refused as cut short; `dcp.load` cannot load it either.
 
-**Test.** `tests/publish/test_remaining_gaps.py`.
+**Test.** `tests/publish`.
 
 **Cost.** One more request for a remote file whose suffix ends in `aa`, and a second read of a first piece's header. Pieces in a format that does not show in
 its first bytes, such as ONNX, are still taken as they are.

@@ -8,7 +8,7 @@
 
 **Fix.** There are now more retries than fit in the limit.
 
-**Test.** `tests/publish/test_whereabouts.py`, the last test.
+**Test.** `tests/publish`, the last test.
 
 **Cost.** None.
 

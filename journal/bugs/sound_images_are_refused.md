@@ -8,7 +8,7 @@
 
 **Fix.** The names of all files are kept. A layer that a link leads into is read again, for the linked files alone.
 
-**Test.** The two tests of links in an image, in `tests/publish/test_other_tools.py`.
+**Test.** The two tests of links in an image, in `tests/publish`.
 
 **Cost.** Such a layer is downloaded twice. Links to folders are still refused. The finder's layer from `umoci insert` was not looked into.
 

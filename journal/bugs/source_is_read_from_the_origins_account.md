@@ -9,7 +9,7 @@ variables named the other.
 
 **Fix.** The options apply only if the variables name no other endpoint or account.
 
-**Test.** `tests/publish/test_whereabouts.py`, with two S3 servers.
+**Test.** `tests/publish`, with two S3 servers.
 
 **Cost.** None.
 

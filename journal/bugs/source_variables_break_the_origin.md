@@ -8,7 +8,7 @@
 
 **Fix.** Options with keys turn signing on, and take no session token of another key. An endpoint in the options outdoes both variables for one.
 
-**Test.** The last test of `tests/publish/test_whereabouts.py`.
+**Test.** The last test of `tests/publish`.
 
 **Cost.** None. An origin whose options have no endpoint or keys still takes them from the variables, as the manual says.
 

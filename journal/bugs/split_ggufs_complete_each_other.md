@@ -10,7 +10,7 @@
 **Fix.** Parts are one set if their paths differ only in the part's number. The rest are grouped by folder, and there each number
 must occur equally often.
 
-**Test.** `tests/publish/test_disguised_damage.py`, the two tests of parts.
+**Test.** `tests/publish`, the two tests of parts.
 
 **Cost.** A set with unnumbered parts in several folders needs `--allow-incomplete`. Two halves of different models, in one folder and with
 no numbers in their names, still pass.

@@ -10,7 +10,7 @@ So was a folder whose file had been downloaded later from another commit.
 **Fix.** A part in the cache counts if the snapshot's listing gives its hash to a wanted file that is missing. A part in a folder counts until
 a later download of that file has finished.
 
-**Test.** `tests/publish/test_disguised_damage.py`, the last two tests.
+**Test.** `tests/publish`, the last two tests.
 
 **Cost.** None. Where an older downloader has kept no listing, nothing tells whose a part is, so it still counts.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Refusing on any such lock, on paper: a lock outlives a blob that was pruned, and may be another commit's.
 
-**Test.** `tests/publish/test_single_downloads.py`.
+**Test.** `tests/publish`.
 
 **Cost.** A snapshot that is meant to have no weights needs `--include` or `--allow-incomplete` if its repository has such a lock. Not seen: a download that stops between two files, which leaves no trace, or in a later file, such as the tokenizer.
 

@@ -10,7 +10,7 @@ which `forget` deletes.
 
 **Fix.** Calls are shared only within a loop. A start that some `wait` needs is forgotten when the last such wait ends.
 
-**Test.** `test_threads_with_loops_of_their_own_can_share_calls` in `tests/publish/test_one_state.py`, and
+**Test.** `test_threads_with_loops_of_their_own_can_share_calls` in `tests/publish/test_uploads.py`, and
 `tests/client/test_giving_up.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ was looked at, and the old test used a name that the tool never makes.
 **Fix.** `publish/sources/hub_downloads.py` reads the downloader's parts, locks and cached listing, for the folder itself and
 those above and below it. A part whose file was finished later, or is excluded, does not count.
 
-**Test.** `tests/publish/test_one_state.py`: three tests of downloads, the first with paths from the library itself.
+**Test.** `tests/publish`: three tests of downloads, the first with paths from the library itself.
 
 **Cost.** A download of a repository's small files alone needs `--allow-incomplete`, or patterns that leave the weights out.
 

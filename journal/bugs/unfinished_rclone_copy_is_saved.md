@@ -9,7 +9,7 @@
 **Fix.** It knows the random suffixes of rclone and the AWS tools. In a folder, the hidden parts of rsync, AzCopy and ModelScope count
 while their file is wanted and absent. Only rclone was run; the other names are tested as strings.
 
-**Test.** The first two tests of `tests/publish/test_other_tools.py`.
+**Test.** The first two tests of `tests/publish`.
 
 **Cost.** Weights with eight hexadecimal digits after their suffix need `--allow-incomplete`.
 

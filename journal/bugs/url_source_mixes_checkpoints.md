@@ -14,7 +14,7 @@ its chunks' hashes are compared.
 
 **Tried and dropped.** Holding the leases throughout was rejected on paper, since it would stall a trainer's next write for 45 s.
 
-**Test.** `tests/publish/test_one_state.py`: the tests of dates, mappings, paused writers and URLs.
+**Test.** `tests/publish`: the tests of dates, mappings, paused writers and URLs.
 
 **Cost.** A second read for a URL with no strong ETag, and for local files off ext4 and XFS, of another user, or changed in the
 last 2 s. A signed URL must last until the end. A file that is open for writing needs `--allow-incomplete`.

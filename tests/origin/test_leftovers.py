@@ -8,10 +8,9 @@ from xml.etree import ElementTree
 import pytest
 
 from tests.origin.test_purge import Pauses
-from tests.publish.test_buckets import s3
-from tests.publish.test_replies import as_origin, bucket
 from tests.support.fake_bucket import refusal
 from tests.support.origin import listing, noise, read_all, save, write_folder
+from tests.support.publishing import as_origin, bucket, s3
 from weightline.common.config import OriginAccess
 from weightline.origin import layout
 from weightline.publish.abandoned import abort_old_uploads

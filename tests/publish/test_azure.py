@@ -42,7 +42,7 @@ async def test_a_container_is_a_source(url, origin):
     for marker in ("m/sub", "m/hollow"):
         await store.put_async(marker, b"", attributes={"hdi_isfolder": "true"})
     folders = []
-    entries = await upload(f"{url}/m", origin.writer(), on_folders=folders.extend)
+    entries = await upload(f"{url}/m", origin.writer(), on_plan=lambda plan: folders.extend(plan.folders))
     assert (await read_all(origin.reader(), entries), folders) == (files, ["hollow"])
     with pytest.raises(WeightlineError, match="no version id"):
         await upload(f"{url}/m", origin.writer(), in_place=True)

@@ -18,7 +18,6 @@ from tests.support.clusters import (
     weightline_json,
 )
 from tests.support.origin import noise, read_all, save, write_folder
-from tests.support.seaweed import s3_server
 from weightline.common import config
 from weightline.common.config import AgentConfig, ControllerConfig, OriginAccess
 from weightline.net.network import HOST_NETWORK
@@ -30,14 +29,6 @@ from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
 MIB = 1024 * 1024
-
-
-@pytest.fixture(scope="module")
-def s3(tmp_path_factory):
-    with s3_server(tmp_path_factory.mktemp("s3")) as server, pytest.MonkeyPatch.context() as patch:
-        for name, value in server.environment.items():
-            patch.setenv(name, value)
-        yield server
 
 
 @pytest.fixture

@@ -4,16 +4,18 @@ import json
 
 import pytest
 
-from tests.publish.test_folders import safetensors
-from tests.publish.test_images import images  # noqa: F401
-from tests.publish.test_registry import published
-from tests.publish.test_replies import bucket  # noqa: F401
 from tests.support.fake_bucket import refusal
+from tests.support.model_files import safetensors
+from tests.support.publishing import published
 from weightline.publish.sources.hub_downloads import _short_hash
 from weightline.records.reasons import WeightlineError
 
 NOTES = ".cache/huggingface/download"
+
+
 PART = f"{NOTES}/{_short_hash('model.safetensors.metadata')}.etag.incomplete"
+
+
 BEGUN = {f"{NOTES}/model.safetensors.lock": b""}
 
 
@@ -45,25 +47,27 @@ def model(files: dict[str, bytes], folder: str = "") -> dict[str, bytes]:
     ],
     ids=["killed", "failed", "updating", "not begun", "rsync", "safetensors", "ModelScope"],
 )
-async def test_its_traces_are_seen_in_an_image(origin, images, files, folder):  # noqa: F811
+async def test_its_traces_are_seen_in_an_image(origin, images, files, folder):
     url = images.of(model(files, folder))
     with pytest.raises(WeightlineError, match="--allow-incomplete"):
         await published(origin, url)
     assert f"{folder}config.json" in await published(origin, url, allow_incomplete=True)
 
 
-async def test_a_finished_download_passes_beside_what_earlier_ones_left(origin, images):  # noqa: F811
+async def test_a_finished_download_passes_beside_what_earlier_ones_left(origin, images):
     earlier = {PART: b"half"} | tree("z", "pytorch_model.bin")
     url = images.of(model(finished("etag") | tree("a", "model.safetensors") | earlier))
     assert set(await published(origin, url)) == {"config.json", "model.safetensors"}
 
 
-async def test_an_unfinished_file_can_be_excluded(origin, images):  # noqa: F811
+async def test_an_unfinished_file_can_be_excluded(origin, images):
     url = images.of(model(BEGUN | {PART: b"half"}))
     assert set(await published(origin, url, exclude=["*.safetensors"])) == {"config.json"}
 
 
 SNAPSHOT = "models--acme--chat/snapshots/a"
+
+
 ABOVE = {
     SNAPSHOT: {"models--acme--chat/blobs/etag.incomplete": b"half"},
     "fp16": {f"{NOTES}/fp16/model.safetensors.lock": b""},
@@ -71,7 +75,7 @@ ABOVE = {
 
 
 @pytest.mark.parametrize("inner", ABOVE)
-async def test_traces_above_the_folder_that_is_named_count_in_an_image(origin, images, inner):  # noqa: F811
+async def test_traces_above_the_folder_that_is_named_count_in_an_image(origin, images, inner):
     files = model(ABOVE[inner] | {f"{inner}/config.json": b"{}"})
     with pytest.raises(WeightlineError, match="download from the hub"):
         await published(origin, f"{images.of(files)}/models/{inner}")
@@ -82,7 +86,7 @@ async def test_traces_above_the_folder_that_is_named_count_in_an_image(origin, i
 
 
 @pytest.mark.parametrize("inner", ABOVE)
-async def test_traces_above_the_prefix_count_in_a_bucket(origin, bucket, inner):  # noqa: F811
+async def test_traces_above_the_prefix_count_in_a_bucket(origin, bucket, inner):
     bucket.objects.update(model(ABOVE[inner] | {f"{inner}/config.json": b"{}"}))
     with pytest.raises(WeightlineError, match="download from the hub"):
         await published(origin, f"s3://b/models/{inner}")
@@ -91,7 +95,7 @@ async def test_traces_above_the_prefix_count_in_a_bucket(origin, bucket, inner):
     assert set(await published(origin, f"s3://b/models/{inner}")) == {"config.json"}
 
 
-async def test_a_part_of_another_commit_does_not_refuse_a_snapshot_in_a_bucket(origin, bucket):  # noqa: F811
+async def test_a_part_of_another_commit_does_not_refuse_a_snapshot_in_a_bucket(origin, bucket):
     listing = {"models--acme--chat/trees/a.json": json.dumps({"files": {"config.json": {}}}).encode()}
     bucket.objects.update(model(ABOVE[SNAPSHOT] | listing | {f"{SNAPSHOT}/config.json": b"{}"}))
     assert set(await published(origin, f"s3://b/models/{SNAPSHOT}")) == {"config.json"}
@@ -100,7 +104,7 @@ async def test_a_part_of_another_commit_does_not_refuse_a_snapshot_in_a_bucket(o
 @pytest.mark.parametrize(
     ("status", "code"), [(403, "AccessDenied"), (403, "AuthorizationFailure"), (400, "InvalidRequest")]
 )
-async def test_only_a_refusal_excuses_the_look_above_the_prefix(origin, bucket, status, code):  # noqa: F811
+async def test_only_a_refusal_excuses_the_look_above_the_prefix(origin, bucket, status, code):
     async def only_the_prefix(request):
         return None if request.query.get("prefix", "m/").startswith("m/") else refusal(status, code)
 
@@ -112,20 +116,20 @@ async def test_only_a_refusal_excuses_the_look_above_the_prefix(origin, bucket, 
             await published(origin, "s3://b/m")
 
 
-async def test_weights_that_were_never_begun_show_in_a_snapshot_of_an_image(origin, images):  # noqa: F811
+async def test_weights_that_were_never_begun_show_in_a_snapshot_of_an_image(origin, images):
     (listing,) = tree("a", "model.safetensors").values()
     files = model({"models--acme--chat/trees/a.json": listing, f"{SNAPSHOT}/config.json": b"{}"})
     with pytest.raises(WeightlineError, match="no weights of its kind"):
         await published(origin, f"{images.of(files)}/models/{SNAPSHOT}")
 
 
-async def test_its_traces_are_seen_in_a_bucket(origin, bucket):  # noqa: F811
+async def test_its_traces_are_seen_in_a_bucket(origin, bucket):
     bucket.objects.update(model(dict.fromkeys(BEGUN, b"1") | {PART: b"half"}))
     with pytest.raises(WeightlineError, match="download was interrupted"):
         await published(origin, "s3://b/models")
 
 
-async def test_a_note_that_cannot_be_read_is_not_needed_with_allow_incomplete(origin, bucket):  # noqa: F811
+async def test_a_note_that_cannot_be_read_is_not_needed_with_allow_incomplete(origin, bucket):
     async def archived(request):
         return refusal(403, "InvalidObjectState") if request.path.endswith(".metadata") else None
 
@@ -136,12 +140,12 @@ async def test_a_note_that_cannot_be_read_is_not_needed_with_allow_incomplete(or
     assert "model.safetensors" in await published(origin, "s3://b/models", allow_incomplete=True)
 
 
-async def test_a_part_that_may_be_left_over_is_named(origin, images):  # noqa: F811
+async def test_a_part_that_may_be_left_over_is_named(origin, images):
     with pytest.raises(WeightlineError, match=f"delete {PART}"):
         await published(origin, images.of(model(finished("later") | {PART: b"half"})))
 
 
-async def test_the_notes_of_a_download_beside_the_prefix_are_not_read(origin, bucket):  # noqa: F811
+async def test_the_notes_of_a_download_beside_the_prefix_are_not_read(origin, bucket):
     asked = []
 
     async def watch(request):

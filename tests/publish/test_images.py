@@ -1,54 +1,14 @@
 """Images and their layers are read as a container runtime reads them, or are refused."""
 
 import gzip
-import json
+import io
+import tarfile
 
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
 
-from tests.publish.test_registry import INDEX, MANIFEST, described, published, tar
+from tests.support.images import INDEX, LAYER, MANIFEST, tar
+from tests.support.publishing import paths, published
 from weightline.records.reasons import WeightlineError
-
-LAYER, CONFIG = (f"application/vnd.oci.image.{kind}" for kind in ("layer.v1.tar", "config.v1+json"))
-TITLE = "org.opencontainers.image.title"
-
-
-class Images:
-    """A registry with one tag."""
-
-    url = ""
-
-    def __init__(self) -> None:
-        self.blobs: dict[str, bytes] = {}
-
-    def blob(self, content: bytes, kind: str = LAYER, title: str | None = None) -> dict:
-        self.blobs[(blob := described(content, kind))["digest"]] = content
-        return blob | {"annotations": {TITLE: title} if title else {}}
-
-    def tag(self, kind: str, **fields: object) -> dict:
-        self.blobs["1"] = json.dumps(fields).encode()
-        return self.blob(self.blobs["1"], kind)
-
-    def image(self, *layers: dict) -> dict:
-        config = {"rootfs": {"type": "layers", "diff_ids": [layer["digest"] for layer in layers]}}
-        return self.tag(MANIFEST, config=self.blob(json.dumps(config).encode(), CONFIG), layers=layers)
-
-    def of(self, *layers: dict) -> str:
-        self.image(*(self.blob(tar(entries)) for entries in layers))
-        return self.url
-
-
-@pytest.fixture
-async def images():
-    held = Images()
-
-    async def handle(request):
-        return web.Response(body=held.blobs[request.path.rpartition("/")[2]])
-
-    async with RawTestServer(handle) as server:
-        held.url = f"oci://127.0.0.1:{server.port}/m:1"
-        yield held
 
 
 @pytest.mark.parametrize("folder", ["", "/models"])
@@ -135,3 +95,65 @@ async def test_an_index_with_two_images_for_one_platform_is_refused(origin, imag
         await published(origin, images.url)
     images.tag(INDEX, manifests=[images.tag(INDEX, manifests=entries[1:])])
     assert await published(origin, images.url) == {"w": b"2"}
+
+
+async def test_patterns_do_not_silently_drop_a_link_that_may_be_a_folder(origin, images):
+    url = images.of({"models/a/w.bin": b"w", "models/b": "a", "models/notes.txt": "/gone"})
+    with pytest.raises(WeightlineError, match="'b' is not a file"):
+        await paths(origin, url, include=["*.bin"])
+    assert await paths(origin, url, include=["*.bin"], exclude=["b"]) == ["a/w.bin"]
+
+
+async def test_a_folder_from_the_python_sdk_of_oras_is_unpacked(origin, images):
+    packed = tar({"model/w": b"w"})
+    images.tag(
+        MANIFEST, layers=[images.blob(packed, f"{LAYER}+gzip", name) for name in ("model", "env.tar.gz")]
+    )
+    assert await published(origin, images.url) == {"model/w": b"w", "env.tar.gz": packed}
+
+
+async def test_links_lead_to_other_folders_of_an_image(origin, images):
+    lower = {
+        "blobs/a": b"old",
+        "blobs/b": b"b",
+        "data": "blobs",
+        "models/a": "../data/a",
+        "models/b": "/blobs/b",
+    }
+    assert await published(origin, images.of(lower, {"blobs/a": b"new"})) == {"a": b"new", "b": b"b"}
+    for upper in ({"blobs/.wh.a": b""}, {"data/a": b"through a link"}):
+        with pytest.raises(WeightlineError, match="'a' is not a file"):
+            await published(origin, images.of(lower, upper))
+
+
+async def test_a_hard_link_to_another_folder_of_an_image_is_a_file(origin, images):
+    with tarfile.open(fileobj=(layer := io.BytesIO()), mode="w") as archive:
+        first, second = tarfile.TarInfo("data/w"), tarfile.TarInfo("models/w")
+        first.size, second.type, second.linkname = 1, tarfile.LNKTYPE, "data/w"
+        archive.addfile(first, io.BytesIO(b"w"))
+        archive.addfile(second)
+    images.image(images.blob(layer.getvalue()), images.blob(tar({"data/w": b"x"})))
+    assert await published(origin, images.url) == {"w": b"w"}
+
+
+@pytest.mark.parametrize("whiteout", ["data/.wh.a", "data/.wh..wh..opq"])
+async def test_a_file_that_was_deleted_through_a_linked_folder_is_not_saved(origin, images, whiteout):
+    lower = {"blobs/a": b"old", "data": "blobs", "models/a": "../blobs/a"}
+    with pytest.raises(WeightlineError, match="'a' is not a file"):
+        await published(origin, images.of(lower, {whiteout: b""}))
+
+
+async def test_a_deletion_through_a_link_inside_the_model_is_refused(origin, images):
+    lower = {"models/v1/a": b"old", "models/latest": "v1"}
+    with pytest.raises(WeightlineError, match="lies under 'latest'"):
+        await published(origin, images.of(lower, {"models/latest/.wh.a": b""}))
+
+
+@pytest.mark.parametrize(
+    "entry", ["data/w", "data/.wh.w", "data/.wh..wh..opq", "up/models/w", "up/.wh.models", "up/.wh..wh..opq"]
+)
+async def test_a_layer_may_not_reach_the_model_through_a_link(origin, images, entry):
+    lower = {"models/w": b"old", "data": "up/models", "up": "/", "etc/x": b"x"}
+    with pytest.raises(WeightlineError, match="runtimes differ"):
+        await published(origin, images.of(lower, {entry: b""}))
+    assert await published(origin, images.of(lower, {"up/etc/x": b""})) == {"w": b"old"}

@@ -1,24 +1,22 @@
 """Files that a framework closed properly, or left plausible, although its save did not finish."""
 
 import io
-import json
 import pickle
 import random
 import struct
+import tracemalloc
 import zipfile
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
-from tests.publish.test_formats import check, hdf5
+from tests.support.model_files import array, hdf5, zipped
+from tests.support.origin import noise
+from tests.support.publishing import check
 from weightline.publish.formats import Reader, archives
+from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
-
-
-def zipped(members: dict[str, bytes], compression: int = zipfile.ZIP_STORED) -> bytes:
-    with zipfile.ZipFile(buffer := io.BytesIO(), "w", compression) as archive:
-        for name, content in members.items():
-            archive.writestr(name, content)
-    return buffer.getvalue()
 
 
 def naming(*keys: bytes) -> bytes:
@@ -36,7 +34,11 @@ def superblock(version: int, flags: int, end: int) -> bytes:
 
 
 TENSORS = {"m/data.pkl": naming(b"0", b"1"), "m/data/0": bytes(8)}
+
+
 CLOSING = {"m/version": b"3\n", "m/.data/serialization_id": b"1"}
+
+
 KERAS = {"metadata.json": b"{}", "config.json": b"{}"}
 
 
@@ -73,29 +75,26 @@ async def test_sound_files_that_resemble_one_pass(tmp_path):
     await check(tmp_path, files)
 
 
-@pytest.mark.parametrize("missing", range(3))
-async def test_a_missing_shard_of_keras_is_refused(tmp_path, missing):
-    shards = [f"model_0000{number}.weights.h5" for number in range(3)]
-    index = json.dumps({"weight_map": {"/layers/a/vars": shards[0], "/layers/b/vars": shards[1:]}})
-    await check(tmp_path, {"model.weights.json": index.encode()} | dict.fromkeys(shards, hdf5()))
-    (tmp_path / shards[missing]).unlink()
-    with pytest.raises(WeightlineError, match=f"names the shard '{shards[missing]}', which is missing"):
-        await check(tmp_path, {})
-
-
-def array(kind: str, shape: tuple[int, ...], size: int) -> bytes:
-    header = f"{{'descr': {kind}, 'fortran_order': False, 'shape': {shape}, }}".ljust(117) + "\n"
-    return b"\x93NUMPY\x01\0" + struct.pack("<H", len(header)) + header.encode() + bytes(size)
-
-
 PACKAGE_CLOSING = {"m/.data/version": b"6\n", "m/byteorder": b"little", "m/.data/serialization_id": b"1"}
+
+
 PACKAGE = {"m/.data/0.storage": bytes(8), "m/model/model.pkl": b"."} | PACKAGE_CLOSING
+
+
 EXPORT_CLOSING = {"m/archive_format": b"pt2", "m/archive_version": b"0"} | PACKAGE_CLOSING
+
+
 EXPORT = {"m/data/weights/weight_0": bytes(8), "m/data/constants/tensor_0": bytes(8)} | EXPORT_CLOSING
+
+
 NESTED = b"\x80\x02c__builtin__\ngetattr\nc__main__\nModel\nU\x06Config\x86R)\x810" + naming(b"0", b"1")[2:]
 """An object of `Model.Config` stands before the tensors."""
+
+
 BY_VALUE = b"\x80\x02ccloudpickle\n_make_class\n)R)R)\x81}bK\x01K\x02sK\x03a0" + naming(b"0", b"1")[2:]
 """What a call returns is called, makes an object, and is filled, as when cloudpickle stores a class."""
+
+
 UNFINISHED = {
     "by-value.pt": zipped(TENSORS | {"m/data.pkl": BY_VALUE} | CLOSING),
     "export.pt2": zipped(EXPORT),
@@ -136,12 +135,6 @@ async def test_an_interrupted_compiled_package_is_refused(tmp_path, content):
     with pytest.raises(WeightlineError, match=r"'m\.pt2' has .* interrupted save.*--allow-incomplete"):
         await check(tmp_path, {"m.pt2": content})
     await check(tmp_path, {}, allow_incomplete=True)
-
-
-@pytest.mark.xfail(strict=True, reason="a sound package whose user supplies the weights has the same members")
-async def test_a_compiled_package_that_stopped_before_its_first_weight_is_refused(tmp_path):
-    with pytest.raises(WeightlineError):
-        await check(tmp_path, {"m.pt2": compiled("without-constants.so")})
 
 
 async def test_finished_compiled_packages_pass(tmp_path):
@@ -198,33 +191,42 @@ async def test_finished_exports_pass(tmp_path):
     await check(tmp_path, files)
 
 
-def sharded(numbers: list[int], named: int | None) -> dict[str, bytes]:
-    """Keras' files, with an index of the first few shards. An index of none is empty."""
-    shards = [f"model_{number:05}.weights.h5" for number in numbers]
-    files = {f"sub/{shard}": hdf5() for shard in shards}
-    if named is not None:
-        index = json.dumps({"weight_map": {"/layers/a/vars": shards[:named]}})
-        files["sub/model.weights.json"] = index.encode() if named else b""
-    return files
-
-
-@pytest.mark.parametrize(("numbers", "named"), [([0, 1, 2], 2), ([0, 1], 0), ([0], None)])
-async def test_an_interrupted_sharded_save_of_keras_is_refused(tmp_path, numbers, named):
-    with pytest.raises(WeightlineError, match=f"model_0000{named or 0}.weights.h5' is n.*--allow-incomplete"):
-        await check(tmp_path, sharded(numbers, named))
-    await check(tmp_path, {}, allow_incomplete=True)
-
-
-@pytest.mark.parametrize(
-    ("numbers", "named"), [([0], 1), ([0, 1, 2], 3), ([0, 1, 50], 2), ([1], None), ([0, 1, 2], None)]
-)
-async def test_finished_shards_and_numbered_checkpoints_of_keras_pass(tmp_path, numbers, named):
-    await check(tmp_path, sharded(numbers, named))
-
-
 def test_a_long_pickle_is_not_read_opcode_by_opcode(monkeypatch):
     content = zipped({"m/data.pkl": pickle.dumps(list(range(100_000)), 2)} | CLOSING)
     reads, read = [], Reader.read
     monkeypatch.setattr(Reader, "read", lambda file, size=-1: reads.append(size) or read(file, size))
     archives.check_zip(Reader(len(content), b"", lambda start, end: content[start:end]))
     assert len(reads) < 1000
+
+
+SIZE = 64_000_000
+
+
+@pytest.fixture(scope="module")
+def archive() -> bytes:
+    return zipped({"a.npy": array("'|u1'", (SIZE,), 0) + noise(SIZE)}, zipfile.ZIP_DEFLATED)
+
+
+async def test_a_server_that_ignores_ranges_is_not_asked_for_each_block(origin, archive):
+    served, requests = [archive], []
+
+    async def handle(request):
+        requests.append(request)
+        return web.Response(body=served[-1], headers={"etag": f'"{len(served)}"'})
+
+    async with RawTestServer(handle) as server:
+        await upload(url := str(server.make_url("/m.npz")), origin.writer())
+        assert len(requests) <= 14
+        served.append(archive[: SIZE // 2] + bytes(100_000) + archive[SIZE // 2 + 100_000 :])
+        with pytest.raises(WeightlineError, match="lacks the end of"):
+            await upload(url, origin.writer())
+
+
+async def test_blocks_that_have_been_unpacked_are_not_kept(tmp_path, archive):
+    (tmp_path / "m.npz").write_bytes(archive)
+    tracemalloc.start()
+    try:
+        await check(tmp_path, {})
+        assert tracemalloc.get_traced_memory()[1] < SIZE / 2
+    finally:
+        tracemalloc.stop()

@@ -1,25 +1,25 @@
 """Publishing from a real OCI registry."""
 
 import base64
-import hashlib
-import io
 import json
 import subprocess
-import tarfile
 import urllib.request
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from tests.publish.test_folders import safetensors
-from tests.support.origin import noise, read_all, write_folder
+from tests.support.images import INDEX, MANIFEST, described, tar
+from tests.support.model_files import (
+    safetensors,
+)
+from tests.support.origin import noise, write_folder
+from tests.support.publishing import published
 from tests.support.stores import registry
 from weightline.etcd.supervisor.binary import install_once
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
 
-MANIFEST, INDEX = (f"application/vnd.oci.image.{kind}.v1+json" for kind in ("manifest", "index"))
 WEIGHTS = safetensors("a", "b", size=6_000_000)
 
 
@@ -37,14 +37,6 @@ def send(method: str, url: str, body: bytes = b"", kind: str = "application/octe
         return reply.headers
 
 
-def described(content: bytes, kind: str) -> dict:
-    return {
-        "mediaType": kind,
-        "digest": f"sha256:{hashlib.sha256(content).hexdigest()}",
-        "size": len(content),
-    }
-
-
 def push_blob(host: str, content: bytes, kind: str, **annotations: str) -> dict:
     blob, place = described(content, kind), send("POST", f"http://{host}/v2/org/m/blobs/uploads/")["location"]
     send("PUT", f"{place}&digest={blob['digest']}", content)
@@ -57,25 +49,6 @@ def push(host: str, tag: str, kind: str = MANIFEST, **fields: object) -> dict:
     text = json.dumps({"schemaVersion": 2, "mediaType": kind, **fields}).encode()
     send("PUT", f"http://{host}/v2/org/m/manifests/{tag}", text, kind)
     return described(text, kind)
-
-
-def tar(entries: dict[str, bytes | str | None], mode: str = "w:gz") -> bytes:
-    """Bytes are a file, a string is a link, and None is a folder."""
-    with tarfile.open(fileobj=(buffer := io.BytesIO()), mode=mode) as archive:
-        for name, content in entries.items():
-            member = tarfile.TarInfo(name)
-            if isinstance(content, bytes):
-                member.size = len(content)
-            else:
-                member.type, member.linkname = (
-                    (tarfile.SYMTYPE, content) if content else (tarfile.DIRTYPE, "")
-                )
-            archive.addfile(member, io.BytesIO(content) if isinstance(content, bytes) else None)
-    return buffer.getvalue()
-
-
-async def published(origin, url, **options) -> dict[str, bytes]:
-    return await read_all(origin.reader(), await upload(url, origin.writer(), **options))
 
 
 async def test_what_oras_pushed_arrives_as_it_was(host, origin, tmp_path):
@@ -109,7 +82,12 @@ async def test_an_image_gives_the_files_that_a_container_would_see(host, origin,
     index, folders = push(host, "car", INDEX, manifests=platforms), []
     expected = {"config": b"2", "alias": b"2", "gone/b": b"b", "m.safetensors": WEIGHTS}
     for url in (f"oci://{host}/org/m:car", f"oci://{host}/org/m@{index['digest']}/models"):
-        assert await published(origin, url, exclude=["escape"], on_folders=folders.extend) == expected
+        assert (
+            await published(
+                origin, url, exclude=["escape"], on_plan=lambda plan: folders.extend(plan.folders)
+            )
+            == expected
+        )
     assert folders == ["e/1"] * 2
     with pytest.raises(WeightlineError, match="'escape' is not a file, or a link to one"):
         await upload(f"oci://{host}/org/m:car", origin.writer())

@@ -10,38 +10,14 @@ from aiohttp import web
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import rsa
 
-from tests.support.fake_bucket import fake_bucket, refusal
+from tests.support.fake_bucket import refusal
+from tests.support.model_files import MIB
 from tests.support.origin import noise, read_all, save, write_folder
+from tests.support.publishing import as_origin, published
 from weightline.common.config import OriginAccess
-from weightline.origin.store import Origin
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
 from weightline.records.views import FileView, VersionView
-
-MIB = 1024 * 1024
-
-
-@pytest.fixture
-async def bucket(monkeypatch):
-    """Reached as s3://b, gs://b and over plain HTTP, with explicit keys."""
-    async with fake_bucket() as fake:
-        key = dict.fromkeys(("client_email", "private_key", "private_key_id"), "")
-        key |= {"gcs_base_url": fake.endpoint, "disable_oauth": True}
-        monkeypatch.setenv("GOOGLE_SERVICE_ACCOUNT_KEY", json.dumps(key))
-        monkeypatch.setenv("AWS_ENDPOINT_URL", fake.endpoint)
-        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key")
-        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
-        monkeypatch.setattr("weightline.publish.sources.streaming.FIRST_PAUSE_S", 0.001)
-        yield fake
-
-
-def as_origin(bucket) -> Origin:
-    return Origin(OriginAccess(url="s3://b", options=bucket.options))
-
-
-async def published(origin, source, **options) -> dict[str, bytes]:
-    return await read_all(origin.reader(), await upload(source, origin.writer(), **options))
-
 
 SOURCES = ["s3://b/m", "gs://b/m", "{endpoint}/b/m/w"]
 
@@ -94,7 +70,9 @@ async def test_a_redirect_names_the_file_only_if_the_url_does_not(origin, bucket
 async def test_a_key_that_is_no_path_matters_only_if_it_is_selected(origin, bucket, source, key):
     bucket.objects |= {"m/a b+c": b"a", f"m/{key}": b"log", "m/z": b"z", "m/x//": b"", "m/hollow/": b""}
     folders = []
-    taken = await published(origin, source, exclude=["run"], on_folders=folders.extend)
+    taken = await published(
+        origin, source, exclude=["run"], on_plan=lambda plan: folders.extend(plan.folders)
+    )
     assert (taken, folders) == ({"a b+c": b"a", "z": b"z"}, ["hollow", "x"])
     with pytest.raises(WeightlineError, match=r"run' has a key that cannot be a path"):
         await upload(source, origin.writer())
@@ -327,3 +305,34 @@ async def test_a_file_whose_parts_keep_timing_out_is_sent_once_more(bucket, tmp_
     bucket.fault, files = narrow, {"w": noise(20 * MIB)}
     entries = await upload(write_folder(tmp_path / "m", files), as_origin(bucket))
     assert await read_all(as_origin(bucket), entries) == files
+
+
+async def test_a_folder_marker_does_not_replace_the_object_of_its_name(origin, bucket):
+    bucket.objects |= {"m/vocab": b"words", "m/vocab/": b""}
+    assert await published(origin, "s3://b/m") == {"vocab": b"words"}
+    bucket.objects["m/vocab/below"] = b"x"
+    with pytest.raises(WeightlineError, match="vocab"):
+        await upload("s3://b/m", origin.writer())
+
+
+async def test_a_file_is_sent_again_if_its_blocks_are_committed_already(bucket, tmp_path):
+    faults = [refusal(400, "InvalidBlockList"), refusal(503, "Lost")]
+
+    async def refuse_once(request):
+        return faults.pop() if faults and request.method == "POST" and "uploadId" in request.query else None
+
+    bucket.fault, files = refuse_once, {"w": noise(20_000_000)}
+    entries = await upload(write_folder(tmp_path / "m", files), as_origin(bucket))
+    assert not faults and await read_all(as_origin(bucket), entries) == files
+
+
+async def test_only_time_ends_a_publishers_retries(bucket, monkeypatch):
+    monkeypatch.setattr("weightline.origin.bucket._LONGEST_PAUSE_S", 0.11, raising=False)
+    faults = [refusal(503, "Away") for _ in range(30)]
+
+    async def be_away(_):
+        return faults.pop() if faults else None
+
+    bucket.fault = be_away
+    await as_origin(bucket).bucket.put("key", b"x")
+    assert bucket.objects == {"key": b"x"}

@@ -8,23 +8,18 @@ from aiohttp.test_utils import RawTestServer
 
 from tests.support.fake_bucket import fake_bucket, refusal
 from tests.support.origin import noise, read_all, save, write_folder
+from tests.support.publishing import as_origin
 from weightline.common.config import OriginAccess
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket
 from weightline.origin.errors import Denied
 from weightline.origin.store import Origin
 from weightline.publish.abandoned import abort_old_uploads
+from weightline.publish.sources.bucket_requests import list_any_keys
+from weightline.publish.sources.objects import Objects
 from weightline.publish.sources.web import Web
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
-
-
-@pytest.fixture
-async def bucket(monkeypatch):
-    async with fake_bucket() as fake:
-        for name, value in fake.options.items():
-            monkeypatch.setenv(f"AWS_{name.upper()}", value)
-        yield fake
 
 
 @pytest.fixture(params=["http_proxy", "HTTP_PROXY", "ALL_PROXY"])
@@ -78,7 +73,7 @@ async def test_the_own_origin_is_never_reached_through_a_proxy(origin, proxied, 
 async def test_nor_is_a_source_or_a_service_of_credentials_on_this_machine(
     origin, bucket, credentials, proxied, monkeypatch, host
 ):
-    monkeypatch.setenv("AWS_ENDPOINT", endpoint := bucket.endpoint.replace("127.0.0.1", host))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint := bucket.endpoint.replace("127.0.0.1", host))
     bucket.objects |= {"m/w": b"w", "m/logs//odd": b"x"}
     for source in ("s3://b/m", f"{endpoint}/b/m/w"):
         assert [file.path for file in await upload(source, origin.writer(), exclude=["logs"])] == ["w"]
@@ -136,3 +131,66 @@ async def test_no_request_asks_for_more_than_a_cdn_sends(origin, bucket, monkeyp
     entries = await upload(f"{bucket.endpoint}/b/w", origin.writer())
     assert [(file.path, file.bytes) for file in entries] == [("w", size)]
     assert not size or await read_all(origin.reader(), entries) == {"w": noise(size)}
+
+
+async def test_a_source_is_read_where_the_variables_say(bucket, monkeypatch):
+    async with fake_bucket() as origins:
+        bucket.objects["m/w"], origins.objects["m/w"] = b"research", b"production"
+        origin = as_origin(origins)
+        assert await read_all(origin, await upload("s3://b/m", origin)) == {"w": b"research"}
+        monkeypatch.delenv("AWS_ENDPOINT_URL")
+        assert await read_all(origin, await upload("s3://b/m", origin)) == {"w": b"production"}
+
+
+async def test_a_link_replaces_any_spelling_of_its_settings(bucket, monkeypatch):
+    monkeypatch.setenv("AWS_REGION", "eu-west-1")
+    options = {f"aws_{name}": value for name, value in bucket.options.items()} | {"aws_region": "us-east-1"}
+    origin, content = Origin(OriginAccess(url="s3://b", options=options)), noise(2_000_000)
+    bucket.objects["m/w"], bucket.headers["x-amz-version-id"] = content, "1"
+    manifest = await save(origin, "m:1", "s3://team/m", in_place=True)
+    assert await read_all(origin, manifest.files) == {"w": content}
+
+
+@pytest.mark.parametrize("name", ["AWS_SKIP_SIGNATURE", "AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"])
+async def test_a_sources_variables_do_not_override_the_origins_options(bucket, monkeypatch, name):
+    monkeypatch.setenv(name, bucket.endpoint if "URL" in name else "true")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "the-sources")
+    headers = {}
+
+    async def note(request):
+        headers.update((key.lower(), value) for key, value in request.headers.items())
+
+    async with fake_bucket() as origins:
+        origins.fault = note
+        await as_origin(origins).bucket.put("key", b"x")
+    assert "authorization" in headers and "x-amz-security-token" not in headers
+
+
+@pytest.mark.parametrize("name", ["AWS_SKIP_SIGNATURE", "AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"])
+async def test_nor_do_they_in_requests_that_are_signed_apart(bucket, monkeypatch, name):
+    monkeypatch.setenv(name, bucket.endpoint if "URL" in name else "true")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "the-sources")
+    query = {}
+
+    async def note(request):
+        query.update(request.query)
+
+    async with fake_bucket() as origins:
+        origins.fault = note
+        await list_any_keys(OriginAccess(url="s3://b", options=origins.options), "m/")
+    assert query["X-Amz-Credential"].startswith("key/") and "X-Amz-Security-Token" not in query
+
+
+@pytest.mark.parametrize(
+    ("source", "origin", "shared"),
+    [
+        ("s3a", "s3", True),
+        ("s3", "s3a", True),
+        ("abfs", "az", True),
+        ("gs", "s3", False),
+        ("az", "https", False),
+    ],
+)
+def test_the_origins_bucket_is_known_under_any_scheme_of_its_service(source, origin, shared):
+    access = OriginAccess(url=f"{origin}://b/live", options={"endpoint": "http://127.0.0.1:1"})
+    assert bool(Objects(f"{source}://b/m", access)._bucket.access.options) == shared

@@ -1,12 +1,16 @@
 """Publishing over HTTP from a server that misbehaves, and from the Hugging Face Hub."""
 
+import asyncio
 import hashlib
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from tests.support.model_files import MIB
 from tests.support.origin import noise, read_all
+from tests.support.publishing import published
+from weightline.publish.sources import streaming
 from weightline.publish.sources.base import SourceFile
 from weightline.publish.sources.hub import Hub, parse
 from weightline.publish.upload import upload
@@ -133,3 +137,56 @@ async def test_a_real_model_arrives_with_the_hubs_hashes(origin):
     assert b"LlamaForCausalLM" in files["config.json"]
     stated = get_hf_file_metadata(hf_hub_url(repo, "model.safetensors")).etag
     assert hashlib.sha256(files["model.safetensors"]).hexdigest() == entries[1].sha256 == stated
+
+
+@pytest.mark.parametrize("whole", [False, True])
+async def test_a_range_with_the_status_200_resumes_a_read(origin, whole):
+    content = noise(2 * MIB)
+
+    async def handle(request):
+        start = request.http_range.start or 0
+        extent = f"bytes {start}-{len(content) - 1}/{len(content)}"
+        reply = web.StreamResponse(headers={"etag": '"1"', "content-range": extent})
+        reply.content_length = len(body := content[0 if whole else start :])
+        await reply.prepare(request)
+        await reply.write(body if start else body[:MIB])
+        if not start:
+            request.transport.close()
+        return reply
+
+    async with RawTestServer(handle) as server:
+        assert await published(origin, str(server.make_url("/w"))) == {"w": content}
+
+
+@pytest.mark.parametrize("slow", ["to open", "to break"])
+async def test_a_source_that_keeps_breaking_is_too_slow(monkeypatch, slow):
+    monkeypatch.setattr(streaming, "WINDOW_S", 0.05)
+
+    async def open_at(_):
+        await asyncio.sleep(0.02 * (slow == "to open"))
+        yield None
+        yield b"x"
+        await asyncio.sleep(0.02 * (slow == "to break"))
+        raise streaming.BrokeOff
+
+    with pytest.raises(WeightlineError, match="is too slow"):
+        async for _ in streaming.Streams().read("w", open_at, 0, 100):
+            pass
+
+
+@pytest.mark.parametrize("size", [600, 8 * MIB])
+async def test_a_hubs_file_must_match_its_git_id(origin, bucket, monkeypatch, size):
+    monkeypatch.setattr("huggingface_hub.constants.ENDPOINT", bucket.endpoint)
+    monkeypatch.setattr("weightline.publish.sources.hub.Hub.url_of", lambda *_: f"{bucket.endpoint}/file")
+    served, oid = [noise(size, "other")], hashlib.sha1(b"blob %d\0%s" % (size, noise(size))).hexdigest()
+
+    async def hub(request):
+        if "/tree/" in request.path:
+            return web.json_response([{"type": "file", "oid": oid, "size": size, "path": "config.json"}])
+        return web.json_response({"sha": "b"}) if "/api/" in request.path else web.Response(body=served[0])
+
+    bucket.fault = hub
+    with pytest.raises(WeightlineError, match="other bytes than the hub lists"):
+        await upload("hf://o/m", origin.writer())
+    served[0] = noise(size)
+    assert await published(origin, "hf://o/m") == {"config.json": noise(size)}

@@ -14,6 +14,7 @@ from weightline.records.limits import MAX_GPUS
 from weightline.records.units import format_bytes
 
 if TYPE_CHECKING:
+    from weightline.publish.plan import PublishPlan
     from weightline.publish.upload import PublishProgress
 
 Patterns = Annotated[list[str] | None, Parameter(negative=())]
@@ -30,6 +31,9 @@ def publish(
     exclude: Patterns = None,
     in_place: Flag = False,
     repair: Flag = False,
+    check: str | None = None,
+    dry_run: Flag = False,
+    accept: Patterns = None,
     allow_incomplete: Flag = False,
     cluster: ClusterOption = None,
     json: JsonOption = False,
@@ -55,22 +59,42 @@ def publish(
         Serve a versioned bucket's objects from where they are, without copying them.
     repair
         Upload every file again, for an origin that has lost or damaged a saved version.
+    check
+        A shell command that must succeed before anything is saved, such as your own loader. {model_dir}
+        in it, and the variable WEIGHTLINE_MODEL_DIR, name a folder with the files that would be saved.
+    dry_run
+        Say what would be saved and on what evidence, and save nothing.
+    accept
+        Save the model despite what was found about this path. May be repeated.
     allow_incomplete
-        Save a model that lacks some of its shards or external data, on purpose.
+        Accept every finding, such as missing shards or an unfinished download.
     """
-    with Client.from_file(cluster) as client, _progress_bar() as on_progress:
-        saved = client.publish(
-            version,
-            source,
-            gpus=gpus,
-            warm=warm,
-            include=include or (),
-            exclude=exclude or (),
-            in_place=in_place,
-            repair=repair,
-            allow_incomplete=allow_incomplete,
-            on_progress=on_progress,
-        )
+    from weightline.publish.plan import Incomplete, PublishPlan
+
+    try:
+        with Client.from_file(cluster) as client, _progress_bar(check is None) as on_progress:
+            saved = client.publish(
+                version,
+                source,
+                gpus=gpus,
+                warm=warm,
+                include=include or (),
+                exclude=exclude or (),
+                in_place=in_place,
+                repair=repair,
+                allow_incomplete=allow_incomplete,
+                accept=accept or (),
+                check=check,
+                dry_run=dry_run,
+                on_progress=on_progress,
+            )
+    except Incomplete as refusal:
+        if dry_run:
+            _print_plan(version, refusal.plan, json)
+        raise
+    if isinstance(saved, PublishPlan):
+        _print_plan(version, saved, json)
+        return
     if json:
         print_json(saved)
     elif saved.retired:
@@ -83,6 +107,30 @@ def publish(
             f"It keeps the --gpus {saved.gpus} that it was first saved with; a start can set its own.",
             file=sys.stderr,
         )
+
+
+def _print_plan(version: str, plan: "PublishPlan", json: bool) -> None:
+    if json:
+        print_json(plan)
+        return
+    lines = []
+    width = max((len(file.path) for file in plan.files), default=0)
+    for file in plan.files:
+        evidence = ", ".join(file.evidence) or "unproved"
+        lines.append(f"{file.path:{width}}  {format_bytes(file.bytes):>9}  {evidence}")
+    lines += [f"{folder}/ (an empty folder)" for folder in plan.folders]
+    for verdict in plan.layouts:
+        state = verdict.note or ("broken" if verdict.findings else "whole")
+        ranks = f" ({len(verdict.ranks)} ranks)" if len(verdict.ranks) > 1 else ""
+        lines.append(f"Layout: {verdict.layout}{ranks} at {verdict.path}: {state}")
+    for word, findings in (("Accepted", plan.accepted), ("Finding", plan.findings)):
+        lines += [f"{word}: {finding.path} {finding.problem}" for finding in findings]
+    if plan.is_saved:
+        lines.append(f"{version} already has these bytes.")
+    elif not plan.findings:
+        size = format_bytes(sum(file.bytes for file in plan.files))
+        lines.append(f"Would save {version}: {len(plan.files)} file{'s' * (len(plan.files) != 1)}, {size}.")
+    print("\n".join(map(printable, lines)))
 
 
 def purge(version: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
@@ -102,8 +150,9 @@ def purge(version: str, /, *, cluster: ClusterOption = None, json: JsonOption = 
 
 
 @contextmanager
-def _progress_bar() -> Iterator[Callable[["PublishProgress"], None] | None]:
-    if not sys.stderr.isatty():
+def _progress_bar(is_alone: bool) -> Iterator[Callable[["PublishProgress"], None] | None]:
+    """Not while another program writes to the terminal too."""
+    if not (is_alone and sys.stderr.isatty()):
         yield None
         return
     from rich import progress

@@ -5,7 +5,7 @@ import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, TypeVar, Unpack, overload
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -24,6 +24,7 @@ from weightline.records.starts import State
 from weightline.records.views import Page, StartView
 
 if TYPE_CHECKING:
+    from weightline.publish.plan import PublishPlan
     from weightline.publish.publisher import Publisher
     from weightline.publish.upload import PublishProgress
 
@@ -31,6 +32,7 @@ Reply = TypeVar("Reply")
 Noticed = TypeVar("Noticed", bound="Page[Any] | views.DeploymentView")
 Params = Mapping[str, str | int | float]
 MachineAction = Literal["cordon", "uncordon", "drain", "declare-dead", "forget"]
+_Path = str | os.PathLike[str]
 
 LONG_CALL_S = 3600.0
 """For calls that read or delete whole models."""
@@ -41,6 +43,21 @@ _MAX_SEGMENT_BYTES = 4_000
 """A longer URL is refused before it reaches the API, in a way that looks like a broken controller."""
 
 log = logging.getLogger(__name__)
+
+
+class PublishOptions(TypedDict, total=False):
+    """The options of `weightline publish`."""
+
+    gpus: int | None
+    warm: int | None
+    include: Iterable[str]
+    exclude: Iterable[str]
+    in_place: bool
+    repair: bool
+    allow_incomplete: bool
+    accept: Iterable[str]
+    check: str | Sequence[str] | None
+    on_progress: "Callable[[PublishProgress], None] | None"
 
 
 class Client:
@@ -191,21 +208,28 @@ class Client:
     def get_version(self, version: str) -> views.VersionView:
         return self.call("GET", f"/v1/versions/{_segment(version)}", views.VersionView)
 
+    @overload
     def publish(
         self,
         version: str,
-        source: str | os.PathLike[str],
+        source: _Path,
         *,
-        gpus: int | None = None,
-        warm: int | None = None,
-        include: Iterable[str] = (),
-        exclude: Iterable[str] = (),
-        in_place: bool = False,
-        repair: bool = False,
-        allow_incomplete: bool = False,
-        on_progress: "Callable[[PublishProgress], None] | None" = None,
-    ) -> views.VersionView:
-        """Uploads a folder or URL to the origin, and returns once the version is saved."""
+        dry_run: Literal[False] = False,
+        **options: Unpack[PublishOptions],
+    ) -> views.VersionView: ...
+
+    @overload
+    def publish(
+        self, version: str, source: _Path, *, dry_run: bool, **options: Unpack[PublishOptions]
+    ) -> "views.VersionView | PublishPlan": ...
+
+    def publish(
+        self, version: str, source: _Path, *, gpus: int | None = None, warm: int | None = None, **options: Any
+    ) -> "views.VersionView | PublishPlan":
+        """Uploads a folder or URL to the origin, and returns once the version is saved.
+
+        With `dry_run` it saves nothing, and returns what it would save and on what evidence.
+        """
         return self._publisher.publish(
             version,
             source,
@@ -213,12 +237,7 @@ class Client:
             commit=lambda files, folders: self.save_version(
                 version, files, gpus=1 if gpus is None else gpus, warm=warm, folders=folders
             ),
-            include=include,
-            exclude=exclude,
-            in_place=in_place,
-            repair=repair,
-            allow_incomplete=allow_incomplete,
-            on_progress=on_progress,
+            **options,
         )
 
     def save_version(

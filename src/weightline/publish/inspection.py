@@ -5,16 +5,13 @@ Only what the files or their names show to be wrong is refused. Bytes in no know
 
 import asyncio
 import re
-from collections.abc import Callable, Collection, Coroutine, Mapping, Sequence
+from collections.abc import Coroutine, Mapping, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import aclosing
 from typing import Any, TypeVar
 
-import msgspec
-
 from weightline.common.chunks import Buffer
 from weightline.origin.tasks import in_parallel
-from weightline.publish.completeness import Completeness, beside
 from weightline.publish.formats import (
     WEIGHTS,
     BrokenFile,
@@ -27,9 +24,16 @@ from weightline.publish.formats import (
 )
 from weightline.publish.formats.base import Consumer
 from weightline.publish.formats.safetensors import MAX_HEADER_BYTES
+from weightline.publish.layouts import read_layouts, states_a_layout
+from weightline.publish.layouts.base import Finding, Listing, Verdict, beside
+from weightline.publish.leftovers import find_leftovers
 from weightline.publish.pieces import read_joined, series_from
+from weightline.publish.plan import Incomplete, PlannedFile, PublishPlan, Waivers
+from weightline.publish.selection import Selection
+from weightline.publish.sources import copied_downloads
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.names import shown
+from weightline.records.reasons import WeightlineError
 
 T = TypeVar("T")
 
@@ -39,9 +43,6 @@ _OTHER_SUFFIX = re.compile(r"\.(?!tar$|[a-z]*aa$)[a-z]+$")
 
 PyTorch's checkpoints are often .tar, and `split` ends the first piece's name with aa.
 """
-_INDEX = re.compile(r"\.index(\.\w+)?\.json$")
-"""Diffusers puts a variant's name, such as fp16, before .json."""
-_KERAS_INDEX = ".weights.json"
 _BLOB = re.compile(r"(^|/)sha256[-:][0-9a-f]{64}$")
 """Ollama keeps GGUF files under such names."""
 _POINTER_SIZES = range(100, 300)
@@ -55,51 +56,70 @@ _HEAD_BYTES = 4096
 _AT_ONCE = 16
 
 
-class _Index(msgspec.Struct):
-    weight_map: dict[str, str | list[str]] = {}
-    """Keras lists the files of each layer."""
-
-
 async def inspect(
     source: Source,
+    listed: Sequence[SourceFile],
     files: Sequence[SourceFile],
-    left_out: Collection[str],
-    allow_incomplete: bool = False,
-    awaits: Callable[[str, str, bool], bool] = lambda *_: False,
-    traces: Sequence[tuple[str, str]] = (),
-) -> None:
-    """`awaits` is `Selection.awaits`. `traces` are what hidden files show to be unfinished."""
-    gaps = [*traces, *await source.unfinished(files)]
-    if not allow_incomplete:
-        _refuse(gaps)
+    selection: Selection,
+    waivers: Waivers,
+) -> PublishPlan:
+    """Judges the `files` that are taken of those `listed`. Raises only on damage, which nobody can mean."""
+    traces = await source.unfinished(files)
+    if not (source.local or waivers.everything):
+        traces += await copied_downloads.unfinished(source, listed, selection)
+    findings = [Finding(*trace) for trace in traces]
+    sizes = {file.path: file.bytes for file in files}
+    left_out = {file.path for file in listed if file.path not in sizes and not selection.hidden_at(file.path)}
+    stating = [file for file in files if states_a_layout(file.path) and file.bytes <= MAX_HEADER_BYTES]
+    try:
+        headers, verdicts = await _read_headers(source, files)
+        _check_external_data(headers, sizes)
+        texts = {
+            f.path: bytes(text) for f, text in zip(stating, await source.read_whole(stating), strict=True)
+        }
+        listing = Listing(sizes, left_out, selection, headers, texts)
+        verdicts = read_layouts(listing) + verdicts
+    except WeightlineError:
+        # A download that is still under way is the cause of the damage.
+        if standing := tuple(finding for finding in findings if not waivers.cover(finding)):
+            raise Incomplete(PublishPlan((), (), (), standing, ())) from None
+        raise
+    findings += find_leftovers([file.path for file in listed], listing)
+    findings += [finding for verdict in verdicts for finding in verdict.findings]
+    waivers.tell_of_unused(findings)
+    return PublishPlan(
+        _with_evidence(files, headers, verdicts),
+        (),
+        tuple(verdicts),
+        tuple(finding for finding in findings if not waivers.cover(finding)),
+        tuple(filter(waivers.cover, findings)),
+    )
+
+
+def _with_evidence(
+    files: Sequence[SourceFile], headers: Mapping[str, Contents], verdicts: Sequence[Verdict]
+) -> tuple[PlannedFile, ...]:
+    evidence = {file.path: ["stated digest"] * bool(file.sha256) for file in files}
+    for path, header in headers.items():
+        evidence[path] += ["header"] * (header.is_checked and not header.doubt)
+    for verdict in verdicts:
+        for path in () if verdict.findings else verdict.files:
+            evidence[path].append(verdict.layout)
+    return tuple(PlannedFile(f.path, f.bytes, tuple(dict.fromkeys(evidence[f.path]))) for f in files)
+
+
+async def _read_headers(
+    source: Source, files: Sequence[SourceFile]
+) -> tuple[dict[str, Contents], list[Verdict]]:
     suspects = [file for file in files if source.local or _is_worth_a_request(file)]
     # The readers block while the source is read, which may need the loop's own threads.
     threads = ThreadPoolExecutor(_AT_ONCE)
     try:
         found = await in_parallel(lambda file: _inspect_file(source, [file], threads), suspects, _AT_ONCE)
-        contents = {file.path: content for file, content in zip(suspects, found, strict=True) if content}
-        doubts = await _doubts(source, files, contents, threads)
+        headers = {file.path: header for file, header in zip(suspects, found, strict=True) if header}
+        return headers, await _of_doubted(source, files, headers, threads)
     finally:
         threads.shutdown(wait=False)
-    sizes = {file.path: file.bytes for file in files}
-    _check_external_data(contents, sizes)
-    completeness = Completeness(sizes, left_out)
-    for file in files:
-        if (_INDEX.search(file.path) or file.path.endswith(_KERAS_INDEX)) and file.bytes <= MAX_HEADER_BYTES:
-            (text,) = await source.read_whole([file])
-            gaps += completeness.of_index(file.path, _shards_in(file.path, bytes(text), contents))
-    gaps += completeness.of_downloads(awaits)
-    in_headers = list(completeness.of_headers(contents))
-    gaps += [*completeness.of_names(WEIGHTS), *in_headers, *completeness.of_checkpoints(), *doubts]
-    gaps += completeness.of_keras()
-    if not allow_incomplete:
-        _refuse(gaps)
-
-
-def _refuse(gaps: list[tuple[str, str]]) -> None:
-    if gaps:
-        path, problem = gaps[0]
-        raise bad_file(path, f"{problem}; complete the model, or add --allow-incomplete if this is meant")
 
 
 def _is_model_file(path: str) -> bool:
@@ -110,12 +130,12 @@ def _is_worth_a_request(file: SourceFile) -> bool:
     return _is_model_file(file.path) or not _OTHER_SUFFIX.search(file.path) or file.bytes in _POINTER_SIZES
 
 
-async def _doubts(
+async def _of_doubted(
     source: Source, files: Sequence[SourceFile], contents: Mapping[str, Contents], threads: Executor
-) -> list[tuple[str, str]]:
+) -> list[Verdict]:
     """A file that seems broken may be the first of several pieces, which together must be whole."""
     by_path = {file.path: file for file in files}
-    doubts = []
+    verdicts = []
     for file in files:
         if file.path in contents and (doubt := contents[file.path].doubt):
             for _, *rest in series_from(file.path, by_path):
@@ -123,12 +143,13 @@ async def _doubts(
                     continue  # It is another model.
                 joined = await _inspect_file(source, [file, *(by_path[path] for path in rest)], threads)
                 if joined and not joined.doubt:
+                    verdicts.append(Verdict("file in pieces", file.path, (file.path, *rest)))
                     break
                 if joined:
                     doubt = f"with the pieces up to {shown(rest[-1])} {joined.doubt}"
             else:
-                doubts.append((file.path, doubt))
-    return doubts
+                verdicts.append(Verdict("file", file.path, (file.path,), (Finding(file.path, doubt),)))
+    return verdicts
 
 
 async def _inspect_file(source: Source, pieces: Sequence[SourceFile], threads: Executor) -> Contents | None:
@@ -192,24 +213,3 @@ def _check_external_data(contents: Mapping[str, Contents], sizes: Mapping[str, i
             if (size := sizes.get(needed := beside(path, name), least)) < least:
                 problem = f"is cut short: it has {size} bytes, and {shown(path)} says {least}"
                 raise bad_file(needed, f"{problem}; download it again")
-
-
-def _shards_in(path: str, text: bytes, contents: Mapping[str, Contents]) -> set[str]:
-    """The paths that an index names. Raises if it is damaged, or disagrees with a shard."""
-    try:
-        index = msgspec.json.decode(text.removeprefix(b"\xef\xbb\xbf"), type=_Index)
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        if b'"weight_map"' in text or _INDEX.sub("", path).endswith(WEIGHTS):
-            raise bad_file(path, "is a damaged shard index; download it again") from None
-        return set()
-    places = [
-        (tensor, name)
-        for tensor, names in index.weight_map.items()
-        for name in ([names] if isinstance(names, str) else names)
-    ]
-    shards = {name: beside(path, name) for name in {name for _, name in places}}
-    for tensor, name in places:
-        present = contents[shards[name]].tensors if shards[name] in contents else None
-        if present is not None and tensor not in present:
-            raise bad_file(path, f"puts {shown(tensor)} in {shown(name)}, which has no such tensor")
-    return set(shards.values())

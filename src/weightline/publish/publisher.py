@@ -13,6 +13,8 @@ import uvloop
 
 from weightline.common.config import OriginAccess
 from weightline.origin.store import Origin
+from weightline.publish.checking import Check
+from weightline.publish.plan import PublishPlan
 from weightline.publish.upload import PublishProgress, upload
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
@@ -60,16 +62,23 @@ class Publisher:
         in_place: bool = False,
         repair: bool = False,
         allow_incomplete: bool = False,
+        accept: Iterable[str] = (),
+        check: Check | None = None,
+        dry_run: bool = False,
         on_progress: Callable[[PublishProgress], None] | None = None,
-    ) -> VersionView:
+    ) -> VersionView | PublishPlan:
         """`saved` reads a version from the catalog, and `commit` saves its files and folders there."""
         check_version(version)
+        if check is not None and not "".join(check).strip():
+            # As from a variable that is not set. A shell would call it a success.
+            raise WeightlineError(Code.BAD_REQUEST, "--check needs a command")
         known = saved(version)
-        include, exclude = (given if isinstance(given, str) else list(given) for given in (include, exclude))
+        include, exclude, accept = (
+            given if isinstance(given, str) else list(given) for given in (include, exclude, accept)
+        )
         attempts_left = _ATTEMPTS
-        folders: list[str] = []
+        plans: list[PublishPlan] = []
         while True:
-            folders.clear()
             entries = _run(
                 upload(
                     os.fspath(source),
@@ -80,10 +89,16 @@ class Publisher:
                     in_place=in_place,
                     repair=repair,
                     allow_incomplete=allow_incomplete,
+                    accept=accept,
+                    check=check,
+                    dry_run=dry_run,
                     saved=known,
-                    on_folders=folders.extend,
+                    on_plan=plans.append,
                 )
             )
+            if dry_run:
+                return plans[-1]
+            folders = plans[-1].folders
             files = [(f.path, f.bytes, f.sha256) for f in (known.files if known else entries)]
             try:
                 result = _commit_patiently(partial(commit, files, known.folders if known else folders))
@@ -113,7 +128,7 @@ def _commit_patiently(commit: Callable[[], VersionView]) -> VersionView:
         time.sleep(_PAUSE_S)
 
 
-def _tell_of_other_folders(saved: VersionView, folders: list[str]) -> None:
+def _tell_of_other_folders(saved: VersionView, folders: Sequence[str]) -> None:
     if different := set(folders).symmetric_difference(saved.folders):
         first = min(different)
         log.warning(

@@ -36,15 +36,20 @@ class Selection:
         saved: Iterable[str] = (),
     ) -> None:
         """`saved` are the paths that the version has already, so hiding them would protect nothing."""
-        self._include_words = _readings(include, source)
+        self._include_words = readings_of(include, source)
         self._include = list(chain(*self._include_words.values()))
-        self._exclude_words = _readings(exclude, source)
+        self._exclude_words = readings_of(exclude, source)
         self._exclude = list(chain(*self._exclude_words.values()))
+        self._named = source.partition("?")[0].rpartition("/")[2]
         self._saved = {above for path in saved for above in way_to(path)}
 
     def wants(self, path: str) -> bool:
         included = not self._include or _matches(path, self._include)
         return included and not self.excludes(path) and self.hidden_at(path) is None
+
+    def would_take(self, path: str) -> bool:
+        """For a file that is absent. A source that names one file of settings is meant to have no others."""
+        return self.wants(path) and not self._named.endswith(".json")
 
     def excludes(self, path: str) -> bool:
         return _matches(path, self._exclude)
@@ -100,7 +105,7 @@ def _first_hidden(path: str, patterns: list[str]) -> str | None:
     return None
 
 
-def _readings(given: Iterable[str] | str, source: str) -> dict[str, list[str]]:
+def readings_of(given: Iterable[str] | str, source: str) -> dict[str, list[str]]:
     """Each word as a pattern. One that begins with the source, as shells complete it, also means the rest.
 
     Not if it names something as it stands: a folder `model` may hold another `model`.

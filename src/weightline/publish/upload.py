@@ -11,10 +11,12 @@ from msgspec.structs import replace
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.origin.store import Origin, name_taken
 from weightline.origin.tasks import in_parallel
+from weightline.publish.checking import Check, run_check
 from weightline.publish.formats import WEIGHTS
 from weightline.publish.inspection import inspect
+from weightline.publish.plan import Incomplete, PlannedFile, PublishPlan, Waivers
 from weightline.publish.selection import Selection, way_to
-from weightline.publish.sources import copied_downloads, open_source
+from weightline.publish.sources import open_source
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
 from weightline.publish.storing import PART_BYTES, Storing
 from weightline.records.base import Data
@@ -46,13 +48,16 @@ async def upload(
     in_place: bool = False,
     repair: bool = False,
     allow_incomplete: bool = False,
+    accept: Iterable[str] = (),
+    check: Check | None = None,
+    dry_run: bool = False,
     saved: VersionView | None = None,
-    on_folders: Callable[[list[str]], None] | None = None,
+    on_plan: Callable[[PublishPlan], None] = lambda _: None,
 ) -> list[FileEntry]:
     """The files, sorted by path, once the origin has every one of them durably.
 
-    `saved` is what the version's name already stands for. If that was purged, nothing is stored or returned.
-    `on_folders` is told of the empty folders that the patterns select.
+    `saved` is what the version's name already stands for. If that was purged, or in a dry run, nothing is
+    stored or returned. `on_plan` is told what will be saved, once every check has passed.
     """
     saved_paths = [file.path for file in saved.files] if saved else []
     selection = Selection(source, include, exclude, saved_paths)
@@ -62,29 +67,30 @@ async def upload(
         _tell_of_hidden(listed, selection)
         files = _select(listed, selection)
         folders = _empty_folders(opened, listed, files, selection)
-        if on_folders is not None:
-            on_folders(folders)
         if saved is None:
             check_folders([file.path for file in files], folders)
             _check_weights_taken(listed, files, selection)
             _check_unfollowed_links(listed, files, selection)
             _check_unmet_patterns(listed, files, selection)
+            plan = await inspect(opened, listed, files, selection, Waivers(source, accept, allow_incomplete))
+        else:
             # A saved version is not inspected again: whatever it holds, it must stay possible to repair it.
-            visible = {file.path for file in listed if not selection.hidden_at(file.path)}
-            seeks_traces = not (opened.local or allow_incomplete)
-            await inspect(
-                opened,
-                files,
-                visible - {file.path for file in files},
-                allow_incomplete,
-                selection.awaits,
-                await copied_downloads.unfinished(opened, listed, selection) if seeks_traces else (),
-            )
+            planned = tuple(PlannedFile(file.path, file.bytes, ("saved digest",)) for file in files)
+            plan = PublishPlan(planned, (), (), (), (), is_saved=True)
+        plan = replace(plan, folders=tuple(folders))
+        if plan.findings:
+            raise Incomplete(plan)
         if in_place:
             # Fails early on a source that has no links.
             await opened.link(max(files, key=lambda file: file.bytes))
         storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
         matched = await _match(files, saved, storing) if saved else files
+        if check is not None:
+            matched = await run_check(check, opened, matched, folders, _counter(files, on_progress))
+            plan = replace(plan, files=tuple(replace(f, evidence=(*f.evidence, "check")) for f in plan.files))
+        on_plan(plan)
+        if dry_run:
+            return []
         entries = [] if saved and saved.purged else await storing.store(matched)
         # The files of a saved version have been checked against its hashes.
         if saved is None:

@@ -14,7 +14,9 @@ __all__ = [
     "Contents",
     "Reader",
     "begins_like_weights",
+    "is_description",
     "is_named_like_a_model",
+    "is_weights",
     "needs_header",
     "read_contents",
 ]
@@ -24,9 +26,13 @@ _WITH_HEADERS = (
     *(".h5", ".hdf5", ".keras", ".npz", ".msgpack", "pytorch_model.bin"),
 )
 """Names of files that can be neither empty nor begin with zeros alone. Any other .bin may be raw data."""
-WEIGHTS = (*_WITH_HEADERS, ".bin", ".distcp", ".onnx_data", ".onnx.data")
+WEIGHTS = (*_WITH_HEADERS, ".bin", ".engine", ".distcp", ".onnx_data", ".onnx.data")
 _UNREAD_FORMATS = re.compile(
-    r"\.(engine|plan|nemo|tflite|llamafile|mar|ptl|pte|torchscript|pkl|pb|npy|tar|zip|data-\d+-of-\d+)$"
+    r"\.(plan|nemo|tflite|llamafile|mar|ptl|pte|torchscript|pkl|pb|npy|tar|zip|data-\d+-of-\d+)$"
+)
+_TRAINERS_STATE = re.compile(r"(^|/)(training_args|optimizer|scheduler|scaler|rng_state)[^/]*$")
+_DESCRIPTION = re.compile(
+    r"\.(json|ya?ml|md|txt|py|jinja|png|jpe?g|pdf)$|(^|/)(LICENSE|NOTICE|\.git\w+|(tokenizer|spiece)\.model)$"
 )
 _MAGICS = (gguf.MAGIC, archives.ZIP_MAGIC, *archives.TORCH_MAGICS, archives.HDF5_MAGIC)
 _LENGTH_BYTES = 8
@@ -70,6 +76,8 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
         return safetensors.read(file)
     elif name.endswith((".safetensors", ".sft")) and safetensors.has_traces(head):
         raise BrokenFile("has a damaged safetensors header")
+    else:
+        return Contents(is_checked=False)
     return Contents()
 
 
@@ -86,6 +94,15 @@ def begins_like_weights(head: bytes) -> bool:
 def is_named_like_a_model(name: str) -> bool:
     """Also in a format that has no reader here."""
     return name.lower().endswith(WEIGHTS) or bool(_UNREAD_FORMATS.search(name.lower()))
+
+
+def is_weights(path: str) -> bool:
+    return is_named_like_a_model(path) and not _TRAINERS_STATE.search(path)
+
+
+def is_description(path: str) -> bool:
+    """Whether it surely holds no weights. Many files are neither."""
+    return bool(_DESCRIPTION.search(path) or _TRAINERS_STATE.search(path))
 
 
 def needs_header(name: str) -> bool:

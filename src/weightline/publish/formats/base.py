@@ -28,6 +28,8 @@ class Contents(Data):
     """Its number, from 0, and the number of parts, if the model is split."""
     doubt: str | None = None
     """What is wrong with it, if that could be meant, or if its name does not say that it is weights."""
+    is_checked: bool = True
+    """False if it is in no known format."""
 
 
 class Reader(io.RawIOBase):

@@ -63,6 +63,10 @@ class Source(ABC):
         """That range in one go, if reading it in several may cost more. None otherwise."""
         return None
 
+    def local_path(self, file: SourceFile) -> str | None:
+        """Where another program on this machine can open it."""
+        return None
+
     async def list_outside(self, folder: str) -> list[str]:
         """The whole paths of the files in another folder of that image or bucket, if it may be listed."""
         return []

@@ -12,7 +12,6 @@ from weightline.origin.tasks import in_parallel
 from weightline.publish.selection import Selection
 from weightline.publish.sources import hub_downloads
 from weightline.publish.sources.base import Source, SourceFile
-from weightline.publish.sources.hidden_parts import hidden_parts
 from weightline.records.reasons import Code, WeightlineError
 
 _OF_THE_HUB = re.compile(r"\.cache/huggingface/|models--")
@@ -39,12 +38,11 @@ async def unfinished(
     read = zip(outer, await in_parallel(source.read_outside, outer), strict=True)
     texts = {path: _UNREAD_NOTE if text is None else text for path, text in read}
     texts |= {source.within + note.path: bytes(text) for note, text in contents}
-    gaps = []
-    if above or any(map(_OF_THE_HUB.search, paths)):
-        root = _root_of([*above, *(source.within + path for path in paths)], texts) / source.within
-        found = hub_downloads.unfinished(root, paths, selection.wants)
-        gaps = [(posixpath.relpath(path, root), problem) for path, problem in found]
-    return [*gaps, *hidden_parts(paths, selection)]
+    if not above and not any(map(_OF_THE_HUB.search, paths)):
+        return []
+    root = _root_of([*above, *(source.within + path for path in paths)], texts) / source.within
+    found = hub_downloads.unfinished(root, paths, selection.wants)
+    return [(posixpath.relpath(path, root), problem) for path, problem in found]
 
 
 async def _traces_above(source: Source) -> list[str]:

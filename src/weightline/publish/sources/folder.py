@@ -14,10 +14,10 @@ from blake3 import blake3
 
 from weightline.common.chunks import Buffer
 from weightline.publish.formats import WEIGHTS
+from weightline.publish.leftovers import FOLDER_OF_PARTS
 from weightline.publish.selection import Selection
 from weightline.publish.sources import hub_downloads
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
-from weightline.publish.sources.hidden_parts import FOLDER_OF_PARTS, hidden_parts
 from weightline.publish.sources.writers import Writers
 from weightline.records.reasons import Code, WeightlineError
 
@@ -58,9 +58,7 @@ class Folder(Source):
         return self._listed
 
     async def unfinished(self, files: Sequence[SourceFile]) -> list[tuple[str, str]]:
-        return await asyncio.to_thread(
-            lambda: [*self._downloads(), *self._open_for_writing(files), *self._hidden_parts()]
-        )
+        return await asyncio.to_thread(lambda: [*self._downloads(), *self._open_for_writing(files)])
 
     def vouches_for(self, file: SourceFile) -> bool:
         return f"{self._root}/{file.path}" in self._watched
@@ -71,13 +69,8 @@ class Folder(Source):
         found = () if self._only else hub_downloads.unfinished(root, paths, wants, self._noted)
         return ((os.path.relpath(path, root), problem) for path, problem in found)
 
-    def _hidden_parts(self) -> Iterator[tuple[str, str]]:
-        paths = dict.fromkeys(file.path for file in self._listed)
-        # Hidden folders are not listed.
-        for parts in {match[0] for match in filter(None, map(FOLDER_OF_PARTS.match, paths))}:
-            inside = filter(os.path.isfile, Path(self._root, parts).rglob("*"))
-            paths |= dict.fromkeys(str(path.relative_to(self._root)) for path in inside)
-        return hidden_parts(paths, self._selection)
+    def local_path(self, file: SourceFile) -> str:
+        return os.path.join(os.getcwd(), self._root, file.path)
 
     def _open_for_writing(self, files: Sequence[SourceFile]) -> Iterable[tuple[str, str]]:
         # rsync writes to a hidden name, such as .model.safetensors.Xy12Ab.
@@ -111,7 +104,9 @@ class Folder(Source):
                 yield SourceFile(path, 0, problem="is not a regular file; remove or exclude it")
             elif (identity := (status.st_dev, status.st_ino)) in ancestors:
                 yield SourceFile(path, 0, problem="is a link to a folder that holds it; remove or exclude it")
-            elif self._selection.hides_folder(path) and not _holds_only_bookkeeping(full):
+            elif self._selection.hides_folder(path) and not (
+                _holds_only_bookkeeping(full) or FOLDER_OF_PARTS.match(f"{path}/")
+            ):
                 # It stands for all that it holds, which may be unreadable, or a whole virtual environment.
                 yield SourceFile(f"{path}/", 0)
             else:

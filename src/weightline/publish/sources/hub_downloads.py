@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from weightline.publish.formats import WEIGHTS, is_named_like_a_model
+from weightline.publish.formats import WEIGHTS, is_weights
 
 NOTE = re.compile(r"(^|/)(\.cache/huggingface|models--[^/]+)/(download/.+\.metadata|trees/[^/]+\.json)$")
 """The hub's downloader says in these what it has fetched, and what there is."""
@@ -25,7 +25,6 @@ _MISSING = "is missing, since its download from the hub has not finished" + _IF_
 _NOT_DOWNLOADED = "is in the hub's repository, but no weights of its kind were downloaded" + _IF_UNWANTED
 _STOPPED = "has no weights, and a lock in the cache's .locks shows that a download from the hub was stopped"
 _USUAL_WEIGHTS = ("pytorch_model.bin", *(f"model{suffix}" for suffix in WEIGHTS if suffix.startswith(".")))
-_TRAINERS_STATE = re.compile(r"(^|/)(training_args|optimizer|scheduler|scaler|rng_state)[^/]*$")
 _TOKENIZER = re.compile(
     r"(token|vocab|merges|spiece|sentencepiece|chat_template|processor|generation_config)[^/]*$"
 )
@@ -123,7 +122,7 @@ def _stopped_before_weights(
 
     It counts where a model, or a pipeline's part, has no weights, and the patterns would take some.
     """
-    weights = [f for f in files if is_named_like_a_model(f.name) and not _TRAINERS_STATE.search(f.name)]
+    weights = [f for f in files if is_weights(f.name)]
     configured = {file.parent for file in files if file.name == "config.json"}
     # A model's own subfolders, such as a pooling layer's, may have settings alone.
     is_one_model = weights and folder in configured and not (folder / "model_index.json").exists()
@@ -156,6 +155,13 @@ def _of_other_commits(
         return
     commit = max(finished.values()).commit
     listing = _listing(notes / f"trees/{commit}.json")
+    # A download of one file keeps no listing, but an earlier one shows if that file is still the same.
+    for earlier in () if listing else map(_listing, notes.glob("trees/*.json")):
+        changed = [
+            path for path, last in finished.items() if last.etag not in earlier.get(path, _Listed()).etags
+        ]
+        if all(path.endswith(".md") or not is_wanted(folder / path) for path in changed):
+            return
     for path, last in sorted(finished.items()):
         # Older downloaders keep no listing, by which to tell that a file has not changed.
         differs = last.etag not in listing.get(path, _Listed()).etags if listing else _is_weights(path)
@@ -210,21 +216,17 @@ def _without_weights(
     is_wanted: Callable[[Path], bool],
     arrived: Collection[str] = (),
 ) -> Iterator[tuple[str, str]]:
-    """Which files were asked for is not recorded. But a model, or a pipeline's part, needs its weights."""
-    weights = list(filter(_is_weights, sorted(listing)))
-    groups = [weights]
-    if (folder / "model_index.json").exists():
-        parts = {posixpath.dirname(path) for path in weights} - {""}
-        configured = (part for part in sorted(parts) if (folder / part / "config.json").exists())
-        groups += [[path for path in weights if posixpath.dirname(path) == part] for part in configured]
-    for group in groups:
-        if wanted := [path for path in group if is_wanted(folder / path)]:
-            largest = max(wanted, key=lambda path: listing[path].size)
-            fetched = [path for path in group if path in arrived or (folder / path).exists()]
-            present = [listing[path].size for path in fetched]
-            sizes = [path for path in fetched if _series(path) == _series(largest)]
-            if not sizes and (not present or sum(present) < _LEAST_SHARE * listing[largest].size):
-                yield str(folder / largest), _NOT_DOWNLOADED
+    """Which files were asked for is not recorded. But a model needs weights of some kind."""
+    if wanted := [path for path in sorted(listing) if _is_weights(path) and is_wanted(folder / path)]:
+        largest = max(wanted, key=lambda path: listing[path].size)
+        fetched = [
+            path for path in listing if is_weights(path) and (path in arrived or (folder / path).exists())
+        ]
+        is_enough = (
+            fetched and sum(listing[path].size for path in fetched) >= _LEAST_SHARE * listing[largest].size
+        )
+        if not is_enough and _series(largest) not in map(_series, fetched):
+            yield str(folder / largest), _NOT_DOWNLOADED
 
 
 def _series(path: str) -> tuple[str, str, str]:
@@ -234,7 +236,7 @@ def _series(path: str) -> tuple[str, str, str]:
 
 
 def _is_weights(path: str) -> bool:
-    return path.endswith(WEIGHTS) and not _TRAINERS_STATE.search(path)
+    return path.endswith(WEIGHTS) and is_weights(path)
 
 
 def _listing(tree: Path) -> dict[str, _Listed]:

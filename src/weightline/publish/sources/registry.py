@@ -213,12 +213,12 @@ class Registry(Web):
         return f"{self._api}/blobs/{file.token}"
 
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
-        if file.sha256:
+        if _is_blob(file):
             return await super().read(file, start, end)
         return await asyncio.to_thread(self._unpacked.read, file, start, end)
 
     def parts(self, file: SourceFile, part_bytes: int, ahead: int) -> AsyncGenerator[Buffer]:
-        return (Web if file.sha256 else Source).parts(self, file, part_bytes, ahead)
+        return (Web if _is_blob(file) else Source).parts(self, file, part_bytes, ahead)
 
     def explain(self, status: int, headers: Mapping[str, str], body: str) -> str:
         if status in (401, 403):
@@ -254,6 +254,11 @@ class Registry(Web):
     async def close(self) -> None:
         self._unpacked.close()
         await super().close()
+
+
+def _is_blob(file: SourceFile) -> bool:
+    """Otherwise it was unpacked from a layer."""
+    return file.token.startswith("sha256:")
 
 
 def _as_file(path: str, layer: _Descriptor) -> SourceFile:

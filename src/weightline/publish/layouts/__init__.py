@@ -1,0 +1,74 @@
+"""One reader for each way of laying a model out in files.
+
+A reader gives a verdict on each model that it recognises: the files that it claims, and what is wrong, if
+anything. It gives none on files that are not its own. To add a layout, write its reader and list it here.
+"""
+
+import posixpath
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from weightline.publish.formats import is_weights
+from weightline.publish.layouts import (
+    distributed,
+    headers,
+    indexes,
+    orbax,
+    pretrained,
+    series,
+    tensorrt,
+    vllm,
+)
+from weightline.publish.layouts.base import Listing, Verdict
+
+STATEMENTS = ("config.json", "adapter_config.json", "model_index.json", "_CHECKPOINT_METADATA", "_METADATA")
+"""The files, besides indexes and headers, in which layouts say what they consist of."""
+_BY_METADATA = (
+    indexes.read,
+    indexes.read_keras,
+    distributed.read,
+    headers.read_split_gguf,
+    headers.read_external_data,
+    tensorrt.read,
+    orbax.read,
+    pretrained.read_damaged_settings,
+    pretrained.read_adapters,
+    pretrained.read_models,
+    pretrained.read_pipelines,
+)
+_BY_NAMES = (vllm.read, series.read_counted, series.read_numbered)
+"""These layouts have no other metadata. They come last, since a file's content outranks its name."""
+_LEAST_BESIDE, _LEAST_BELOW = 1 / 8, 1 / 4
+"""The share of a model's size that another form of it has. A head, an adapter or an encoder has less."""
+
+
+def states_a_layout(path: str) -> bool:
+    return posixpath.basename(path) in STATEMENTS or indexes.is_index(path)
+
+
+def read_layouts(listing: Listing) -> list[Verdict]:
+    verdicts: list[Verdict] = []
+    for read in (*_BY_METADATA, *_BY_NAMES):
+        found = list(read(listing))
+        verdicts += found
+        listing.claimed.update(*(verdict.files for verdict in found))
+        if read in _BY_METADATA:
+            listing.stated = set(listing.claimed)
+    return [
+        replace(verdict, findings=(), note="describes weights that are absent, and others are here instead")
+        if verdict.absent_bytes is not None and _is_replaced(verdict, verdicts, listing)
+        else verdict
+        for verdict in verdicts
+    ]
+
+
+def _is_replaced(absent: Verdict, verdicts: Sequence[Verdict], listing: Listing) -> bool:
+    """Conversions and partial downloads keep the description of weights that they have left behind."""
+    folder = posixpath.dirname(absent.path)
+    sizes = {path: listing.sizes[path] for path in listing.under(folder) if is_weights(path)}
+    beside = {path: size for path, size in sizes.items() if posixpath.dirname(path) == folder}
+    if not absent.absent_bytes:
+        return any(not other.findings and not beside.keys().isdisjoint(other.files) for other in verdicts)
+    enough = absent.absent_bytes
+    return sum(beside.values()) >= _LEAST_BESIDE * enough or sum(sizes.values()) >= _LEAST_BELOW * enough

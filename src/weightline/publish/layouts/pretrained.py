@@ -1,0 +1,105 @@
+"""What `save_pretrained` writes: a model of transformers, an adapter of PEFT, a pipeline of diffusers."""
+
+import posixpath
+import re
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import msgspec
+
+from weightline.publish.formats import is_description, is_weights
+from weightline.publish.layouts.base import Finding, Listing, Verdict, beside
+from weightline.records.names import shown
+
+_WEIGHTS = [f"{stem}.safetensors" for stem in ("model", "diffusion_pytorch_model", "consolidated")]
+_WEIGHTS += ["pytorch_model.bin", "diffusion_pytorch_model.bin", "tf_model.h5", "flax_model.msgpack"]
+_OF_INPUTS = re.compile(r"tokenizer|processor|scheduler|extractor", re.IGNORECASE)
+"""In the name of a class or a file that needs no weights."""
+_OPTIONAL = ("safety_checker", "feature_extractor")
+_SETTINGS = re.compile(rb'"(architectures|world_size|peft_type|_class_name)"\s*:|\A\s*\{\s*"\w+"\s*:[^}]*\Z')
+"""A key of these libraries', or JSON that never closes. Other programs' settings may have comments."""
+
+
+class _Model(msgspec.Struct):
+    architectures: list[str] | None = None
+
+
+class _Adapter(msgspec.Struct):
+    peft_type: str
+
+
+def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
+    """No loader could read them, and they would hide the layout that they state."""
+    for name in ("config.json", "adapter_config.json", "model_index.json"):
+        for path, settings in listing.documents(name, dict[str, Any]):
+            if settings is None and _SETTINGS.search(listing.texts[path]):
+                yield Verdict(
+                    "settings", path, findings=(Finding(path, "is cut short, or is not valid JSON"),)
+                )
+
+
+def read_models(listing: Listing) -> Iterator[Verdict]:
+    """A tokenizer is often saved with its model's settings, so only settings alone show a lack of weights."""
+    paths = [*listing.sizes, *listing.left_out]
+    is_bare = all(map(is_description, paths)) and not any(map(_OF_INPUTS.search, paths))
+    for path, model in listing.documents("config.json", _Model):
+        weights = [beside(path, name) for name in _WEIGHTS]
+        if present := [file for file in weights if file in listing.sizes]:
+            yield Verdict("model", path, (path, *present))
+        elif is_bare and model and model.architectures and listing.selection.would_take(weights[0]):
+            finding = Finding(path, f"describes a {shown(model.architectures[0])}, but there are no weights")
+            yield Verdict("model", path, findings=(finding,))
+
+
+def read_adapters(listing: Listing) -> Iterator[Verdict]:
+    for path, adapter in listing.documents("adapter_config.json", _Adapter):
+        if adapter and _has_weights(files := listing.under(posixpath.dirname(path))):
+            own = [file for file in files if is_weights(file) and beside(file, "adapter_config.json") == path]
+            yield Verdict("PEFT adapter", path, (path, *own))
+        elif adapter and listing.selection.would_take(weights := beside(path, "adapter_model.safetensors")):
+            yield Verdict("PEFT adapter", path, findings=(listing.lack(path, "needs its weights,", weights),))
+    for path, header in listing.headers.items():
+        is_lora = header.tensors and all("lora" in name or "alpha" in name for name in header.tensors)
+        if is_lora and "-of-" not in path and beside(path, "adapter_config.json") not in listing.sizes:
+            yield Verdict("LoRA adapter", path, (path,))
+
+
+def read_pipelines(listing: Listing) -> Iterator[Verdict]:
+    for path, index in listing.documents("model_index.json", dict[str, Any]):
+        classes = {
+            beside(path, name): value[1]
+            for name, value in (index or {}).items()
+            if isinstance(value, list) and len(value) == 2 and all(isinstance(word, str) for word in value)
+        }
+        if not classes:
+            continue
+        models = [folder for folder, kind in classes.items() if not _OF_INPUTS.search(kind)]
+        if not any(_has_weights(listing.under(folder)) for folder in models):
+            # A single file may hold all the parts.
+            folder = posixpath.dirname(path)
+            others = (is_weights(f) and posixpath.dirname(f) == folder for f in listing.under(folder))
+            if any(others) or not listing.selection.would_take(beside(path, "unet/model.safetensors")):
+                yield Verdict("diffusers pipeline", path, note="describes weights that are not taken")
+                continue
+        findings = (_of_part(listing, path, folder, folder in models) for folder in classes)
+        files = (file for folder in classes for file in listing.under(folder) if is_weights(file))
+        yield Verdict("diffusers pipeline", path, (path, *files), tuple(filter(None, findings)))
+
+
+def _of_part(listing: Listing, path: str, folder: str, is_model: bool) -> Finding | None:
+    """A user may leave a whole part out, and give the pipeline another when it is loaded."""
+    if not (files := listing.under(folder)):
+        chosen = listing.under(folder, left_out=True) or not listing.selection.wants(f"{folder}/config.json")
+        is_optional = chosen or posixpath.basename(folder) in _OPTIONAL
+        return None if is_optional else listing.lack(path, "names the part", folder)
+    if is_model and f"{folder}/config.json" in files and not _has_weights(files):
+        why = (
+            "the patterns leave out" if _has_weights(listing.under(folder, left_out=True)) else "are missing"
+        )
+        return Finding(path, f"names the part {shown(folder)}, whose weights {why}", folder)
+    return None
+
+
+def _has_weights(paths: Iterable[str]) -> bool:
+    """In any format."""
+    return not all(map(is_description, paths))
