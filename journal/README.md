@@ -76,6 +76,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [catalog-sizes](catalog-sizes.md) | Very large commits, and a full catalog | |
 | [slow-and-returning-members](slow-and-returning-members.md) | Moving the lead off a slow member | |
 | [adoption-after-restore](adoption-after-restore.md) | Servers that ran on through a restore | |
+| [drills-and-takeovers](drills-and-takeovers.md) | Restoring another cluster's backup, and clusters that share an origin | |
 | [control-plane-scale](control-plane-scale.md) | 10,000 machines | |
 | [free-leader](free-leader.md) | Spreading agents over the standbys | |
 | [starvation](starvation.md) | A controller that is short of CPU | |

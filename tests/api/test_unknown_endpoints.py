@@ -69,10 +69,10 @@ def test_the_refusal_ends_even_if_no_leader_ends_it(monkeypatch):
 
 def test_a_machine_that_enrolled_after_a_lost_clusters_backup_may_have_the_replicas():
     state = Fleet(1).catalog
-    state.apply(later := Enrolment("later", None, lost_key="key"))
+    state.apply(later := Enrolment("later", None, released_key="key", unheard=True))
     with pytest.raises(WeightlineError, match="such as later"):
         _refuse_if_unknowable(SimpleNamespace(state=state), "made since the backup")
-    state.apply(replace(later, revoked=("key",)))
+    state.apply(replace(later, revoked=("key",), unheard=False))
     _refuse_if_unknowable(SimpleNamespace(state=state), "made since the backup")
 
 

@@ -1,13 +1,17 @@
 """Which file a backup may replace."""
 
+import errno
 import os
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from tests.conftest import Up
 from tests.support.clusters import weightline, weightline_json
+from weightline.controller.api import catalog
 from weightline.etcd.backup import check_backup
+from weightline.records.reasons import WeightlineError
 
 
 @pytest.mark.parametrize("command", ["backup", "restore"])
@@ -27,3 +31,10 @@ def test_a_link_stays_and_leads_to_the_newest_backup(cluster, tmp_path: Path) ->
 @pytest.fixture(scope="module")
 def cluster(shared_up: Up):
     return shared_up(machines=0, controllers=1)
+
+
+async def test_a_backup_that_does_not_fit_on_the_disk_is_refused_with_the_cause(monkeypatch, tmp_path):
+    full = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr(catalog, "open", Mock(side_effect=full), raising=False)
+    with pytest.raises(WeightlineError, match=r"cannot restore.*No space left"):
+        await catalog.restore_catalog(Mock(**{"core.replica.disk.folder": tmp_path}), Mock(), Mock())

@@ -13,11 +13,12 @@ from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile, State
 from weightline.client.catalog import CatalogClient
-from weightline.etcd.backup import versions_in
+from weightline.etcd.backup import records_in
 from weightline.lab.cluster import LocalCluster
 from weightline.net.pki.identity import Credentials
 from weightline.protocol.known_controllers import KnownControllers
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Version
 from weightline.records.views import Page, VersionView
 
 CONTROLLERS = ("c0", "c1", "c2")
@@ -209,7 +210,7 @@ def test_a_purged_version_leaves_the_mirror_and_still_shows_and_guards_its_files
         for command in ("retire", "purge", "purge", "retire"):
             weightline_json(command, "m:1", cluster=cluster)
         weightline_json("catalog", "backup", backup, cluster=cluster)
-        assert [version.manifest.files for version in versions_in(backup)] == [()]
+        assert [version.manifest.files for version in records_in(backup, Version)] == [()]
         cluster.fault("restart", "c0")
         eventually(lambda: weightline("versions", cluster=cluster).returncode == 0)
         (listed,) = client.call("GET", "/v1/versions", Page[VersionView]).items

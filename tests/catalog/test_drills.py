@@ -1,110 +1,152 @@
-"""A standby restores production's backup on the same origin, and production lives on."""
+"""A standby restores production's backup on the same origin, while production runs."""
 
 import json
 import shutil
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from tests.catalog.test_restoring import enrol_again, listed_at_origin, restore_over, set_up_afresh
 from tests.support.clusters import eventually, write_model
 from tests.support.real_cluster import RealCluster, real_cluster
-from weightline.etcd.backup import check_backup
-
-FOLDERS = ("c0", "origin", "setup")
-
-
-def set_aside(real: RealCluster, name: str) -> None:
-    for node in ("c0", "origin"):
-        real.stop(node)
-    for folder in FOLDERS:
-        left_out = shutil.ignore_patterns("data") if folder == "origin" else None
-        shutil.copytree(real.root / folder, real.root / name / folder, symlinks=True, ignore=left_out)
+from tests.support.restoring import (
+    back_up,
+    enrol_again,
+    listed_at_origin,
+    restore_over,
+    set_up_afresh,
+    share_origin,
+)
+from weightline.lab.disks import remove_tree
 
 
-def bring_back(real: RealCluster, name: str) -> None:
-    """The two clusters take turns at the same addresses, and share the origin's data."""
-    (real.root / "origin/data").rename(real.root / name / "origin/data")
-    for folder in FOLDERS:
-        shutil.rmtree(real.root / folder)
-        (real.root / name / folder).rename(real.root / folder)
-    real.start_control_plane()
+@contextmanager
+def standby_of(production: RealCluster, token: str) -> Iterator[RealCluster]:
+    (root := production.root / "standby").mkdir()
+    standby = RealCluster(root, 1, origin=production.host("origin"))
+    share_origin(root / "c0", production.root / "c0", token)
+    try:
+        standby.start("controller", "c0")
+        standby.await_voters()
+        yield standby
+    finally:
+        standby.close()
+        print(*standby.log("c0").splitlines()[-15:], sep="\n")
+        remove_tree(root)
 
 
-def back_up(real: RealCluster, name: str) -> Path:
-    real.run("catalog", "backup", real.root / name)
-    return real.root / name
-
-
-def running(real: RealCluster) -> list[str | None]:
-    with real.client() as client:
-        return [each.machine for each in client.starts(state="running")]
-
-
-@pytest.fixture(params=[False, True], ids=["restore only", "forget too"])
-def drilled(request: pytest.FixtureRequest) -> Iterator[RealCluster]:
-    """Production, with a server on m0, after a drill in the cluster that is set aside as "standby"."""
+@pytest.fixture
+def production() -> Iterator[RealCluster]:
+    """With a server on m0, a backup called "first", and a version that is later than that."""
     with real_cluster(controllers=1) as real:
         real.join("m0")
         real.await_ready("m0")
-        real.run("publish", "m:1", write_model(real.root / "source", {"a.bin": 1000}, "m"), "--warm", 0)
+        publish(real, "m:1")
         real.run("start", "m:1", "--gpus", 1)
-        backup = back_up(real, "first")
-        eventually(lambda: listed_at_origin(real, f'"cluster":"{check_backup(backup).cluster}".*"m0"'))
-        set_aside(real, "production")
-        set_up_afresh(real)
-        restore_over(real, backup)
-        if request.param:
-            real.run("declare-dead", "m0")
-            real.run("forget", "m0")
-            real.run("retire", "m:1")
-            eventually(lambda: listed_at_origin(real, r'"retired":\["m:1".*\["m0",'))
-        set_aside(real, "standby")
-        bring_back(real, "production")
-        real.await_ready("m0")
+        back_up(real, "first")
+        publish(real, "later:1")
+        eventually(lambda: listed_at_origin(real, '"enrolled".*"m0"'))
         yield real
 
 
-def is_retired(real: RealCluster) -> bool:
+def publish(real: RealCluster, version: str) -> None:
+    source = write_model(real.root / f"source-{version}", {"a.bin": 1000}, version)
+    real.run("publish", version, source, "--warm", 0)
+
+
+def shown(real: RealCluster) -> tuple[list[str | None], dict[str, bool]]:
+    """The machines with a server, and whether each version is retired."""
     with real.client() as client:
-        return client.get_version("m:1").retired
+        running = [each.machine for each in client.starts(state="running")]
+        return running, {each.version: each.retired for each in client.versions()}
 
 
-def test_a_drill_changes_nothing_in_production(drilled: RealCluster) -> None:
-    backup = back_up(drilled, "second")
-    drilled.stop("m0")
-    drilled.stop("c0")
-    next((drilled.root / "c0").rglob("lasting.json")).unlink()
-    shutil.rmtree(drilled.root / "c0/data")
-    drilled.start("controller", "c0")
-
-    def is_restored() -> bool:
-        with suppress(AssertionError):
-            return bool(json.loads(drilled.run("catalog", "restore", backup, "--json")))
-        return False
-
-    eventually(is_restored)
-    drilled.run("catalog", "recover-versions")
-    with drilled.client() as client:
-        assert not [each for each in client.cluster().notices if "enrol" in each]
-    assert (running(drilled), is_retired(drilled)) == (["m0"], False)
+def objects_at_origin(real: RealCluster) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in (real.root / "origin/data").rglob("*") if path.is_file()}
 
 
-@pytest.mark.parametrize("is_kept", [True, False], ids=["that standby", "another cluster"])
-def test_a_drill_changes_nothing_at_the_real_takeover(drilled: RealCluster, is_kept: bool) -> None:
-    restore_over(drilled, back_up(drilled, "second"))
-    drilled.await_ready("m0")
-    backup = back_up(drilled, "third")
-    if is_kept:
-        set_aside(drilled, "lost")
-        bring_back(drilled, "standby")
-    else:
-        set_up_afresh(drilled)
-    restore_over(drilled, backup)
-    with drilled.client() as client:
+def refusal(real: RealCluster, *words: object) -> str:
+    with pytest.raises(AssertionError) as refused:
+        real.run(*words)
+    return str(refused.value)
+
+
+def rehearse(standby: RealCluster, backup: Path) -> None:
+    assert "is a drill" in restore_over(standby, backup, "--drill")
+    assert shown(standby) == (["m0"], {"m:1": False, "later:1": False})
+    standby.join("trial")
+    standby.await_ready("trial")
+    standby.run("start", "later:1", "--gpus", 1)
+    for words in (("declare-dead", "m0"), ("forget", "m0"), ("retire", "m:1")):
+        standby.run(*words)
+    assert "is a drill" in refusal(standby, "purge", "m:1")
+
+
+UNTOUCHED = ["m0"], {"m:1": False, "later:1": False}
+
+
+def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let_it(
+    production: RealCluster,
+) -> None:
+    with standby_of(production, "write") as standby:
+        lists = production.root / "origin/data"
+        eventually(lambda: len([*lists.rglob("*catalogs*")]) == 2)
+        before = objects_at_origin(production)
+        rehearse(standby, production.root / "first")
+        with standby.client() as client:
+            files = [(each.path, each.bytes, each.sha256) for each in client.get_version("later:1").files]
+            with pytest.raises(Exception, match="is a drill"):
+                client.save_version("copy:1", files)
+        standby.stop("c0")
+        shutil.rmtree(standby.root / "c0/data")
+        standby.start("controller", "c0")
+        eventually(lambda: json.loads(standby.run("catalog", "status", "--json"))["drill"])
+        standby.run("catalog", "restore", production.root / "first", "--drill")
+        assert shown(standby)[1] == UNTOUCHED[1]
+        assert objects_at_origin(production) == before
+    restore_over(production, production.root / "first")
+    eventually(lambda: shown(production) == UNTOUCHED)
+
+
+def test_a_drill_is_never_promoted_and_changes_nothing_at_the_real_takeover(production: RealCluster) -> None:
+    backup = production.root / "first"
+    assert "this cluster's own" in refusal(production, "catalog", "restore", backup, "--drill")
+    with standby_of(production, "read") as standby:
+        assert "add --take-over" in refusal(standby, "catalog", "restore", backup)
+        rehearse(standby, backup)
+        for options in ((), ("--take-over",)):
+            assert "never go into service" in refusal(standby, "catalog", "restore", backup, *options)
+        standby.join("m0")
+        assert "is a drill" in standby.failure("m0")
+        of_drill = shutil.copy(back_up(standby, "drill"), production.root)
+    set_up_afresh(production)
+    assert "drill" in refusal(production, "catalog", "restore", of_drill, "--take-over")
+    restore_over(production, backup, "--take-over")
+    with production.client() as client:
         eventually(lambda: any(each.startswith("m0 must enrol") for each in client.cluster().notices))
-    enrol_again(drilled, "m0")
-    drilled.run("catalog", "recover-versions")
-    assert (running(drilled), is_retired(drilled)) == (["m0"], False)
+    enrol_again(production, "m0")
+    assert shown(production) == UNTOUCHED
+
+
+def test_a_second_cluster_on_the_origin_keeps_its_versions_and_retirements_to_itself(
+    production: RealCluster,
+) -> None:
+    with standby_of(production, "write") as second:
+        with production.client() as client:
+            files = [(each.path, each.bytes, each.sha256) for each in client.get_version("later:1").files]
+        empty = back_up(second, "empty")
+        with second.client() as client:
+            for name in ("later:1", "theirs:1"):
+                client.save_version(name, files)
+        second.run("retire", "later:1")
+        eventually(lambda: listed_at_origin(production, r'"retired":\["later:1"'))
+        assert "in use" in refusal(second, "catalog", "restore", production.root / "first", "--drill")
+        restore_over(second, empty)
+        assert shown(second)[1] == {"later:1": True, "theirs:1": False}
+    restore_over(production, production.root / "first")
+    assert "--all" in production.run("catalog", "recover-versions")
+    eventually(lambda: shown(production) == UNTOUCHED)
+    assert "Saved theirs:1" in production.run("catalog", "recover-versions", "--all")
+    restore_over(production, production.root / "first")
+    assert shown(production)[1] == UNTOUCHED[1] | {"theirs:1": False}

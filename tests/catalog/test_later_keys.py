@@ -17,7 +17,7 @@ from weightline.records.machines import Enrolment
         (Enrolment("another", "key"), ()),
         (Enrolment("late", None, ("first",)), ("first",)),
         (Enrolment("late", "first"), ("first",)),
-        (Enrolment("late", None, lost_key="first"), ()),
+        (Enrolment("late", None, released_key="first", unheard=True), ()),
     ],
 )
 async def test_forget_revokes_a_later_key_as_soon_as_the_catalog_opens(
@@ -32,7 +32,7 @@ async def test_forget_revokes_a_later_key_as_soon_as_the_catalog_opens(
     await until(lambda: catalog.generation > generation)
     await replicas.notes("c0")
     opened = catalog.state.enrolments["late"]
-    assert opened.for_pods and opened.unheard and not opened.is_locked_out
+    assert opened.for_pods and opened.unheard and not opened.is_awaited
 
     fleet = Fleet(1)
     fleet.catalog.apply(opened)
@@ -44,7 +44,6 @@ async def test_forget_revokes_a_later_key_as_soon_as_the_catalog_opens(
     assert fleet.submit(commands.EnrolMachine("late", "second", was_lost=True)).refusal
 
 
-@pytest.mark.xfail(strict=True, reason="declared_dead_machine_is_awaited_again: it may have been back since")
 async def test_a_machine_that_was_given_up_after_a_takeover_is_not_awaited_again(replicas: Replicas) -> None:
     await replicas.write(given_up := Enrolment("gone", None, released_key="lost"))
     backup, catalog = await back_up(replicas), replicas.catalogs["c0"]

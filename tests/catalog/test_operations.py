@@ -246,23 +246,6 @@ async def test_a_restore_marks_the_machines_that_may_have_been_at_work_unlisted(
     assert {name for name, each in catalog.state.enrolments.items() if each.unheard} == {"dead", "reused"}
 
 
-async def test_a_takeover_notes_every_key_that_a_machine_has_had(replicas: Replicas) -> None:
-    await replicas.write(Enrolment("old", "second", released_key="first"))
-    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
-    await replicas.notes("c0")
-    generation = catalog.generation
-    facts = Lasting("new", took_over={catalog.cluster: 1.0})
-    for keys in ({"third": "old", "one": "new"}, {"fourth": "old", "two": "new"}):
-        facts = facts.merged(Lasting(lost_keys=keys))
-    facts = facts.merged(Lasting(enrolled={"three": Enrolled("new", False)}))
-    await operations.restore(catalog, backup, generation, (), lasting=facts)
-    await until(lambda: catalog.generation > generation)
-    await replicas.notes("c0")
-    old, new = catalog.state.enrolments["old"], catalog.state.enrolments["new"]
-    assert (old.released_key, set(old.older_keys)) == ("second", {"first", "third", "fourth"})
-    assert set(new.older_keys) == {"one", "two"}
-
-
 async def test_a_restored_catalog_does_not_vouch_for_what_its_machines_hold(replicas: Replicas) -> None:
     await replicas.write(Inventory("m0", 1, 7, ("a:1",), ""))
     backup, catalog = await back_up(replicas), replicas.catalogs["c0"]

@@ -15,7 +15,8 @@ from tests.agent.scene import SPEC
 from tests.conftest import Up
 from tests.controller.test_sessions import call, next_of
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline_json, write_model
-from tests.support.real_cluster import RealCluster, real_cluster
+from tests.support.real_cluster import real_cluster
+from tests.support.restoring import enrol_again, listed_at_origin, restore_over, set_up_afresh
 from weightline.client import Client
 from weightline.etcd import backup as backups
 from weightline.protocol.messages import Hello, Manifests
@@ -103,29 +104,6 @@ async def test_an_agent_gets_the_manifest_of_a_version_that_is_saved_after_its_s
         assert [each.version for each in sent.manifests] == ["late:1"]
 
 
-def set_up_afresh(real: RealCluster) -> None:
-    """Loses the controller and the folder that `init` made, and keeps the origin's data."""
-    for name in ("c0", "origin"):
-        real.stop(name)
-    data = (real.root / "origin/data").rename(real.root / "data")
-    for name in ("c0", "origin", "setup"):
-        shutil.rmtree(real.root / name)
-    real.command(
-        "init", "--dir", real.setup, "--controller", real.host("c0"), "--origin", real.host("origin")
-    )
-    for name in ("c0", "origin"):
-        (real.setup / name).rename(real.root / name)
-    data.rename(real.root / "origin/data")
-    real.start_control_plane()
-
-
-def enrol_again(real: RealCluster, name: str) -> None:
-    real.stop(name)
-    shutil.rmtree(real.root / name / "credentials")
-    real.join(name)
-    real.await_ready(name)
-
-
 def test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers() -> None:
     with real_cluster(controllers=1) as real:
         for name in ("early", "late"):
@@ -143,7 +121,7 @@ def test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers(
 
         def restore() -> None:
             generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
-            real.run("catalog", "restore", real.root / "backup", "--discard", generation)
+            real.run("catalog", "restore", real.root / "backup", "--discard", generation, "--take-over")
 
         before = servers()
         real.run("catalog", "backup", real.root / "backup")
@@ -165,7 +143,7 @@ def test_a_new_cluster_names_the_machines_that_enrolled_since_the_backup() -> No
 
         def restore() -> None:
             generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
-            real.run("catalog", "restore", real.root / "backup", "--discard", generation)
+            real.run("catalog", "restore", real.root / "backup", "--discard", generation, "--take-over")
 
         def named() -> list[str]:
             return [each.split(" enrolled after")[0] for each in client.cluster().notices if "enrol" in each]
@@ -205,7 +183,7 @@ def test_routers_are_not_told_that_replicas_are_gone_while_their_machines_must_e
         real.run("scale", "later", "--version", "m:1", "--replicas", 1, "--gpus", 1, "--wait")
         set_up_afresh(real)
         generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
-        real.run("catalog", "restore", real.root / "backup", "--discard", generation)
+        real.run("catalog", "restore", real.root / "backup", "--discard", generation, "--take-over")
         with Client.from_file(real.setup / "cluster.json", timeout_s=2) as client:
 
             def routed(name: str) -> int | str:
@@ -239,7 +217,7 @@ def test_a_backup_that_names_no_cluster_brings_no_retired_version_back_in_a_new_
         eventually(lambda: subprocess.run(["grep", "-rqs", r'"retired":\["m:1"', lists]).returncode == 0)
         set_up_afresh(real)
         generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
-        real.run("catalog", "restore", path, "--discard", generation)
+        real.run("catalog", "restore", path, "--discard", generation, "--take-over")
         with real.client() as client:
             eventually(lambda: client.get_version("m:1").retired, 20)
 
@@ -257,7 +235,7 @@ def test_a_new_cluster_does_not_retire_what_an_earlier_one_on_that_origin_retire
         eventually(lambda: subprocess.run(["grep", "-rqs", f'"cluster":"{cluster}"', lists]).returncode == 0)
         set_up_afresh(real)
         generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
-        real.run("catalog", "restore", path, "--discard", generation)
+        real.run("catalog", "restore", path, "--discard", generation, "--take-over")
         real.run("catalog", "recover-versions")
         with real.client() as client:
             assert not client.get_version("m:1").retired
@@ -273,20 +251,11 @@ def test_a_refused_restore_does_not_tell_the_origin_that_the_backups_cluster_is_
         eventually(lambda: origin_has(f'"cluster":"{backups.check_backup(path).cluster}"'))
         set_up_afresh(real)
         with pytest.raises(AssertionError, match="add --discard"):
-            real.run("catalog", "restore", path)
-        assert not origin_has('"took_over":')
+            real.run("catalog", "restore", path, "--take-over")
+        assert not origin_has(r'"predecessors":\["')
         generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
-        real.run("catalog", "restore", path, "--discard", generation)
-        eventually(lambda: origin_has('"took_over":'))
-
-
-def restore_over(real: RealCluster, backup: Path) -> None:
-    generation = json.loads(real.run("catalog", "status", "--json"))["generation"]
-    real.run("catalog", "restore", backup, "--discard", generation)
-
-
-def listed_at_origin(real: RealCluster, pattern: str) -> bool:
-    return subprocess.run(["grep", "-rqsE", pattern, real.root / "origin/data"]).returncode == 0
+        real.run("catalog", "restore", path, "--discard", generation, "--take-over")
+        eventually(lambda: origin_has(r'"predecessors":\["'))
 
 
 def test_machines_that_a_new_cluster_forgot_stay_forgotten_when_the_lost_ones_backup_is_restored() -> None:
@@ -298,13 +267,13 @@ def test_machines_that_a_new_cluster_forgot_stay_forgotten_when_the_lost_ones_ba
         eventually(lambda: listed_at_origin(real, f'"cluster":"{backups.check_backup(path).cluster}"'))
         real.stop("gone")
         set_up_afresh(real)
-        restore_over(real, path)
+        restore_over(real, path, "--take-over")
         enrol_again(real, "back")
         real.stop("back")
         real.run("declare-dead", "gone")
         real.run("forget", "back", "gone")
         eventually(lambda: listed_at_origin(real, r'\["back",.*\["gone",|\["gone",.*\["back",'), 20)
-        restore_over(real, path)
+        restore_over(real, path, "--take-over")
         with real.client() as client:
             assert [each.name for each in client.machines()] == ["stays"]
 
@@ -319,7 +288,7 @@ def test_a_controllers_copy_from_before_a_takeover_knows_of_the_takeover_and_of_
         set_up_afresh(real)
         eventually(lambda: any(folder.rglob("lasting.json")) and not any(folder.rglob("bootstrap")))
         shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("data", ".*"))
-        restore_over(real, first)
+        restore_over(real, first, "--take-over")
         real.run("catalog", "backup", after := real.root / "after")
         real.join("gone")
         real.await_ready("gone")
@@ -342,4 +311,4 @@ def test_a_controllers_copy_from_before_a_takeover_knows_of_the_takeover_and_of_
         real.run("catalog", "backup", second := real.root / "second")
         assert backups.check_backup(second).cluster == backups.check_backup(after).cluster
         eventually(lambda: '["gone",' in next(folder.rglob("lasting.json")).read_text())
-        restore_over(real, first)
+        restore_over(real, first, "--take-over")

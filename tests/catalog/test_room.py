@@ -83,23 +83,6 @@ async def test_no_loss_is_accepted_for_a_generation_that_could_not_open(
     assert await replicas.notes("c1") == {"w"}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.5.0 does not tell of its disk")
-async def test_a_restore_is_refused_beside_full_controllers_of_an_earlier_release(
-    replicas: Replicas, full: set[str], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    await replicas.write(note("w"))
-    path, catalog = await back_up(replicas), replicas.catalogs["c0"]
-    await replicas.notes("c0")
-    full |= {"c1", "c2"}
-    await told(replicas, full)
-    for name in full:
-        replica = replicas.catalogs[name].replica
-        monkeypatch.setattr(replica, "describe", lambda of=replica.rejoin: replace(of.own, room=None))
-    await until(lambda: not any(catalog.replica.rejoin.recent(monotonic())[name].room for name in full))
-    with pytest.raises(WeightlineError):
-        await operations.restore(catalog, path, catalog.generation, ())
-
-
 @pytest.mark.parametrize(
     ("controllers", "spare", "opens"),
     [

@@ -1,13 +1,15 @@
 """One flipped bit in etcd's file turns a key into that of another record."""
 
 import asyncio
+from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 import pytest
 from aetcd import rpc
 
 from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
-from weightline.etcd import staging
+from weightline.etcd import census, staging
 from weightline.etcd.client import UnavailableError
 from weightline.etcd.supervisor import founding, member, upkeep, wal
 from weightline.etcd.supervisor.upkeep import Limits
@@ -133,3 +135,32 @@ async def test_a_founder_at_its_quota_counts_the_keys_before_it_makes_room(
         monkeypatch.setattr(upkeep, "is_full", lambda _: True)
         await meet_damage(replicas, RECORD, "founding")
         assert [await replicas.notes(name) for name in replicas.names] == [{"web-0", "web-1"}] * 3
+
+
+@pytest.mark.parametrize("is_history", [False, True], ids=["live records", "history"])
+async def test_a_leader_at_etcds_quota_leaves_a_census_that_can_be_checked(
+    tmp_path: Path, is_history: bool
+) -> None:
+    """It cannot write one just then. History that fills the quota must go anyway, and is counted after."""
+    async with running_replicas(tmp_path, 1, Limits(quota_bytes=4_000_000, every_s=3600)) as replicas:
+        revision = await replicas.write(note("web-0"))
+        etcd = replicas.catalogs["c0"].connection()
+        await census.take_census(etcd, revision)
+        with suppress(UnavailableError):
+            for number in count():
+                name = "large" if is_history else f"large-{number}"
+                await replicas.try_write("c0", Demand(name, number, {"x" * 200_000: 0}))
+                await asyncio.sleep(0.02)
+        assert upkeep.is_full(await etcd.status())
+        limits = Limits(quota_bytes=4_000_000 if is_history else 6_000_000, every_s=1.0)
+        keeping = asyncio.create_task(upkeep.keep_up(etcd, limits, lambda: None, list))
+        async with asyncio.timeout(60):
+            while (
+                upkeep.is_full(await etcd.status())
+                if is_history
+                else not await is_compacted(replicas, "c0", 1)
+            ):
+                await asyncio.sleep(0.05)
+        await asyncio.sleep(0.5)
+        keeping.cancel()
+        assert not await is_compacted(replicas, "c0", await census.counted_at(etcd))

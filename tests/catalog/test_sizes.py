@@ -6,12 +6,13 @@ from pathlib import Path
 
 import pytest
 from aetcd import rpc
+from msgspec import msgpack
 
 from tests.support.catalog import Replicas, note, retried, running_replicas, until
 from weightline.catalog import operations
 from weightline.etcd import codec, staging
 from weightline.etcd.backup import check_backup
-from weightline.etcd.client import Etcd, UnavailableError
+from weightline.etcd.client import Etcd, UnavailableError, add_put
 from weightline.etcd.supervisor import wal
 from weightline.etcd.supervisor.upkeep import Limits
 from weightline.records.catalog import Fence
@@ -46,13 +47,17 @@ async def test_a_commit_of_any_size_is_seen_whole_and_survives_a_restart(replica
     assert not wal.has_unreadable_record(copy_of(replicas, "c1"))
 
 
-async def campaign_as_release_0_3_0(etcd: Etcd, expected: Fence) -> None:
-    """It compares only the fence, and knows nothing of staged commits."""
-    old, new = (codec.seal(codec.FENCE_KEY, fence) for fence in (expected, Fence("c1", 10, 0)))
-    await etcd.swap(codec.FENCE_KEY, old, new)
+def lock_fence(request: rpc.TxnRequest) -> None:
+    """Releases up to 0.6.0 store the fence as other bytes along with the marker."""
+    if request.success[0].request_put.key == staging.MARKER_KEY:
+        marker = msgpack.decode(codec.unseal(staging.MARKER_KEY, request.success[0].request_put.value))
+        fence = msgpack.decode(codec.unseal(codec.FENCE_KEY, marker["fence"]))
+        locked = codec.seal(codec.FENCE_KEY, fence | {"locked": True})
+        request.success[0].request_put.value = codec.seal(staging.MARKER_KEY, marker | {"fence": locked})
+        add_put(request, codec.FENCE_KEY, locked)
 
 
-@pytest.mark.parametrize("successor", ["standby", "restart", "0.3.0"])
+@pytest.mark.parametrize("successor", ["standby", "restart", "standby of 0.6.0's leader"])
 @pytest.mark.parametrize("transactions", [2, 5, 7])
 async def test_a_large_commit_whose_writer_dies_is_whole_or_absent(
     replicas: Replicas, monkeypatch: pytest.MonkeyPatch, transactions: int, successor: str
@@ -66,14 +71,14 @@ async def test_a_large_commit_whose_writer_dies_is_whole_or_absent(
     async def propose_until_dead(method, request, timeout_s):
         if method is etcd.kv.Txn and next(left, None) is None:
             raise UnavailableError("dead")
+        if method is etcd.kv.Txn and "0.6.0" in successor:
+            lock_fence(request)
         return await Etcd.propose(etcd, method, request, timeout_s)
 
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="dead"):
         patch.setattr(etcd, "propose", propose_until_dead)
         await writer.commit(writer.fence, Fence("c0", 1, 1), heavy(70), 30)
     assert set(replicas.catalogs["c1"].state.demand) <= {"before"}
-    if successor == "0.3.0":
-        await campaign_as_release_0_3_0(etcd, writer.fence)
     if successor == "restart":
         await restart_all(replicas)
         await replicas.settled()

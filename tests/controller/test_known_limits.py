@@ -3,17 +3,13 @@
 import subprocess
 import sys
 from contextlib import ExitStack
-from unittest.mock import AsyncMock
 
 import pytest
-from aetcd import rpc
 from msgspec.structs import replace
 
 from tests.catalog.test_resumption import disk
 from tests.controller.test_history import Store
-from tests.support.catalog import running_replicas
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter, Programs
-from weightline.etcd import codec, staging
 from weightline.etcd.gossip import EMPTY
 from weightline.etcd.supervisor.resumption import choose_resumers
 from weightline.records.starts import EndedStart, Start, StartSpec, State
@@ -41,20 +37,6 @@ def test_a_controller_with_a_sixtieth_of_a_core_loads_within_fifteen_seconds():
 def test_a_quorum_resumes_although_one_of_the_freshest_disks_is_empty():
     heard = {"c0": disk(900), "c1": replace(disk(900), position=EMPTY, member=None), "c2": disk(12)}
     assert choose_resumers(heard, 3, 0)
-
-
-@pytest.mark.xfail(strict=True, reason="release 0.3.0 cannot take the lead inside a staged commit")
-async def test_a_controller_that_compares_only_the_fence_can_lead_after_a_staged_commit_broke_off(
-    tmp_path, monkeypatch
-):
-    async with running_replicas(tmp_path, 1) as replicas:
-        await replicas.write()
-        etcd = replicas.catalogs["c0"].connection()
-        fence = await etcd.get(codec.FENCE_KEY)
-        monkeypatch.setattr(staging, "finish", AsyncMock())
-        await staging.commit(etcd, fence, [(codec.FENCE_KEY, fence)])
-        campaign = rpc.TxnRequest(compare=staging.guarded(fence).compare[:1])
-        assert (await etcd.call(etcd.kv.Txn, campaign, 10)).succeeded
 
 
 @pytest.mark.xfail(

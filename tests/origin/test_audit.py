@@ -50,13 +50,13 @@ async def test_overlapping_verifications_share_a_pass_that_began_after_their_cal
     state, passes = SchedulerCache(), []
     state.write(Version("m:1", manifest("m:1"), 1, 0.0))
 
-    async def damage_in(files, read, closely, known):
+    async def damage_in(files, read, known):
         passes.append(answer := asyncio.get_running_loop().create_future())
         return await answer
 
-    catalog = SimpleNamespace(state=state.state, format=1)
+    catalog = SimpleNamespace(state=state.state)
     audit = Audit(
-        catalog, SimpleNamespace(damage_in=damage_in), None, lambda: True, time.time, {}, AsyncMock()
+        catalog, SimpleNamespace(damage_in=damage_in), AsyncMock(), lambda: True, time.time, {}, AsyncMock()
     )
     first = asyncio.create_task(audit.verify("m:1", ()))
     await until(lambda: len(passes) == 1)

@@ -152,7 +152,7 @@ async def test_a_list_from_before_a_restore_does_not_let_a_machine_go(fleet, con
 
 
 async def test_a_machine_that_enrolled_after_the_backup_is_not_forgotten_unheard(fleet):
-    fleet.cache.write(Enrolment("later", None, lost_key="key"))
+    fleet.cache.write(Enrolment("later", None, released_key="key", unheard=True))
     await fleet.refusal("later")
 
 

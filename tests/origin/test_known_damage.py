@@ -256,10 +256,7 @@ async def test_a_404_in_the_midst_of_a_read_is_not_remembered_as_wrong_bytes(on_
     assert not await cluster.leader.examine("m:1")
 
 
-UNREAD = pytest.mark.xfail(strict=True, reason="the version shows as saved until the marked file is examined")
-
-
-@pytest.mark.parametrize("examined", [True, pytest.param(False, marks=UNREAD)])
+@pytest.mark.parametrize("examined", [True, False])
 async def test_damage_that_a_restore_has_dropped_is_found_again_by_its_mark(origin, cluster, examined):
     backed_up = await cluster.publish("m:1", w=WEIGHTS)
     await cluster.publish("sound:1", w=b"other")

@@ -12,6 +12,7 @@ from functools import partial
 from multiprocessing import Pool
 
 from tests.simulation.contests import simulate_contest
+from tests.simulation.disasters import simulate_disasters
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.world import simulate
@@ -34,6 +35,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     for option, play, about in (
+        ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),

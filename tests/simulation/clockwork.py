@@ -15,6 +15,8 @@ class Process:
     """One run of a node. It also serves as that node's partition switch."""
 
     node: str
+    credential: str = ""
+    """In its certificate. By default that is its name."""
     dead: bool = False
     paused: bool = False
     can_send: bool = True
@@ -63,6 +65,14 @@ class FakeTimeLoop(asyncio.BaseEventLoop):
     def select(self, timeout: float) -> list:
         self._now += timeout
         return []
+
+    def run_in_executor(self, executor: object, func: Callable, *args: object) -> asyncio.Future:
+        """Without a thread, whose timing no seed could repeat."""
+
+        async def call() -> object:
+            return func(*args)
+
+        return self.create_task(call())
 
     def _process_events(self, events: list) -> None:
         pass

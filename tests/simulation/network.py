@@ -81,9 +81,9 @@ class _End:
         self._moving = False
 
     def get_extra_info(self, name: str) -> dict:
-        node = self.other.process.node
+        node, credential = self.other.process.node, self.other.process.credential
         role = Role.CONTROLLER if node.startswith("c") else Role.AGENT
-        subject = {"organizationName": role, "commonName": node, "organizationalUnitName": node}
+        subject = {"organizationName": role, "commonName": node, "organizationalUnitName": credential or node}
         return {"subject": [(pair,) for pair in subject.items()]}
 
     def set_protocol(self, protocol: asyncio.Protocol) -> None:

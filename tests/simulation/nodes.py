@@ -30,16 +30,22 @@ EPOCH_S = 1_800_000_000.0
 DEAD_AFTER_S = 6.0
 GPUS = 2
 DISK_BYTES = 400_000_000
-MEMBERS = tuple(
-    MemberConfig(
-        name=f"c{index}",
-        api="https://api",
-        address=f"10.0.0.{index}:1",
-        etcd_client="etcd:1",
-        etcd_peer="etcd:2",
+
+
+def members_of(cluster: int) -> tuple[MemberConfig, ...]:
+    return tuple(
+        MemberConfig(
+            name=f"c{index}",
+            api="https://api",
+            address=f"10.0.{cluster}.{index}:1",
+            etcd_client="etcd:1",
+            etcd_peer="etcd:2",
+        )
+        for index in range(3)
     )
-    for index in range(3)
-)
+
+
+MEMBERS = members_of(0)
 
 
 class IdleReplica:
@@ -69,7 +75,12 @@ class Controller:
         self.boot()
 
     def boot(self) -> None:
-        config = ControllerConfig(
+        config, self.process = self._config(), Process(self.name)
+        self.core = self.process.context.run(Core, config, self._surroundings(config))
+        self.process.spawn(self.core.run_scheduling()).add_done_callback(asyncio.Task.result)
+
+    def _config(self) -> ControllerConfig:
+        return ControllerConfig(
             name=self.name,
             dir="-",
             credentials="-",
@@ -81,9 +92,9 @@ class Controller:
             stall_timeout_s=20.0,
             link_bytes_per_s=200_000_000,
         )
-        self.process = Process(self.name)
-        self.core = self.process.context.run(Core, config, self._surroundings(config))
-        self.process.spawn(self.core.run_scheduling()).add_done_callback(asyncio.Task.result)
+
+    def _catalog(self) -> FakeCatalog:
+        return FakeCatalog(self._consensus, IdleReplica(), self.process)
 
     def _surroundings(self, config: ControllerConfig) -> Surroundings:
         loop, rng = asyncio.get_running_loop(), self._rng
@@ -91,7 +102,7 @@ class Controller:
         return Surroundings(
             clock=Clock(host=host),
             rng=rng,
-            catalog=FakeCatalog(self._consensus, IdleReplica(), self.process),
+            catalog=self._catalog(),
             network=SwitchedNetwork(self.process),
             credentials=SimpleNamespace(client_context=object),
             listen=partial(self._consensus.network.serve, config.member.address),
@@ -99,8 +110,17 @@ class Controller:
 
 
 class Machine:
-    def __init__(self, name: str, rng: Random, referee: Referee) -> None:
+    def __init__(
+        self,
+        name: str,
+        rng: Random,
+        referee: Referee,
+        members: tuple[MemberConfig, ...] = MEMBERS,
+        credential: str = "",
+    ) -> None:
         self.name = name
+        self.members, self.credential = members, credential
+        """Where it enrolled, and with which key. A change takes effect at the next boot."""
         self.link: ControllerConnection | None = None
         self._rng = rng
         self._referee = referee
@@ -112,13 +132,13 @@ class Machine:
         self.boot()
 
     def boot(self) -> None:
-        self.process, self.link, self._working = Process(self.name), None, False
+        self.process, self.link, self._working = Process(self.name, self.credential), None, False
         self.agent.restart()
         room = DiskBudget.of_cap(DISK_BYTES).store_bytes
         spec = MachineSpec(
             f"r{self.name[-1] in '024'}", GPUS, room, DISK_BYTES, "-", {"checksum": ()}, "checksum"
         )
-        addresses = [member.address for member in MEMBERS]
+        addresses = [member.address for member in self.members]
         self.link = ControllerConnection(
             addresses,
             None,

@@ -6,6 +6,7 @@ import sys
 import pytest
 
 SEEDS = 240
+DISASTER_SEEDS = 40
 
 BREAKAGES = {
     "the fence is not compared": """
@@ -33,6 +34,21 @@ ROLLOUT_BREAKAGES = {
     "a long drain": "Drains._length_s = lambda self, start: start.stop_at - self._cache.now",
 }
 """By the invariant that each breaks."""
+
+DISASTER_BREAKAGES = {
+    "a drill wrote to the origin": "recovery.Recovery.is_drill = False",
+    "a version is missing": "recovery.savers_of = lambda facts: {facts.cluster}",
+    "a version is retired instead of saved": """
+lists_at_origin = recovery.Recovery.lists_at_origin
+async def mixed(self, clusters=None):
+    lists = await lists_at_origin(self)
+    clusters = clusters or lists.keys()
+    retired = frozenset().union(*(each.retired for each in lists.values()))
+    return {name: recovery.replace(lists[name], retired=retired) for name in lists.keys() & clusters}
+recovery.Recovery.lists_at_origin = mixed
+""",
+    "a machine that is gone is awaited": "machines.stop_awaiting = lambda cache, name: None",
+}
 
 
 def run(*options: object, before: str = "", hash_seed: int = 0) -> tuple[dict[str, int], str]:
@@ -73,6 +89,19 @@ def test_the_simulation_of_deployments_notices(invariant):
         "from weightline.policy.scheduler.drains import Drains"
     )
     _, failures = run("--rollouts", "--seeds", 80, before=f"{imports}\n{ROLLOUT_BREAKAGES[invariant]}")
+    assert f"AssertionError: {invariant}" in failures
+
+
+def test_each_fleet_keeps_its_own_facts_through_restores_drills_and_takeovers():
+    counts, failures = run("--disasters", "--seeds", DISASTER_SEEDS)
+    assert "failures" not in counts, failures
+    assert min(counts[step] for step in ("restore", "accept_loss", "drill", "take_over")) > DISASTER_SEEDS / 2
+
+
+@pytest.mark.parametrize("invariant", DISASTER_BREAKAGES)
+def test_the_simulation_of_disasters_notices(invariant):
+    imports = "from weightline.controller import recovery\nfrom weightline.policy.scheduler import machines"
+    _, failures = run("--disasters", "--seeds", 8, before=f"{imports}\n{DISASTER_BREAKAGES[invariant]}")
     assert f"AssertionError: {invariant}" in failures
 
 

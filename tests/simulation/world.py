@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
+from typing import Any
 
 from tests.simulation.catalog import Consensus
 from tests.simulation.network import Network, NetworkLoop
@@ -250,7 +251,11 @@ class World:
 
 def simulate(seed: int) -> Counter[str]:
     """Raises on the first broken invariant or logged error. Returns counts of what happened."""
-    world = World(seed)
+    return play(World(seed), f"--first {seed} --seeds 1")
+
+
+def play(world: Any, options: str) -> Counter[str]:
+    """Runs anything with a `network`, `counts` and a `run`. `options` are those that repeat this run."""
     loop = NetworkLoop(world.network)
     failures: list[BaseException] = []
 
@@ -274,9 +279,7 @@ def simulate(seed: int) -> Counter[str]:
             raise failures[0]
         main.result()
     except BaseException as error:
-        error.add_note(
-            f"seed {seed}, at {loop.time():.3f} s: python -m tests.simulation --first {seed} --seeds 1"
-        )
+        error.add_note(f"at {loop.time():.3f} s of: python -m tests.simulation {options}")
         raise
     finally:
         logger.removeHandler(handler)

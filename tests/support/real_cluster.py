@@ -24,7 +24,8 @@ from weightline.records.reasons import WeightlineError
 
 
 class RealCluster:
-    def __init__(self, root: Path, controllers: int, release: Path | None = None) -> None:
+    def __init__(self, root: Path, controllers: int, release: Path | None = None, origin: str = "") -> None:
+        """`origin` is the host of another cluster's, which this one then shares."""
         rng = random.SystemRandom()
         self.root = root
         self.release = release
@@ -36,7 +37,9 @@ class RealCluster:
         self._orphans: list[psutil.Process] = []
         self.controllers = [f"c{index}" for index in range(controllers)]
         hosts = [word for name in self.controllers for word in ("--controller", self.host(name))]
-        made = self.command("init", "--dir", self.setup, *hosts, "--origin", self.host("origin"), "--json")
+        made = self.command(
+            "init", "--dir", self.setup, *hosts, "--origin", origin or self.host("origin"), "--json"
+        )
         for node in json.loads(made)["nodes"]:
             Path(node["folder"]).rename(root / node["name"])
 

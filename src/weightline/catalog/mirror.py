@@ -23,6 +23,7 @@ class Mirror:
         self.generation = 0
         self.format = CATALOG_FORMAT
         self.cluster = ""
+        self.predecessors: frozenset[str] = frozenset()
         self.serials: dict[str, str] = {}
         self.recovering = False
         """Whether versions that were saved may be missing still, after a restore."""
@@ -72,7 +73,7 @@ class Mirror:
 
     def _note(self, header: codec.Header) -> None:
         self.format, self.cluster, self.recovering = header.format, header.cluster, header.recovering
-        self.serials = header.serials
+        self.serials, self.predecessors = header.serials, header.predecessors
 
     def _advance(self, revision: int, fence: Fence | None, changes: Sequence[Change]) -> None:
         """Applies a commit without waiting for the watch, if it is the next."""

@@ -1,7 +1,7 @@
 """What an operator can do to the catalog: back it up, restore it, accept a loss, replace a controller."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 from pathlib import Path
 from time import monotonic, time
 
@@ -14,8 +14,8 @@ from weightline.etcd.backup import BackupInfo, Pairs, check_backup, write_backup
 from weightline.etcd.client import Etcd, UnavailableError
 from weightline.etcd.gossip import Membership, Override
 from weightline.etcd.lasting import Lasting
+from weightline.etcd.reconciling import Keys, Restoration
 from weightline.etcd.supervisor import absence
-from weightline.etcd.supervisor.founding import Restoration
 from weightline.etcd.supervisor.roster import peer_url
 from weightline.records.reasons import Code, WeightlineError
 
@@ -29,7 +29,15 @@ async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
     etcd = catalog.connection()
     revision = await staging.finish(etcd)
     header = codec.decode_header(await etcd.get(codec.HEADER_KEY, revision) or b"")
-    info = BackupInfo(header.format, header.generation, revision, time(), header.cluster, header.serials)
+    info = BackupInfo(
+        header.format,
+        header.generation,
+        revision,
+        time(),
+        header.cluster,
+        header.serials,
+        header.predecessors,
+    )
     return write_backup(info, _pages(etcd, info.revision))
 
 
@@ -45,12 +53,11 @@ async def restore(
     without: Collection[str],
     answered: Collection[str] | None = None,
     lasting: Lasting | None = None,
-    once_accepted: Callable[[], Awaitable[None]] | None = None,
+    lost_keys: Keys | None = None,
 ) -> None:
     """Begins a new generation from `backup`. If a replica holds data, `discard` must be its generation.
 
-    `lasting` is what is known of the backup's cluster, and is applied on top of the backup.
-    `once_accepted` is awaited after the checks, and before the generation begins.
+    `lasting` is applied on top of the backup. `lost_keys` is given only with another cluster's.
     """
     replica = catalog.replica
     info = await asyncio.to_thread(check_backup, backup)
@@ -58,19 +65,17 @@ async def restore(
     if why := await replica.obstacle_to_restoring(backup):
         raise cannot_restore(catalog, why)
     signs = await _knock(catalog, without)
-
-    def check() -> None:
-        _check_absent(catalog, without, signs, answered)
-        _check_replicas_give_way(catalog, info, discard)
-        _check_room(catalog, backup.stat().st_size)
-
-    if once_accepted:
-        check()
-        await once_accepted()
-    check()
-    lasting = lasting or Lasting(info.cluster)
-    is_lost = lasting.has_taken_over(info.cluster)
-    replica.restoration = Restoration(backup, lasting, {} if is_lost else info.serials, is_lost)
+    _check_absent(catalog, without, signs, answered)
+    if lost_keys is None:
+        _check_levels(catalog, info.format, f"the backup has format {info.format}")
+    else:
+        _check_levels(
+            catalog, max(info.format, 3), "a drill or a takeover needs every controller to know of it"
+        )
+    _check_discarded(catalog, discard)
+    _check_room(catalog, backup.stat().st_size)
+    serials = info.serials if lost_keys is None else {}
+    replica.restoration = Restoration(backup, lasting or Lasting(info.cluster), serials, lost_keys)
     try:
         after = max(info.generation, time())
         await _await_opening(catalog, replica.rejoin.order(tuple(sorted(without)), True, monotonic(), after))
@@ -89,14 +94,14 @@ def cannot_restore(catalog: Catalog, why: str) -> WeightlineError:
     return WeightlineError(Code.CONFLICT, message)
 
 
-def _check_replicas_give_way(catalog: Catalog, info: BackupInfo, discard: int | None) -> None:
-    replica = catalog.replica
-    if older := [
-        name for name, news in replica.rejoin.recent(monotonic()).items() if news.level < info.format
-    ]:
-        message = f"the backup has format {info.format}; first upgrade {', '.join(sorted(older))}"
-        raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
-    if (current := replica.rejoin.known_generation(monotonic())) and discard != current:
+def _check_levels(catalog: Catalog, needed: int, why: str) -> None:
+    heard = catalog.replica.rejoin.recent(monotonic())
+    if older := sorted(name for name, news in heard.items() if news.level < needed):
+        raise WeightlineError(Code.CONFLICT, f"{why}; first upgrade {', '.join(older)}", "upgrade_unfinished")
+
+
+def _check_discarded(catalog: Catalog, discard: int | None) -> None:
+    if (current := catalog.replica.rejoin.known_generation(monotonic())) and discard != current:
         raise WeightlineError(
             Code.CONFLICT,
             f"the replicas hold generation {current}, and a restore undoes all since the backup; "
@@ -173,15 +178,6 @@ async def end_recovery(catalog: Catalog, generation: int) -> None:
     await _change_header(
         catalog,
         lambda header: replace(header, recovering=False) if header.generation == generation else header,
-    )
-    await catalog.barrier()
-
-
-async def change_id(catalog: Catalog, generation: int, cluster: str) -> None:
-    """Has that generation of the catalog go on under another cluster id."""
-    await _change_header(
-        catalog,
-        lambda header: replace(header, cluster=cluster) if header.generation == generation else header,
     )
     await catalog.barrier()
 

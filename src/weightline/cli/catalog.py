@@ -2,7 +2,6 @@
 
 import re
 import shutil
-import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -22,8 +21,8 @@ if TYPE_CHECKING:
 
 ALL_LOST = (
     "If every controller's folder is lost and you have no copies, make a new cluster with the same origin "
-    "(`weightline init --dir NEW ...`), run `weightline catalog restore FILE` on that, and enrol each "
-    "machine again; servers keep running. docs/runbooks/catalog.md has the steps"
+    "(`weightline init --dir NEW ...`), run `weightline catalog restore FILE --take-over` on that, and "
+    "enrol each machine again; servers keep running. docs/runbooks/disaster-recovery.md has the steps"
 )
 
 catalog = App(name="catalog", help="Back up and restore the catalog, and look after its replicas.")
@@ -72,6 +71,8 @@ def restore(
     *,
     discard: int | None = None,
     without: Annotated[list[str] | None, Parameter(consume_multiple=True)] = None,
+    drill: bool = False,
+    take_over: bool = False,
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -85,6 +86,10 @@ def restore(
         The generation that the replicas hold now. Not needed if their disks are empty.
     without
         Controllers that are gone for good.
+    drill
+        Rehearse with another cluster's backup. This one then only reads the origin, for good.
+    take_over
+        Go on from the backup of another cluster, which is lost for good. Its machines must enrol again.
     """
     from weightline.etcd.backup import check_backup
 
@@ -98,7 +103,10 @@ def restore(
         raise WeightlineError(
             error.reason.code, f"{error}; start the controllers first. {ALL_LOST}"
         ) from None
-    _print_generation(client.restore(file.expanduser(), discard=discard, without=_names(without)), json)
+    result = client.restore(
+        file.expanduser(), discard=discard, without=_names(without), drill=drill, take_over=take_over
+    )
+    _print_generation(result, json)
 
 
 @catalog.command
@@ -116,9 +124,15 @@ def accept_loss(
 
 
 @catalog.command
-def recover_versions(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Save again the versions that only the origin remembers. After a restore this happens by itself."""
-    _print_generation(_connect(cluster).recover_versions(), json)
+def recover_versions(*, all: bool = False, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """Save again the versions that only the origin remembers. After a restore this happens by itself.
+
+    Parameters
+    ----------
+    all
+        Also save those of other clusters on the same origin, such as a lost one that left no backup.
+    """
+    _print_generation(_connect(cluster).recover_versions(all=all), json)
 
 
 @catalog.command
@@ -236,18 +250,7 @@ def _expect(
     if new.name in taken:
         raise WeightlineError(Code.CONFLICT, f"the name {new.name} is in use; choose another --name")
 
-    try:
-        settings = client.shared_settings()
-    except WeightlineError as error:
-        if error.reason.code is not Code.NOT_FOUND:
-            raise
-        settings = None
-        print(
-            "warning: the controller that answered is too old to tell its settings; "
-            f"copy any changes to its config.toml into that of {new.name}",
-            file=sys.stderr,
-        )
-    home = add_replacement(dir, members, new.name, site, settings)
+    home = add_replacement(dir, members, new.name, site, client.shared_settings())
     note_purpose(home, old)
     try:
         body = ReplacementBody(**asdict(new))

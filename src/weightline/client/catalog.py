@@ -75,20 +75,29 @@ class CatalogClient(Client):
         return info
 
     def restore(
-        self, path: Path, *, discard: int | None = None, without: Sequence[str] = ()
+        self,
+        path: Path,
+        *,
+        discard: int | None = None,
+        without: Sequence[str] = (),
+        drill: bool = False,
+        take_over: bool = False,
     ) -> views.NewGeneration:
+        """Another cluster's backup needs `drill`, to rehearse, or `take_over`, if that cluster is lost."""
         check_backup(path)
         probe = {"probed": "true", "answered": ",".join(self._answering(without))}
-        query = urlencode({"discard": discard or "", "without": ",".join(without)} | probe)
+        purpose = {name: "true" for name, given in (("drill", drill), ("take_over", take_over)) if given}
+        query = urlencode({"discard": discard or "", "without": ",".join(without)} | probe | purpose)
         return self._begin_generation(f"restore?{query}", path.read_bytes(), "application/octet-stream")
 
     def accept_loss(self, without: Sequence[str]) -> views.NewGeneration:
         body = views.AcceptLossBody(tuple(without), True, self._answering(without))
         return self._begin_generation("accept-loss", msgspec.json.encode(body), "application/json")
 
-    def recover_versions(self) -> views.NewGeneration:
+    def recover_versions(self, *, all: bool = False) -> views.NewGeneration:
+        """`all` also saves the versions of other clusters on the same origin."""
         self.catalog()
-        path = "/v1/catalog/recover-versions"
+        path = "/v1/catalog/recover-versions" + "?all=true" * all
         return self.call("POST", path, views.NewGeneration, timeout_s=LONG_CALL_S, hedge_s=LONG_CALL_S)
 
     def replace_controller(self, old: str, new: views.ReplacementBody) -> views.CatalogView:

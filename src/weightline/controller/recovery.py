@@ -2,36 +2,41 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
-from contextlib import nullcontext, suppress
+from collections.abc import Collection, Iterator
+from contextlib import suppress
 from functools import reduce
-from time import monotonic, time
+from time import monotonic
 
-import msgspec
+from msgspec.structs import replace
 
 from weightline.catalog import operations
 from weightline.catalog.catalog import Catalog
 from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.controller.submitter import Submitter
-from weightline.etcd import lasting, takeover
-from weightline.etcd.backup import BackupInfo
-from weightline.etcd.lasting import Kept, Lasting, Serial
-from weightline.etcd.supervisor.founding import new_cluster_id
+from weightline.etcd import lasting
+from weightline.etcd.lasting import Finding, Kept, Lasting, Serial
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness, read_listed, whole_sizes
-from weightline.origin.store import Origin
+from weightline.origin.store import Origin, Saved
+from weightline.origin.tasks import in_parallel
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
+from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Version
 
 RETRY_S = 0.5
 _ORIGIN_RETRY_S = 5.0
 _REFUSED_RETRY_S = 10.0
+_LISTINGS = 10
 _MERGED_AT_ONCE = 100
 _SAVE_EVERY_S = 0.2
-_FOLDER = f"{layout.FORMAT}/catalogs"
+_DRILL_NOTICE = (
+    "this cluster is a drill: it only reads the origin, commands none of the machines in its backup, "
+    "and can never go into service"
+)
 log = logging.getLogger(__name__)
 
 
@@ -54,6 +59,7 @@ class Recovery:
         self._to_upload = asyncio.Event()
         self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = ""
+        origin.bucket.check_writable = lambda: self.refuse_in_drill("write to the origin")
 
     async def run(self) -> None:
         self._lasting = await asyncio.to_thread(lasting.recall, self._config)
@@ -63,20 +69,32 @@ class Recovery:
             self._keep_at_origin(),
             self._recover_while_leading(),
             self._repeat_own_facts(),
-            self._learn_from_others(),
         )
 
+    @property
+    def is_drill(self) -> bool:
+        return any(map(lasting.is_drill, (self._catalog.cluster, self._lasting.cluster, *self._heard_ids())))
+
+    def refuse_in_drill(self, action: str) -> None:
+        if self.is_drill:
+            raise WeightlineError(Code.CONFLICT, f"this cluster is a drill, so it cannot {action}", "drill")
+
     def catalog_changed(self, transitions: list[Transition]) -> None:
-        facts = lasting.facts_in(self._catalog.cluster, (new for _, new in transitions))
-        if (serials := (self._catalog.generation, self._catalog.serials)) != self._serials:
-            self._serials, seen = serials, (self._catalog.generation, self._catalog.revision)
-            facts = facts.merged(
-                Lasting(serials={name: Serial(seen, each) for name, each in serials[1].items()})
-            )
+        catalog = self._catalog
+        facts = lasting.facts_in(catalog.cluster, (new for _, new in transitions))
+        seen = catalog.generation, catalog.revision
+        if (header := (catalog.generation, catalog.serials)) != self._serials:
+            self._serials, serials = header, {name: Serial(seen, each) for name, each in header[1].items()}
+            facts = facts.merged(Lasting(serials=serials, predecessors=catalog.predecessors))
+        if findings := dict(_findings_in(transitions, seen, catalog.recovering)):
+            facts = facts.merged(Lasting(findings=findings))
         if facts != Lasting(self._lasting.cluster):
             self.remember(facts)
 
     def notices(self) -> list[str]:
+        return [_DRILL_NOTICE] * self.is_drill + self._progress()
+
+    def _progress(self) -> list[str]:
         if not self._catalog.recovering:
             damaged = sorted(self._origin.damaged_claims)
             notice = (
@@ -88,40 +106,36 @@ class Recovery:
         cause = f" ({self._problem})" if self._problem else ""
         return [f"the versions that only the origin remembers are still to be saved again{cause}"]
 
-    async def known_facts(self, cluster: str, *, need_origin: bool = False) -> Lasting | None:
-        """What the controllers and the origin know of that cluster, or None if none has heard of it.
-
-        An empty id stands for this cluster. Unless it is needed, an origin that is away adds nothing.
-        """
-        own = self._lasting
-        known = own if cluster in ("", own.cluster) else None
-        if cluster := cluster or self.cluster:
-            if (heard := self._heard_of(cluster)).took_over:
-                known = (known or Lasting()).merged(heard)
-            with nullcontext() if need_origin else suppress(WeightlineError):
-                for listed in (await whole_sizes(self._origin.bucket, f"{_FOLDER}/{cluster}")).items():
-                    known = (known or Lasting()).merged(await self._download(*listed))
-        return known
-
-    async def own_facts(self, beside: str) -> Lasting:
-        """This cluster's facts, as far as they bear on a backup that names the cluster `beside`."""
-        if beside == self.cluster:
-            return self._lasting
-        return (await self.known_facts("") or Lasting()).merged(Lasting(self.cluster))
-
-    async def take_over(self, own: Lasting, info: BackupInfo) -> Lasting:
-        """All facts that hold once this cluster goes on from a lost one's backup."""
-        return takeover.begin(own, await self._every_list(), info, time(), new_cluster_id())
-
-    async def note_takeover(self, facts: Lasting) -> None:
-        """Tells the origin first, so that it also holds if an old backup is restored again later."""
-        key = f"{_FOLDER}/{facts.cluster}/{self._config.name}/{layout.new_id()}.json"
-        # A restore must work without the origin too.
-        with suppress(WeightlineError, Gone):
-            # The restore may yet fail, and a serial would say that this controller has run under that id.
-            await self._origin.bucket.put(
-                key, checked_json.encode(msgspec.structs.replace(facts, serials={}))
+    async def lists_at_origin(self, clusters: Collection[str] | None = None) -> dict[str, Lasting]:
+        """The facts of those clusters, or of all, by their ids."""
+        lists: dict[str, Lasting] = {}
+        read: set[str] = set()
+        # A live cluster writes a longer list and then deletes the old one, perhaps just after it was listed.
+        for _ in range(_LISTINGS):
+            sizes = await whole_sizes(self._origin.bucket, layout.CATALOGS)
+            keys = [
+                key
+                for key in sizes
+                if key not in read and (clusters is None or key.split("/")[2] in clusters)
+            ]
+            found = await in_parallel(
+                lambda listed: self._download(*listed), [(key, sizes[key]) for key in keys]
             )
+            read.update(keys)
+            for facts in found:
+                if facts and facts.cluster:
+                    lists[facts.cluster] = lists.get(facts.cluster, Lasting()).merged(facts)
+            if None not in found:
+                return lists
+        raise WeightlineError(
+            Code.ORIGIN_UNAVAILABLE, f"the lists in {layout.CATALOGS} keep changing; try again"
+        )
+
+    @property
+    def facts(self) -> Lasting:
+        """What this controller knows without the origin."""
+        known = reduce(Lasting.merged, self._unsaved, self._lasting)
+        return known if known.cluster else known.merged(Lasting(self.cluster))
 
     def remember(self, facts: Lasting) -> None:
         self._unsaved.append(facts)
@@ -130,16 +144,16 @@ class Recovery:
     @property
     def cluster(self) -> str:
         """The id that this controller last saw, even if the catalog is closed, or else the others' id."""
-        if self._lasting.cluster:
-            return self._lasting.cluster
+        return self._lasting.cluster or max(self._heard_ids(), key=lasting.is_drill, default="")
+
+    def _heard_ids(self) -> list[str]:
         heard = self._catalog.replica.rejoin.audible(monotonic()).values()
-        known = [Lasting(news.cluster, took_over=news.took_over) for news in heard if news.cluster]
-        return max(known, key=lambda each: each.last_takeover, default=Lasting()).cluster
+        return [news.cluster for news in heard if news.cluster]
 
-    async def recover(self) -> None:
-        """Tries once to save again what was lost.
+    async def recover(self, of_all: bool = False) -> list[str]:
+        """Tries once to save again what was lost, and returns the versions that are only other clusters'.
 
-        It is safe to repeat, and to overlap with another controller.
+        `of_all` saves those too. It is safe to repeat, and to overlap with another controller.
         """
         catalog = self._catalog
         try:
@@ -147,51 +161,52 @@ class Recovery:
             generation = catalog.generation
             self._origin.damaged_claims.clear()
             await leave_witness(self._origin.bucket)
-            facts = await self.known_facts(catalog.cluster, need_origin=True) or Lasting()
-            lists = await self._every_list()
-            if later := _later_id(facts, lists, catalog.replica.describe().serial):
-                successor = await self.known_facts(later, need_origin=True) or Lasting(later)
-                facts = successor.merged(msgspec.structs.replace(facts, cluster=later))
-                await operations.change_id(catalog, generation, later)
-            anywhere = _together(lists)
-            retired, were_purged = facts.retired | anywhere.retired, facts.purged | anywhere.purged
-            for purged in (False, True):
-                for manifest, gpus in await self._origin.claims_beyond(set(catalog.state.versions), purged):
-                    name = manifest.version
-                    command = commands.SaveVersion(
-                        manifest, gpus, 0, purged or name in were_purged, retired=name in retired
-                    )
-                    await self._submitter.submit(command)
-            await self._repeat(_commands_for(facts, catalog.state))
+            facts = await self._whole_facts()
+            beyond = await self._origin.saved_beyond(set(catalog.state.versions))
+            own = savers_of(facts)
+            await self._save([each for each in beyond if each.clusters & own], facts)
+            foreign = [each for each in beyond if not each.clusters & own]
+            if of_all:
+                await self._adopt(foreign)
+            await self._repeat(self._lost(facts))
             await self._repeat(_commands_to_keep(facts, catalog.state))
+            if catalog.recovering:
+                await self._repeat(_commands_to_flag(facts, catalog.state))
             self.remember(facts)
             await operations.end_recovery(catalog, generation)
         except WeightlineError as error:
             self._problem = str(error)
             raise
         self._problem = ""
+        return [each.claim.manifest.version for each in foreign if not (of_all or each.purged)]
 
-    async def _every_list(self) -> list[Lasting]:
-        sizes = await whole_sizes(self._origin.bucket, _FOLDER)
-        return [await self._download(*listed) for listed in sizes.items()]
+    async def _whole_facts(self) -> Lasting:
+        """This cluster's, and what its predecessors knew of versions. No other cluster's list is read."""
+        cluster = self._catalog.cluster
+        facts = self.facts.merged(Lasting(cluster, predecessors=self._catalog.predecessors))
+        facts = reduce(Lasting.merged, (await self.lists_at_origin([cluster])).values(), facts)
+        if facts.predecessors:
+            for each in (await self.lists_at_origin(facts.predecessors)).values():
+                facts = facts.merged(replace(each.without_keys(), revoked=frozenset()))
+        return facts
+
+    async def _save(self, versions: list[Saved], facts: Lasting) -> None:
+        for each in sorted(versions, key=lambda each: each.purged):
+            claim, name = each.claim, each.claim.manifest.version
+            purged, retired = each.purged or name in facts.purged, name in facts.retired
+            await self._submitter.submit(
+                commands.SaveVersion(claim.manifest, claim.gpus, 0, purged, retired=retired)
+            )
+
+    async def _adopt(self, foreign: list[Saved]) -> None:
+        """Saves other clusters' versions, as retired if any cluster has retired them."""
+        lists = (each.without_keys() for each in (await self.lists_at_origin()).values())
+        names = [each.claim.manifest.version for each in foreign]
+        await in_parallel(lambda name: self._origin.note_saved(name, self._catalog.cluster), names)
+        await self._save(foreign, reduce(Lasting.merged, lists, Lasting()))
 
     def _tell_others(self) -> None:
-        own = self._lasting
-        self._catalog.replica.rejoin.update(cluster=own.cluster, took_over=own.took_over)
-
-    def _heard_of(self, cluster: str) -> Lasting:
-        """What the controllers say of a takeover under that id."""
-        heard = self._catalog.replica.rejoin.audible(monotonic()).values()
-        said = (Lasting(took_over=news.took_over) for news in heard if news.cluster == cluster)
-        return reduce(Lasting.merged, said, Lasting(cluster))
-
-    async def _learn_from_others(self) -> None:
-        while True:
-            await asyncio.sleep(RETRY_S)
-            heard = self._heard_of(self._lasting.cluster)
-            # What is unsaved may be about to change the cluster's id.
-            if heard.took_over.keys() - self._lasting.took_over.keys() and not self._unsaved:
-                self.remember(heard)
+        self._catalog.replica.rejoin.update(cluster=self._lasting.cluster)
 
     async def _repeat_own_facts(self) -> None:
         """Restores the facts that this controller has on its disk.
@@ -204,11 +219,17 @@ class Recovery:
             if catalog.loaded and (now := (catalog.generation, self._lasting)) != done:
                 with suppress(WeightlineError):
                     await catalog.barrier()
-                    lost = _commands_for(self._lasting, catalog.state)
+                    lost = self._lost(self._lasting)
                     if self._lasting.cluster != catalog.cluster or await self._repeat(lost):
                         done = now
                     else:
                         await asyncio.sleep(_REFUSED_RETRY_S)
+
+    def _lost(self, facts: Lasting) -> Iterator[commands.Command]:
+        catalog = self._catalog
+        # A leader of level 2 would take a released key for the machine's own.
+        facts = facts if catalog.format >= 3 else replace(facts, released=frozenset())
+        return _commands_for(facts, catalog.state, catalog.generation)
 
     async def _repeat(self, lost: Iterator[commands.Command]) -> bool:
         """Commits one after another. False if one must wait, as a purge does for live starts."""
@@ -225,22 +246,23 @@ class Recovery:
 
     async def _upload(self, cluster: str) -> None:
         """Under a new key, since the origin replaces no object. The old list may be the longer one."""
-        bucket, folder = self._origin.bucket, f"{_FOLDER}/{cluster}/{self._config.name}"
+        bucket, folder = self._origin.bucket, f"{layout.CATALOGS}/{cluster}/{self._config.name}"
         old = await bucket.sizes(folder)
         stored = Lasting()
         for listed in old.items():
-            stored = stored.merged(await self._download(*listed))
+            stored = stored.merged(await self._download(*listed) or Lasting())
         if self._lasting.cluster == cluster and (merged := stored.merged(self._lasting)) != stored:
             await bucket.put(f"{folder}/{layout.new_id()}.json", checked_json.encode(merged))
             for key in old:
                 await bucket.delete(key)
 
-    async def _download(self, key: str, size: int) -> Lasting:
+    async def _download(self, key: str, size: int) -> Lasting | None:
+        """None if it has been deleted. One that is damaged counts as empty."""
         if (content := await read_listed(self._origin.bucket, key, size)) is None:
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{key} was replaced while it was being read")
+            return None
         try:
-            return checked_json.decode(content, Lasting)
-        except (msgspec.DecodeError, UnicodeDecodeError):
+            return lasting.decode(content)
+        except ValueError:
             return Lasting()
 
     async def _recover_while_leading(self) -> None:
@@ -274,7 +296,7 @@ class Recovery:
     async def _keep_at_origin(self) -> None:
         while await self._to_upload.wait():
             self._to_upload.clear()
-            if cluster := self._lasting.cluster:
+            if (cluster := self._lasting.cluster) and not self.is_drill:
                 try:
                     await self._upload(cluster)
                     await asyncio.sleep(_SAVE_EVERY_S)
@@ -284,22 +306,29 @@ class Recovery:
                     await asyncio.sleep(_ORIGIN_RETRY_S)
 
 
-def _together(lists: list[Lasting]) -> Lasting:
-    """A version at the origin may have been retired by a cluster that is lost, or under an earlier id."""
-    return reduce(Lasting.merged, (msgspec.structs.replace(each, cluster="") for each in lists), Lasting())
+def savers_of(facts: Lasting) -> set[str]:
+    """The ids under which the origin has this cluster's versions."""
+    return {"", facts.cluster, *facts.predecessors, *facts.claimants}
 
 
-def _later_id(own: Lasting, lists: list[Lasting], serial: str) -> str:
-    """The id that this cluster got in a takeover, if its catalog has gone back to one from before that.
+def _findings_in(
+    transitions: list[Transition], seen: tuple[int, int], recovering: bool
+) -> Iterator[tuple[str, Finding]]:
+    for old, new in transitions:
+        before = old.damage if type(old) is Version else ()
+        # Damage that vanishes in a restore has not been repaired.
+        if type(new) is Version and new.damage != before and (new.damage or not recovering):
+            yield new.name, Finding(seen, tuple(each.sha256 for each in new.damage))
 
-    A list has a controller's `serial` only if that controller has run under the list's id.
-    """
-    ours = (each for each in lists if any(known.number == serial for known in each.serials.values()))
-    latest = max((own, *ours), key=lambda each: each.last_takeover)
-    return "" if latest.cluster == own.cluster else latest.cluster
+
+def _commands_to_flag(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:
+    for name, finding in sorted(facts.findings.items()):
+        version = state.versions.get(name)
+        if version and not version.origin_broken and (damage := finding.damage_of(version)):
+            yield commands.RecordDamage(name, (), damage)
 
 
-def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:
+def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Iterator[commands.Command]:
     """Yields the commands that make the catalog show these facts.
 
     Commit each before taking the next, which depends on `state`.
@@ -320,9 +349,15 @@ def _commands_for(facts: Lasting, state: CatalogState) -> Iterator[commands.Comm
         elif known and known.credential and credential not in known.revoked:
             yield commands.EnrolMachine(name, known.credential, known.for_pods, revoking=credential)
     for credential, each in facts.enrolled.items():
-        known = state.enrolments.get(each.name)
-        if known is None or (known.credential is None and credential not in known.revoked):
+        known = state.enrolments.get(each.name) or Enrolment(each.name, None)
+        # The leader revokes the key instead, if the machine was forgotten while the catalog lacked it.
+        is_due = known.credential is None or known.forgotten_in == generation
+        if is_due and credential not in (known.credential, *known.revoked):
             yield commands.EnrolMachine(each.name, credential, each.for_pods, was_lost=True)
+    for name, key in sorted(facts.released):
+        known = state.enrolments.get(name) or Enrolment(name, None)
+        if not known.released_key and key not in known.revoked:
+            yield commands.EnrolMachine(name, key, was_lost=True, is_released=True)
 
 
 def _commands_to_keep(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:

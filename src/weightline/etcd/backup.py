@@ -8,15 +8,17 @@ import stat
 from collections.abc import AsyncIterable, AsyncIterator, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 from blake3 import blake3
 from msgspec import msgpack
 
 from weightline.etcd import codec
 from weightline.records.base import Data
+from weightline.records.catalog import Record
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.versions import Version
 
+R = TypeVar("R", bound=Record)
 Pairs = list[tuple[bytes, bytes]]
 
 _TITLE = b"weightline catalog backup\n"
@@ -32,6 +34,7 @@ class BackupInfo(Data):
     """Backups of release 0.3.0 name none."""
     serials: dict[str, str] = {}
     """Of the controllers' etcd certificates, so that one which never returns can still be revoked."""
+    predecessors: frozenset[str] = frozenset()
 
 
 async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIterator[bytes]:
@@ -89,11 +92,11 @@ def read_backup(path: Path) -> Iterator[Pairs]:
     return (msgpack.decode(frame, type=Pairs) for frame in frames)
 
 
-def versions_in(path: Path) -> Iterator[Version]:
+def records_in(path: Path, kind: type[R]) -> Iterator[R]:
     """The file must have passed `check_backup`."""
-    prefix = codec.PREFIXES[Version]
+    prefix = codec.key_of(kind, "")
     pairs = (pair for pairs in read_backup(path) for pair in pairs)
-    return (codec.decode(Version, key, value) for key, value in pairs if key.startswith(prefix))
+    return (codec.decode(kind, key, value) for key, value in pairs if key.startswith(prefix))
 
 
 def _frame(body: bytes) -> bytes:

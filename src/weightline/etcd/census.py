@@ -35,6 +35,16 @@ async def take_census(etcd: Etcd, revision: int) -> None:
     await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
 
 
+async def counted_at(etcd: Etcd) -> int:
+    """The revision of the last census, or 0. A compaction beyond it leaves nothing to compare."""
+    stored = await etcd.get(codec.CENSUS_KEY)
+    return _decode(stored).revision if stored else 0
+
+
+def _decode(stored: bytes) -> _Census:
+    return msgpack.decode(codec.unseal(codec.CENSUS_KEY, stored), type=_Census)
+
+
 async def check_keys_and_values(etcd: Etcd) -> None:
     """Raises DamagedError, and notes it in `etcd`."""
     async for _ in etcd.checked_pairs(0):
@@ -46,7 +56,7 @@ async def check_counts(etcd: Etcd) -> None:
     """The part of that check which a compaction without a census makes impossible."""
     with etcd.noting_damage():
         if stored := await etcd.get(codec.CENSUS_KEY):
-            await _compare(etcd, msgpack.decode(codec.unseal(codec.CENSUS_KEY, stored), type=_Census))
+            await _compare(etcd, _decode(stored))
 
 
 async def _compare(etcd: Etcd, census: _Census) -> None:
@@ -57,7 +67,7 @@ async def _compare(etcd: Etcd, census: _Census) -> None:
             if await _count(etcd, keys, census.revision) != count:
                 raise codec.DamagedError(b"the keys at revision %d" % census.revision)
     except UnavailableError as error:
-        # Release 0.5.0 compacts without a census, and so does a leader whose disk takes no more.
+        # History that fills etcd's quota by itself has to go before a census can be written.
         if not error.is_compacted:
             raise
 

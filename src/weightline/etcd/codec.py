@@ -9,10 +9,12 @@ from typing import Any, get_args
 from google_crc32c import extend
 from google_crc32c import value as crc32c
 from msgspec import msgpack
+from msgspec.structs import asdict, replace
 
 from weightline.etcd.gossip import Membership
 from weightline.records.base import Data
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence, MirroredRecord, Record
+from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 
 HEADER_KEY = b"header"
@@ -38,10 +40,25 @@ class Header(Data):
     """Random, and kept through restores. A catalog gets it when its format is raised to 2."""
     recovering: bool = False
     """Writes were lost, and the versions that only the origin remembers have yet to be saved again."""
+    predecessors: frozenset[str] = frozenset()
+    """The clusters that it went on from, in a takeover or a drill."""
 
 
 class _Format(Data):
     format: int
+
+
+class _StoredEnrolment(Enrolment, tag="enrolment"):
+    lost_key: str = ""
+    """Release 0.6.0 kept apart the key of a machine that had enrolled after a lost cluster's backup."""
+
+
+def _decode_enrolment(body: bytes) -> Enrolment:
+    fields = asdict(msgpack.decode(body, type=_StoredEnrolment))
+    lost_key, enrolment = fields.pop("lost_key"), Enrolment(**fields)
+    if lost_key and lost_key not in enrolment.revoked:
+        return replace(enrolment, released_key=lost_key, unheard=True)
+    return enrolment
 
 
 class DamagedError(WeightlineError):
@@ -56,6 +73,7 @@ PREFIXES = {kind: f"{kind.__struct_config__.tag}/".encode() for kind in KINDS}
 LIVE_PREFIXES = tuple(PREFIXES[kind] for kind in get_args(MirroredRecord))
 _KINDS_BY_TAG = {prefix[:-1]: kind for kind, prefix in PREFIXES.items()}
 _DECODERS: dict[type[Record], Any] = {kind: msgpack.Decoder(kind).decode for kind in KINDS}
+_DECODERS[Enrolment] = _decode_enrolment
 _encode = msgpack.Encoder().encode
 
 

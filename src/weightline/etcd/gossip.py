@@ -145,13 +145,11 @@ class ReplicaNews(Data, tag="replica"):
     """Of its etcd certificate."""
     level: int = 1
     etcd_series: tuple[int, ...] = ()
-    """The newest that it can run, as (3, 5). Releases before 0.5.0 do not say."""
+    """The newest that it can run, as (3, 5)."""
     etcd_used: tuple[int, ...] = ()
-    """The series that it last ran, or that wrote its disk. 0.5.0 does not say."""
+    """The series that it last ran, or that wrote its disk."""
     cluster: str = ""
     """The id that its controller last saw, which outlasts the disk."""
-    took_over: dict[str, float] = {}
-    """As in that cluster's lasting facts. The catalog lacks it, so the controllers tell each other."""
     lag_s: float = 0.0
     """How long a write through it takes, while that is slow."""
     reading: int = 0
@@ -159,7 +157,7 @@ class ReplicaNews(Data, tag="replica"):
     problem: str = ""
     """Why it last failed to start or stopped, until it votes again."""
     checks_copy: bool = False
-    """It checks a copy that it is sent, and can found in place of an unusable disk. 0.5.0 does neither."""
+    """Every release from 0.6.0 on says so, and 0.6.0 reads it."""
     got_damage: bool = False
     """The last copy that it was sent was damaged."""
     unusable: bool = False
@@ -171,7 +169,7 @@ class ReplicaNews(Data, tag="replica"):
     sidelined: bool = False
     """Its disk hangs or cannot be read. Nobody knows what it holds, so the replica counts as absent."""
     room: Room | None = None
-    """0.5.0 does not say."""
+    """None until its disk has been measured."""
 
     @property
     def gist(self) -> "ReplicaNews":

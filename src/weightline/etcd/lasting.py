@@ -1,22 +1,37 @@
-"""Facts that a restore must not undo: the cluster's id, what became of versions, and nodes' keys.
+"""Facts that a restore must not undo: what became of versions and of nodes' keys.
 
-They only ever accumulate, so any two lists can be merged. Each controller keeps its list beside its
-credentials, where it outlasts the catalog's disk, and at the origin, where it outlasts the host.
+Each list belongs to one cluster, whose id never changes. A fact is never taken back, so a cluster's lists are
+merged by union, in any order. Each controller keeps its list beside its credentials, where it outlasts the
+catalog's disk, and at the origin, where it outlasts the host.
 """
 
 import logging
+import secrets
 from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
+
+from msgspec import json
+from msgspec.structs import replace
 
 from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.common.files import write_secret
 from weightline.records.base import Data
 from weightline.records.machines import Enrolment
-from weightline.records.versions import Version
+from weightline.records.versions import Damage, Version
 
+_DRILL = "drill-"
 log = logging.getLogger(__name__)
+
+
+def new_cluster_id(drill: bool = False) -> str:
+    """A drill says so in its id, so that no catalog, list or backup of it can pass for another's."""
+    return _DRILL * drill + secrets.token_hex(8)
+
+
+def is_drill(cluster: str) -> bool:
+    return cluster.startswith(_DRILL)
 
 
 class Enrolled(Data):
@@ -50,7 +65,18 @@ class Serial(Data, order=True):
     number: str
 
 
-_Dated = TypeVar("_Dated", Kept, Serial, float)
+class Finding(Data, order=True):
+    """Which of a version's files were damaged at the origin. It has none once they are repaired."""
+
+    seen: tuple[int, int]
+    hashes: tuple[str, ...]
+
+    def damage_of(self, version: Version) -> tuple[Damage, ...]:
+        paths = {file.sha256: file.path for file in reversed(version.manifest.files)}
+        return tuple(Damage(paths[each], each) for each in self.hashes if each in paths)
+
+
+_Dated = TypeVar("_Dated", Kept, Serial, Finding)
 
 
 class Lasting(Data):
@@ -62,55 +88,51 @@ class Lasting(Data):
     revoked: frozenset[tuple[str, str]] = frozenset()
     """Pairs of a machine's name and a credential."""
     purged: frozenset[str] = frozenset()
-    took_over: dict[str, float] = {}
-    """When it took over from each lost cluster, by id. Those had other authorities, and other keys."""
     enrolled: dict[str, Enrolled] = {}
     """By credential. A key that the catalog has lost still works, and could not be revoked."""
     kept: dict[str, Kept] = {}
     serials: dict[str, Serial] = {}
-    lost_keys: dict[str, str] = {}
-    """By credential, the machines of a lost cluster that have neither enrolled again nor been forgotten."""
-    replaced_keys: dict[str, str] = {}
-    """The same for those that have enrolled again. An older list still has these keys."""
-    former_keys: frozenset[str] = frozenset()
-    """Those of the revoked keys that were enrolled in this cluster, and not in a lost one."""
-
-    def has_taken_over(self, cluster: str) -> bool:
-        """Of a backup's cluster. A backup that names none is older than any cluster that has taken over."""
-        return cluster in self.took_over and cluster != self.cluster if cluster else bool(self.took_over)
+    findings: dict[str, Finding] = {}
+    released: frozenset[tuple[str, str]] = frozenset()
+    """For each machine that it has taken over, the lost key by which it knows that machine."""
+    predecessors: frozenset[str] = frozenset()
+    """The clusters that an operator has told it to go on from, and those that they went on from."""
+    claimants: frozenset[str] = frozenset()
+    """Clusters that release 0.6.0 took for predecessors. Their versions are its own, but not their facts."""
 
     @property
-    def last_takeover(self) -> float:
-        return max(self.took_over.values(), default=0.0)
-
-    @property
-    def has_had_machines(self) -> bool:
-        return bool(self.enrolled or self.former_keys)
+    def keys(self) -> set[tuple[str, str]]:
+        """The keys that are not revoked, in pairs as those that are."""
+        return {(each.name, key) for key, each in self.enrolled.items()}
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
         if self.cluster and newer.cluster and self.cluster != newer.cluster:
             return newer
-        revoked, enrolled = self.revoked | newer.revoked, self.enrolled | newer.enrolled
-        former = {key for key, each in enrolled.items() if (each.name, key) in revoked}
-        lost = self.lost_keys | newer.lost_keys
-        back = {each.name for each in enrolled.values()} if lost else set()
-        replaced = self.replaced_keys | newer.replaced_keys
-        replaced |= {key: name for key, name in lost.items() if name in back}
-        retired = self.retired | newer.retired
-        return Lasting(
-            newer.cluster or self.cluster,
-            retired,
-            revoked,
+        retired, revoked, purged = (
+            self.retired | newer.retired,
+            self.revoked | newer.revoked,
             self.purged | newer.purged,
-            _latest(self.took_over, newer.took_over),
-            {key: each for key, each in enrolled.items() if key not in former},
-            {name: each for name, each in _latest(self.kept, newer.kept).items() if name not in retired},
-            _latest(self.serials, newer.serials),
-            {key: name for key, name in lost.items() if name not in back and (name, key) not in revoked},
-            {key: name for key, name in replaced.items() if (name, key) not in revoked},
-            self.former_keys | newer.former_keys | former,
         )
+        enrolled, kept = self.enrolled | newer.enrolled, _latest(self.kept, newer.kept)
+        findings = _latest(self.findings, newer.findings)
+        return Lasting(
+            cluster=newer.cluster or self.cluster,
+            retired=retired,
+            revoked=revoked,
+            purged=purged,
+            enrolled={key: each for key, each in enrolled.items() if (each.name, key) not in revoked},
+            kept={name: each for name, each in kept.items() if name not in retired},
+            serials=_latest(self.serials, newer.serials),
+            findings={name: each for name, each in findings.items() if name not in purged},
+            released=(self.released | newer.released) - revoked,
+            predecessors=self.predecessors | newer.predecessors,
+            claimants=self.claimants | newer.claimants,
+        )
+
+    def without_keys(self) -> "Lasting":
+        """What a cluster with other authorities can inherit."""
+        return replace(self, cluster="", enrolled={}, serials={}, released=frozenset())
 
 
 def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Dated]:
@@ -120,8 +142,8 @@ def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Da
 def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     enrolled: dict[str, Enrolled] = {}
     kept: dict[str, Kept] = {}
-    lost: dict[str, str] = {}
-    retired, purged, revoked = set[str](), set[str](), set[tuple[str, str]]()
+    retired, purged = set[str](), set[str]()
+    revoked, released = set[tuple[str, str]](), set[tuple[str, str]]()
     for record in records:
         if type(record) is Version and record.retired:
             retired.add(record.name)
@@ -133,18 +155,38 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
             revoked.update((record.name, credential) for credential in record.revoked)
             if record.credential:
                 enrolled[record.credential] = Enrolled(record.name, record.for_pods)
-            elif record.is_locked_out:
-                lost[record.lost_key] = record.name
+            if record.released_key:
+                released.add((record.name, record.released_key))
     return Lasting(
-        cluster, frozenset(retired), frozenset(revoked), frozenset(purged), {}, enrolled, kept, lost_keys=lost
+        cluster,
+        frozenset(retired),
+        frozenset(revoked),
+        frozenset(purged),
+        enrolled,
+        kept,
+        released=frozenset(released),
     )
 
 
+class _Inferred(Data):
+    took_over: dict[str, float] = {}
+
+
+def decode(text: bytes) -> Lasting:
+    """Reads a list of any release. Raises ValueError.
+
+    Release 0.6.0 could not tell a drill from a takeover, so what it noted makes no cluster a successor.
+    """
+    facts = checked_json.decode(text, Lasting)
+    inferred = json.decode(text, type=_Inferred).took_over.keys() - {facts.cluster, ""}
+    return replace(facts, claimants=facts.claimants | inferred)
+
+
 def recall(config: ControllerConfig) -> Lasting:
-    """Blocks."""
+    """Blocks. A list of an earlier release is written again in this one's form."""
     try:
-        lasting = checked_json.decode(text := _path(config).read_bytes(), Lasting)
-        if not checked_json.has_checksum(text):
+        lasting = decode(text := _path(config).read_bytes())
+        if not checked_json.has_checksum(text) or json.decode(text, type=_Inferred).took_over:
             remember(config, lasting)
         return lasting
     except FileNotFoundError:

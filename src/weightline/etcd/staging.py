@@ -3,9 +3,6 @@
 Such a commit is staged: its parts are first stored under `staged/`, where they change nothing. Writing the
 marker then commits it. From there on anyone can finish it, one part a transaction, and no other commit is let
 through until the last part has removed the marker. Mirrors apply all the parts as one change.
-
-Release 0.3.0 ignores the marker, so the fence is locked along with it: it reads as before, but is stored as
-other bytes, which no commit compares equal.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -34,7 +31,7 @@ _OVERHEAD_BYTES = 24
 class _Marker(Data):
     parts: int
     fence: bytes | None
-    """The locked fence that the commit replaces, as it is stored."""
+    """The fence that the commit replaces, as it is stored."""
 
 
 def is_too_large(writes: Iterable[Write]) -> bool:
@@ -93,20 +90,11 @@ async def commit(etcd: Etcd, fence: bytes | None, writes: Sequence[Write]) -> No
     Only the fence's holder may call this, since two commits that were staged at once would mix their parts.
     """
     staged = [(_part_key(index), part) for index, part in enumerate(parts_of(writes))]
-    locked = fence and _locked(fence)
-    for key, content in [*staged, (MARKER_KEY, _Marker(len(staged), locked))]:
+    for key, content in [*staged, (MARKER_KEY, _Marker(len(staged), fence))]:
         request = add_writes(guarded(fence), [(key, codec.seal(key, content))])
-        if key == MARKER_KEY and locked:
-            add_put(request, codec.FENCE_KEY, locked)
         if not (await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)).succeeded:
             break
     await finish(etcd)
-
-
-def _locked(fence: bytes) -> bytes:
-    return codec.seal(
-        codec.FENCE_KEY, msgpack.decode(codec.unseal(codec.FENCE_KEY, fence)) | {"locked": True}
-    )
 
 
 async def finish(etcd: Etcd) -> int:
@@ -117,7 +105,7 @@ async def finish(etcd: Etcd) -> int:
             return revision
         marker = msgpack.decode(codec.unseal(MARKER_KEY, stored), type=_Marker)
         if await etcd.get(codec.FENCE_KEY, revision) != marker.fence:
-            # Release 0.3.0 has restored the catalog and gone on. The parts would undo its work.
+            # Release 0.3.0, which knew no marker, went on from this catalog. The parts would undo its work.
             request = add_clearing(rpc.TxnRequest(compare=[_holds(MARKER_KEY, stored)]))
             await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)
             continue

@@ -74,6 +74,8 @@ class Bucket:
         trouble: Code = Code.ORIGIN_UNAVAILABLE,
     ) -> None:
         self.access = access
+        self.check_writable: Callable[[], None] = lambda: None
+        """Raises to forbid a write. Every write and deletion asks it, just before it is sent."""
         self._scheme = urlsplit(access.url).scheme
         if self._scheme not in ("http", "https", *BUCKET_SCHEMES):
             raise WeightlineError(
@@ -208,7 +210,7 @@ class Bucket:
 
     async def put(self, key: str, data: Buffer) -> None:
         async def put() -> None:
-            await (await self._open()).put_async(key, data, use_multipart=False)
+            await (await self._open_to_write()).put_async(key, data, use_multipart=False)
 
         await self._call(put, uploading=True)
 
@@ -223,7 +225,7 @@ class Bucket:
                 yield part
 
         with self._errors(uploading=True):
-            store = await self._open()
+            store = await self._open_to_write()
             upload = asyncio.ensure_future(
                 store.put_async(key, until_cancelled(), chunk_size=part_bytes, max_concurrency=width)
             )
@@ -243,7 +245,7 @@ class Bucket:
 
         async def create() -> bool:
             try:
-                await (await self._open()).put_async(key, data, mode="create")
+                await (await self._open_to_write()).put_async(key, data, mode="create")
             except AlreadyExistsError:
                 return False
             return True
@@ -253,7 +255,7 @@ class Bucket:
 
     async def delete(self, key: str) -> None:
         async def delete() -> None:
-            await (await self._open()).delete_async(key)
+            await (await self._open_to_write()).delete_async(key)
 
         with suppress(Gone):
             await self._call(delete)
@@ -317,6 +319,11 @@ class Bucket:
             self._token, self._authorities = self._read_token(), self._read_authorities()
             self._store = self._connect(self.access.options)
         return self._store
+
+    async def _open_to_write(self) -> "ObjectStore":
+        store = await self._open()
+        self.check_writable()
+        return store
 
     def _read_token(self) -> str | None:
         if self._given_token or self.access.token_file is None:

@@ -6,6 +6,8 @@
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
     versions/VERSION    the manifest that owns a name, for ever
     versions/*.purged   the version of that name has been purged
+    versions/*.by-ID    that cluster has saved the version too, although the claim is another's
+    catalogs/ID/...     that cluster's lists of what a restore must not undo
     hints/HASH          shortcuts for publishers; losing one costs only time
     witness             an empty object that sorts last, and so shows that a listing is whole
 
@@ -16,7 +18,7 @@ streamed in before their hash is known, with no rename: only the key under files
 import os
 import re
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from enum import StrEnum
 
 from blake3 import blake3
@@ -32,12 +34,14 @@ DATA = f"{FORMAT}/data"
 DATA_MARKS = f"{FILES}/data"
 HOLDS = f"{FORMAT}/holds"
 VERSIONS = f"{FORMAT}/versions"
+CATALOGS = f"{FORMAT}/catalogs"
 WITNESS = f"{FORMAT}/witness"
 
 ABANDONED_S = 7 * 24 * 3600
 """An interrupted publish can be resumed for this long."""
 
 _CHECKSUM = b',"checksum":"'
+_SAVER = ".by-"
 _MARK = "doomed"
 """Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
 
@@ -197,6 +201,20 @@ def version_key(version: str) -> str:
 
 def purged_key(version: str) -> str:
     return f"{VERSIONS}/{_hashed(version)}.purged"
+
+
+def saver_key(version: str, cluster: str) -> str:
+    return f"{VERSIONS}/{_hashed(version)}{_SAVER}{cluster}"
+
+
+def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:
+    """The clusters that a listing of versions/ names, by the key of each version's claim."""
+    savers: dict[str, set[str]] = {}
+    for key in keys:
+        name, found, cluster = key.partition(_SAVER)
+        if found:
+            savers.setdefault(f"{name}.json", set()).add(cluster)
+    return savers
 
 
 def hint_key(fact: str) -> str:

@@ -17,6 +17,7 @@ from weightline.origin.layout import Claim, Kind, StoredCopy
 from weightline.origin.listing import exists, read_listed, whole_sizes
 from weightline.origin.purge import Purge
 from weightline.origin.tasks import SharedCalls, in_parallel
+from weightline.records.base import Data
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
@@ -25,6 +26,13 @@ _REMEMBER_S = 5.0
 """How long a listing of a file's copies is used for."""
 
 log = logging.getLogger(__name__)
+
+
+class Saved(Data):
+    claim: Claim
+    purged: bool
+    clusters: frozenset[str]
+    """Those that have saved it. An empty id may be any, since claims before release 0.6.0 name none."""
 
 
 class Origin:
@@ -172,7 +180,17 @@ class Origin:
             )
         if not owner.manifest.same_bytes(manifest):
             raise name_taken(manifest.version)
+        if cluster and owner.cluster != cluster:
+            await self.note_saved(manifest.version, cluster)
         return msgspec.structs.replace(manifest, folders=owner.manifest.folders)
+
+    async def note_saved(self, version: str, cluster: str) -> None:
+        """Call it before committing a version that another cluster has claimed, or a restore may lose it."""
+        try:
+            await self.bucket.put(layout.saver_key(version, cluster), b"")
+        except Gone:
+            message = f"{self.bucket.access.url} answers 404 to a write"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
     async def mend_claim(self, saved: Manifest, gpus: int) -> None:
         """Writes the record of a saved version again if it is missing or wrong. A restore has no other."""
@@ -215,6 +233,11 @@ class Origin:
         self, known: Collection[str], purged: bool = False, note_damage: bool = True
     ) -> list[tuple[Manifest, int]]:
         """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
+        saved = await self.saved_beyond(known, note_damage)
+        return [(each.claim.manifest, each.claim.gpus) for each in saved if each.purged == purged]
+
+    async def saved_beyond(self, known: Collection[str], note_damage: bool = True) -> list[Saved]:
+        """Every other version than `known`, whichever cluster has saved it."""
         listed = await whole_sizes(self.bucket, layout.VERSIONS)
         keys = {key for key in listed if key.endswith(".json")} - set(map(layout.version_key, known))
         if not keys:
@@ -229,14 +252,20 @@ class Origin:
             # Either a release that left no word of a purge took its hold away, or the origin lost that.
             return not all((await self.copies.find([file.sha256 for file in manifest.files])).values())
 
-        async def read(key: str) -> Claim | None:
+        savers = layout.savers_in(listed)
+
+        async def read(key: str) -> Saved | None:
             content = await read_listed(self.bucket, key, listed[key])
             if (claim := Claim.read(key, content or b"")) is None and note_damage:
                 self.damaged_claims.add(key)
                 log.warning("the origin's record %s is damaged, so its version cannot be saved again", key)
-            return claim if claim and await is_purged(claim.manifest) == purged else None
+            if claim is None:
+                return None
+            return Saved(
+                claim, await is_purged(claim.manifest), frozenset({claim.cluster, *savers.get(key, ())})
+            )
 
-        return [(claim.manifest, claim.gpus) for claim in await in_parallel(read, sorted(keys)) if claim]
+        return list(filter(None, await in_parallel(read, sorted(keys))))
 
     async def _read_claim(self, key: str) -> Claim | None:
         try:

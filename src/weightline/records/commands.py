@@ -114,6 +114,8 @@ class EnrolMachine(Data, tag=True):
     """An earlier key of that name, whose revocation the catalog has lost."""
     was_lost: bool = False
     """It repeats an enrolment that the catalog has lost, so the machine may have copies."""
+    is_released: bool = False
+    """With `was_lost`: the key is a lost cluster's, and admits nobody. Needs format 3."""
 
 
 class RegisterAgent(Data, tag=True):

@@ -132,28 +132,24 @@ class Enrolment(Data, tag="enrolment"):
     """These two are kept from a Machine record that was removed, until the name is registered again."""
     for_pods: bool = False
     """The gate controller enrolled it, so it may register only as a Kubernetes node."""
-    lost_key: str = ""
-    """The key with which it enrolled in a lost cluster after that cluster's backup, until it enrols here."""
     released_key: str = ""
-    """The key that it had in a lost cluster, which must be revoked too when it is forgotten."""
-    older_keys: tuple[str, ...] = ()
-    """The same, for any other keys that it has had in lost clusters."""
+    """The key that it had in the cluster that this one took over from. It admits nobody here.
+
+    It is revoked when the machine is given up, so that no backup that has it brings the machine back.
+    """
     unheard: bool = False
     """A restored catalog had it as dead or not at all, and it has not been declared dead since.
 
     It may have got copies after the backup. This says nothing while it has a record that is not dead.
     """
-
-    @property
-    def is_locked_out(self) -> bool:
-        return bool(self.lost_key) and self.lost_key not in self.revoked
+    forgotten_in: int = 0
+    """The generation in which it was last forgotten. That revokes any key that a restore had lost, too."""
 
     @property
     def is_awaited(self) -> bool:
         """It has yet to enrol in this new cluster, and the lost one's backup says nothing of its servers."""
-        return self.is_locked_out or (self.unheard and self.credential is None and bool(self.released_key))
+        return self.unheard and self.credential is None and bool(self.released_key)
 
     @property
     def is_forgotten(self) -> bool:
-        in_use = self.credential or self.released_key or self.is_locked_out or self.unheard
-        return bool(self.revoked) and not in_use
+        return bool(self.revoked) and not (self.credential or self.released_key or self.unheard)

@@ -29,6 +29,8 @@ class CatalogView(View):
     replicas: tuple[ReplicaView, ...]
     waiting_for: tuple[str, ...]
     notices: tuple[str, ...]
+    drill: bool = False
+    """It has restored a backup with `drill`, so it only reads the origin."""
 
 
 class NewGeneration(View):
@@ -47,6 +49,15 @@ class RestoreQuery(Body):
     """The caller has tried to reach each of `without` itself."""
     answered: str = ""
     """Those that answered it, separated by commas."""
+    drill: bool = False
+    """Rehearse with another cluster's backup. From then on this cluster only reads the origin."""
+    take_over: bool = False
+    """Go on from the backup of another cluster, which is lost for good."""
+
+
+class RecoverQuery(Body):
+    all: bool = False
+    """Also save the versions that only other clusters on this origin have saved."""
 
 
 class AcceptLossBody(Body):

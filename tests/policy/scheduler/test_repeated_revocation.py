@@ -9,8 +9,8 @@ from weightline.records.commands import RegisterAgent
 def test_a_late_repeat_spares_the_key_that_has_the_name_since():
     fleet = Fleet(1)
     facts = Lasting(revoked=frozenset({("m0", "key-m0")}), enrolled={"new": Enrolled("m0", False)})
-    late = list(_commands_for(facts, fleet.catalog))
-    for command in _commands_for(facts, fleet.catalog):
+    late = list(_commands_for(facts, fleet.catalog, 1))
+    for command in _commands_for(facts, fleet.catalog, 1):
         assert fleet.submit(command).refusal is None
     assert fleet.submit(RegisterAgent("m0", "new", "second", 0, 0, fleet.spec)).refusal is None
     for command in late:
@@ -26,8 +26,8 @@ def test_a_lost_revocation_is_repeated_although_the_next_key_has_the_name():
     fleet.start("a:1")
     fleet.run(2)
     facts = Lasting(revoked=frozenset({("m0", "earlier")}))
-    for command in _commands_for(facts, fleet.catalog):
+    for command in _commands_for(facts, fleet.catalog, 1):
         assert fleet.submit(command).refusal is None
     enrolment = fleet.catalog.enrolments["m0"]
     assert (enrolment.credential, enrolment.revoked) == ("key-m0", ("earlier",))
-    assert len(fleet.running()) == 1 and not list(_commands_for(facts, fleet.catalog))
+    assert len(fleet.running()) == 1 and not list(_commands_for(facts, fleet.catalog, 1))

@@ -85,7 +85,7 @@ def test_a_ready_server_that_is_adopted_late_is_not_stopped_as_one_that_loads():
     [
         (Enrolment("new", "key"), True),
         (Enrolment("new", None), True),
-        (Enrolment("new", None, ("first",), lost_key="second"), True),
+        (Enrolment("new", None, ("first",), released_key="second", unheard=True), True),
         (Enrolment("new", None, ("key",)), False),
     ],
 )
@@ -100,22 +100,21 @@ def test_a_machine_that_enrolled_since_the_backup_is_awaited_unless_forgotten(en
     assert len(fleet.running("a:1")) == 1
 
 
-@pytest.mark.parametrize("older", ["", "older"])
-def test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too(older):
+def test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too():
     fleet = Fleet(1)
-    fleet.catalog.apply(Enrolment("later", None, lost_key="lost", released_key=older))
+    fleet.catalog.apply(Enrolment("later", None, released_key="lost", unheard=True))
     fleet.fail_over()
     fleet.submit(commands.EnrolMachine("later", "new"))
     fleet.submit(commands.ForgetMachines(("later",)))
-    assert set(fleet.catalog.enrolments["later"].revoked) == {"lost", "new", older} - {""}
+    assert set(fleet.catalog.enrolments["later"].revoked) == {"lost", "new"}
 
 
 @pytest.mark.parametrize(
     "enrolment",
     [
         Enrolment("later", "key", unheard=True),
-        Enrolment("later", None, ("first",), lost_key="key", unheard=True),
-        Enrolment("later", None, released_key="key", older_keys=("first",), unheard=True),
+        Enrolment("later", None, ("first",), released_key="key", unheard=True),
+        Enrolment("later", None, released_key="key", unheard=True),
     ],
 )
 def test_a_machine_of_which_only_the_name_is_known_can_be_declared_dead(enrolment):
@@ -131,7 +130,6 @@ def test_a_machine_of_which_only_the_name_is_known_can_be_declared_dead(enrolmen
     assert set(fleet.catalog.enrolments["later"].revoked) == {
         "key",
         *enrolment.revoked,
-        *enrolment.older_keys,
     }
     assert fleet.submit(commands.DeclareDead(("later",))).refusal
 
@@ -140,7 +138,7 @@ def test_a_machine_that_comes_back_after_a_restore_and_then_dies_counts_as_heard
     fleet = Fleet(1, dead_after_s=30)
     fleet.submit(commands.EnrolMachine("fresh", "fresh key"))
     lost = Lasting(enrolled={"key-later": Enrolled("later", False)})
-    for command in _commands_for(lost, fleet.catalog):
+    for command in _commands_for(lost, fleet.catalog, 1):
         fleet.submit(command)
     assert is_unheard(fleet.catalog, "later") and not is_unheard(fleet.catalog, "fresh")
     fleet.join("later")

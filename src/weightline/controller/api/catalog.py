@@ -3,25 +3,22 @@
 import asyncio
 import errno
 import secrets
+from collections.abc import Collection
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from time import monotonic
 
 from aiohttp import web
 from msgspec import convert
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from weightline.catalog import operations
 from weightline.common import config
 from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.recovery import RETRY_S
-from weightline.etcd import takeover
-from weightline.etcd.backup import BackupInfo, check_backup, versions_in
-from weightline.etcd.lasting import Lasting
+from weightline.controller.restoring import plan_restore
 from weightline.records import replicas as views
-from weightline.records.manifests import Manifest
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 
@@ -56,6 +53,7 @@ async def get_catalog(api: Api) -> views.CatalogView:
         ),
         waiting_for=replica.waiting_for,
         notices=(*catalog.notices(), *api.core.recovery.notices()),
+        drill=api.core.recovery.is_drill,
     )
 
 
@@ -84,7 +82,10 @@ async def back_up_catalog(api: Api, request: web.Request) -> web.StreamResponse:
 
 @routes("POST /v1/catalog/restore", "admin", Lane.LONG)
 async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Request) -> views.NewGeneration:
-    """Begin a new generation from the backup in the body. Servers keep running."""
+    """Begin a new generation from the backup in the body. Servers keep running.
+
+    Another cluster's backup needs `drill` or `take_over`.
+    """
     upload = api.core.replica.disk.folder / f"upload-{secrets.token_hex(4)}"
     try:
         with open(upload, "wb") as file:
@@ -103,20 +104,14 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
         try:
             without = [name for name in query.without.split(",") if name]
             answered = query.answered.split(",") if query.probed or query.answered else None
-            info = await asyncio.to_thread(check_backup, upload)
-            recovery, note = api.core.recovery, None
-            own = await recovery.own_facts(info.cluster)
-            in_backup, facts = await _check_same_cluster(api, upload, info, own)
-            if takeover.is_repeated(own, info):
-                facts = takeover.repeat(own, facts, info)
-            elif own.has_taken_over(info.cluster) or _is_new_cluster(api, info):
-                facts = await recovery.take_over(own, info)
-                note = partial(recovery.note_takeover, facts)
-            await operations.restore(api.core.catalog, upload, query.discard, without, answered, facts, note)
-            recovery.remember(facts)
+            versions, facts, lost_keys = await plan_restore(api.core, upload, query.drill, query.take_over)
+            await operations.restore(
+                api.core.catalog, upload, query.discard, without, answered, facts, lost_keys
+            )
+            api.core.recovery.remember(facts)
         finally:
             upload.unlink()
-        return await _recover_versions(api, in_backup)
+        return await _recover_versions(api, versions)
 
     # Once begun, it must not end with the caller's connection.
     return await asyncio.shield(restore())
@@ -151,12 +146,17 @@ async def add_controller(api: Api, body: views.ReplacementBody) -> views.Catalog
 
 
 @routes("POST /v1/catalog/recover-versions", "admin", Lane.LONG)
-async def recover_versions(api: Api) -> views.NewGeneration:
+async def recover_versions(api: Api, query: views.RecoverQuery) -> views.NewGeneration:
     """Save again the versions that only the origin remembers. After a restore this happens by itself."""
     await api.catch_up()
     before = set(api.state.versions)
-    await api.core.recovery.recover()
-    return _new_generation(api, before)
+    foreign = await api.core.recovery.recover(query.all)
+    notice = (
+        f"{len(foreign)} versions at the origin are other clusters' ({', '.join(foreign[:3])}); "
+        "`weightline catalog recover-versions --all` saves them here too"
+    )
+    result = _new_generation(api, before)
+    return replace(result, notices=result.notices + (notice,) * bool(foreign))
 
 
 def _check_still_admin(api: Api, request: web.Request) -> None:
@@ -173,60 +173,7 @@ def _member(body: views.ReplacementBody) -> config.MemberConfig:
         raise WeightlineError(Code.BAD_REQUEST, str(error)) from None
 
 
-async def _check_same_cluster(
-    api: Api, backup: Path, info: BackupInfo, own_facts: Lasting | None = None
-) -> tuple[set[str], Lasting]:
-    """Refuses another cluster's backup. Returns the names of its versions, and what must outlast it."""
-    saved = {name: version.manifest for name, version in api.state.versions.items()}
-    knows_all = bool(saved)
-    if not knows_all:
-        # With every disk lost only the origin knows, and a restore must work without it too.
-        with suppress(WeightlineError):
-            for purged in (False, True):
-                saved |= {each.version: each for each, _ in await api.core.origin.claims_beyond((), purged)}
-            knows_all = True
-    names = await asyncio.to_thread(_names_unless_conflicting, backup, saved)
-    own = api.core.recovery.cluster
-    # Only the origin can say whether this cluster may take over from another.
-    is_other = bool(info.cluster) and (own != info.cluster if own else _is_new_cluster(api, info))
-    own_facts = own_facts or Lasting()
-    is_successor = own_facts.has_taken_over(info.cluster)
-    is_other = is_other and not is_successor
-    # A successor that has had no machines may only have rehearsed, while the backup's cluster went on.
-    may_take_over = (is_other and not api.state.versions) or (is_successor and not own_facts.has_had_machines)
-    facts = await api.core.recovery.known_facts(info.cluster, need_origin=may_take_over)
-    if not info.cluster:
-        foreign = knows_all and bool(names) and names.isdisjoint(saved)
-    else:
-        # A cluster that was set up afresh on the same origin may take over from the lost one.
-        foreign = is_other and (facts is None or bool(api.state.versions))
-    if foreign:
-        message = "the backup is another cluster's; restore it there, or onto a new cluster with that origin"
-        raise WeightlineError(Code.CONFLICT, message, "other_cluster")
-    return names, facts or Lasting(info.cluster)
-
-
-def _is_new_cluster(api: Api, info: BackupInfo) -> bool:
-    """Whether this cluster was set up, with authorities of its own, after the backup's was lost."""
-    news, own = api.core.replica.describe(), api.core.recovery.cluster
-    if api.state.versions or news.serial in info.serials.values():
-        return False
-    if not own:
-        return news.may_bootstrap
-    return own != info.cluster and (bool(info.cluster) or api.core.catalog.loaded)
-
-
-def _names_unless_conflicting(backup: Path, saved: dict[str, Manifest]) -> set[str]:
-    names = set()
-    for version in versions_in(backup):
-        names.add(name := version.name)
-        if (own := saved.get(name)) and own.files and not version.has_bytes_of(own):
-            message = f"the backup has {name} with other bytes, so it is another cluster's"
-            raise WeightlineError(Code.VERSION_CONFLICT, message)
-    return names
-
-
-async def _recover_versions(api: Api, before: set[str]) -> views.NewGeneration:
+async def _recover_versions(api: Api, before: Collection[str]) -> views.NewGeneration:
     """Waits for as long as only the catalog is in the way. The leader goes on trying after that."""
     give_up_at = monotonic() + _RECOVERY_S
     while api.core.catalog.recovering and monotonic() < give_up_at:
@@ -239,7 +186,7 @@ async def _recover_versions(api: Api, before: set[str]) -> views.NewGeneration:
     return _new_generation(api, before)
 
 
-def _new_generation(api: Api, before: set[str]) -> views.NewGeneration:
+def _new_generation(api: Api, before: Collection[str]) -> views.NewGeneration:
     recovered = (name for name, each in api.state.versions.items() if name not in before and not each.purged)
     notices = tuple(api.core.recovery.notices())
     return views.NewGeneration(api.core.catalog.generation, tuple(sorted(recovered)), notices)

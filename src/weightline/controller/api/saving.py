@@ -35,7 +35,7 @@ async def save_new(
         if error.reason.code is Code.VERSION_CONFLICT and not await finish_save(api, version):
             message = (
                 f"the origin ties {version} to other bytes, from another cluster or an interrupted publish; "
-                "publish under a new tag, or save those with `weightline catalog recover-versions`"
+                "publish under a new tag, or save those with `weightline catalog recover-versions --all`"
             )
             raise WeightlineError(Code.VERSION_CONFLICT, message) from None
         raise

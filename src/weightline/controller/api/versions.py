@@ -97,6 +97,7 @@ async def retire_version(api: Api, version: str, query: RetireQuery, key: str | 
 @routes(f"POST {_VERSION}/purge", "admin", Lane.LONG)
 async def purge_version(api: Api, version: str, key: str | None) -> views.Purged:
     """Delete from the origin those files of a retired version that no other version uses."""
+    api.core.recovery.refuse_in_drill("purge a version")
     api.require_all_versions()
     await api.core.submit(PurgeVersion(version), key)
     if not api.version(version).purged:
@@ -127,6 +128,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
             Code.BAD_REQUEST, f"the URL names {version}, the body {shown(body.version or '')}"
         )
     await api.catch_up()
+    api.core.recovery.refuse_in_drill("save a version")
     saved = await api.whole_version(version) if version in api.state.versions else None
     if not saved:
         api.require_all_versions()

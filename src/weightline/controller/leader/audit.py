@@ -46,7 +46,6 @@ MOST_NOTICES = 5
 
 _Findings = tuple[dict[str, list[Damage]], WeightlineError | None, int]
 """The damage by version, why some versions were not checked, and how many had only their sizes checked."""
-"""The damage in each version, and how many versions were too large to be read as well."""
 
 log = logging.getLogger(__name__)
 
@@ -139,7 +138,7 @@ class Audit:
         )
 
     async def examine(
-        self, name: str, read: Collection[str] = (), closely: bool = False, only: Collection[str] = ()
+        self, name: str, read: Collection[str] = (), only: Collection[str] = ()
     ) -> list[Damage]:
         """Checks the sizes of a version's files, and the bytes of those in `read` or under suspicion.
 
@@ -151,7 +150,7 @@ class Audit:
         files = [file for file in version.manifest.files if not only or file.sha256 in only]
         unseen = {file.sha256 for file in version.manifest.files} - {file.sha256 for file in files}
         try:
-            damage = await self._examiner.damage_in(files, read, closely, self._known_damage(version))
+            damage = await self._examiner.damage_in(files, read, known=self._known_damage(version))
         except Unfinished as unfinished:
             await self._record(version, unfinished.damage, {*unseen, *unfinished.unknown})
             raise
@@ -177,7 +176,7 @@ class Audit:
         damage = [*damage, *(each for each in version.damage if each.sha256 in unseen)]
         # Those that are not marked at the origin come first, since only this record keeps publishers off.
         found = tuple(sorted(damage, key=lambda each: (each.marked, each.path))[:MAX_DAMAGE])
-        if (bool(found), found) != (version.origin_broken, version.damage) and self._catalog.format >= 2:
+        if (bool(found), found) != (version.origin_broken, version.damage):
             await self._submit(RecordDamage(version.name, version.damage, found))
 
     async def settle(self, hashes: Collection[str]) -> None:
@@ -275,10 +274,10 @@ class Audit:
                 log.exception("the audit of the origin failed")
                 await asyncio.sleep(RETRY_S)
 
-    async def _try(self, name: str, read: Collection[str] = (), closely: bool = False) -> list[Damage] | None:
+    async def _try(self, name: str, read: Collection[str] = ()) -> list[Damage] | None:
         """One version's trouble, such as a bucket that refuses us, does not hold up the others."""
         try:
-            return await self.examine(name, read, closely)
+            return await self.examine(name, read)
         except WeightlineError as error:
             log.info("cannot examine %s at the origin: %s", name, error)
             return None
@@ -310,12 +309,25 @@ class Audit:
     async def _follow_marks(self) -> None:
         if self._marks_due and not self._catalog.recovering:
             try:
+                marked: set[str] = set()
                 async for page in whole_pages(self._origin.bucket, layout.FILES):
-                    self._changed_files.update(filter(None, (layout.marked_file(o["path"]) for o in page)))
+                    marked.update(filter(None, (layout.marked_file(o["path"]) for o in page)))
+                await self._flag_marked(marked)
+                self._changed_files |= marked
                 self._marks_due = False
             except WeightlineError as error:
                 log.info("cannot list the origin's marks of damage: %s", error)
                 await asyncio.sleep(RETRY_S)
+
+    async def _flag_marked(self, marked: set[str]) -> None:
+        """Records the files whose every copy is marked. Reading them to be sure may take hours."""
+        found = await self._origin.copies.find(marked)
+        unfit = {sha256 for sha256, copies in found.items() if all(copy.unfit for copy in copies)}
+        for name in await self._having(unfit) if unfit else ():
+            version = self._catalog.state.versions.get(name)
+            if version and not version.origin_broken:
+                files = {file.sha256: file for file in version.manifest.files if file.sha256 in unfit}
+                await self._record(version, [Damage(file.path, sha256) for sha256, file in files.items()], ())
 
     async def _heed_agents(self) -> None:
         """Reads what agents have found wanting, in any fetch or when they were about to evict it."""
@@ -324,11 +336,7 @@ class Audit:
         self._heeded &= findings
         unread = await self.look_into({sha256 for _, sha256 in findings - self._heeded})
         self._heeded |= {finding for finding in findings if finding[1] not in unread}
-        # An agent of 0.5.0 names only the version.
-        lost = {name for report in reports if not report.lost_files for name in report.lost_at_origin}
-        for name in lost - self._broken:
-            await self._try(name, closely=True)
-        await asyncio.sleep(RETRY_S if unread or lost - self._broken else POLL_S)
+        await asyncio.sleep(RETRY_S if unread else POLL_S)
 
     async def _go_round(self) -> None:
         await asyncio.sleep(ROUND_PAUSE_S)

@@ -33,6 +33,7 @@ from weightline.protocol.messages import (
     ToAgent,
     Welcome,
 )
+from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import AdoptServers, ClaimPod, Command, Outcome, RegisterAgent
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Enrolment, Inventory, Machine
@@ -290,6 +291,12 @@ class AgentSessions:
                 Code.CATALOG_UNAVAILABLE, "this controller is not in touch with the catalog"
             )
         machine, enrolment = state.machines.get(session.name), state.enrolments.get(session.name)
+        just_forgotten = (
+            enrolment and enrolment.is_forgotten and enrolment.forgotten_in == self._catalog.generation
+        )
+        if enrolment and just_forgotten and self._catalog.recovering and credential not in enrolment.revoked:
+            # The recovery may be about to find that the machine had this key when it was forgotten.
+            raise WeightlineError.of(STILL_RECOVERING)
         known = machine and (machine.process_id, machine.spec) == (hello.process_id, hello.spec)
         current = hello.generation == self._catalog.generation or not hello.incarnation
         if not (known and current and enrolment and enrolment.credential == credential):

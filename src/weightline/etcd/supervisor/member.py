@@ -18,9 +18,9 @@ from weightline.etcd.census import check_keys_and_values
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
 from weightline.etcd.gossip import Invitation, Lead, ReplicaNews, ReplicaPhase
 from weightline.etcd.history_check import check_history
+from weightline.etcd.lasting import new_cluster_id
 from weightline.etcd.supervisor import applied, roster
 from weightline.etcd.supervisor.disk import QuorumNote, ReplicaDisk
-from weightline.etcd.supervisor.founding import new_cluster_id
 from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.etcd.supervisor.resumption import copies_agree, copies_differ, is_outvoted, latest_hashed
 from weightline.etcd.supervisor.roster import EtcdMember
@@ -154,7 +154,7 @@ class MemberSupervisor:
 
     async def _check(self, waiting: dict[str, ReplicaNews]) -> None:
         """A learner can check its values itself, but not the marks of deletions."""
-        whole = self._unchecked or any(news.got_damage or not news.checks_copy for news in waiting.values())
+        whole = self._unchecked or any(news.got_damage for news in waiting.values())
         if self._rejoin.own.phase == ReplicaPhase.VOTING:
             await self._check_history()
         if whole:

@@ -16,10 +16,11 @@ from weightline.etcd import codec, lasting
 from weightline.etcd.client import Etcd, UnavailableError, being_cancelled
 from weightline.etcd.gossip import ReplicaNews, ReplicaPhase
 from weightline.etcd.history_check import check_history
+from weightline.etcd.reconciling import Restoration
 from weightline.etcd.supervisor import applied, remembered, repair, revocation, wal
 from weightline.etcd.supervisor.disk import ReplicaDisk, has_taken_snapshot
 from weightline.etcd.supervisor.disk_watch import DiskWatch
-from weightline.etcd.supervisor.founding import Restoration, found
+from weightline.etcd.supervisor.founding import found
 from weightline.etcd.supervisor.member import MemberSupervisor, WrongMemberError
 from weightline.etcd.supervisor.process import EtcdProcess, listen_urls
 from weightline.etcd.supervisor.programs import Programs

@@ -50,8 +50,7 @@ def choose_founder(heard: Mapping[str, ReplicaNews]) -> tuple[str, str]:
     able = (
         name
         for name in ranked
-        if heard[name].checks_copy
-        and not heard[name].unusable
+        if not heard[name].unusable
         and _reach(positions[name])[:2] == _reach(best)[:2]
         and positions[name].index >= best.index - len(heard[freshest].last_entries)
     )

@@ -9,7 +9,7 @@ from weightline.etcd.supervisor.roster import voters_needed
 def lack_of_room(heard: Mapping[str, ReplicaNews], controllers: int, size: int | None = None) -> str | None:
     """Why too few of `heard` could take a copy of `size` bytes, which by default is the largest of theirs.
 
-    A replica that does not tell of its disk counts as having room. One that is alone copies nothing.
+    A replica that has yet to measure its disk counts as having room. One that is alone copies nothing.
     """
     rooms = {name: news.room for name, news in heard.items() if news.room}
     if size is None:

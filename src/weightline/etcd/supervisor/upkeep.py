@@ -11,7 +11,7 @@ from time import monotonic, time
 from aetcd import rpc
 from prometheus_client import Gauge
 
-from weightline.etcd.census import check_counts, take_census
+from weightline.etcd.census import check_counts, counted_at, take_census
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError
 from weightline.etcd.codec import DamagedError
 
@@ -58,7 +58,7 @@ async def keep_up(
     Until the copy `is_checked`, a census or a compaction would wipe out the signs of its damage.
     """
     revisions: deque[tuple[float, int]] = deque()
-    scrubbed_at = monotonic()
+    scrubbed_at, uncounted = monotonic(), False
     while True:
         await asyncio.sleep(limits.every_s)
         if monotonic() - scrubbed_at > limits.scrub_s:
@@ -79,8 +79,11 @@ async def keep_up(
             if not full and status.dbSizeInUse < limits.quota_bytes:
                 oldest = min([oldest, *being_read()])
             if oldest and status.leader == own_id and is_checked():
-                with suppress(UnavailableError, DamagedError):
-                    await take_census(etcd, status.header.revision)
+                was_uncounted, uncounted = uncounted, not await _try_census(etcd)
+                # At its quota etcd takes no census. So the last one is spared, unless that frees too little.
+                if uncounted and not (was_uncounted and status.dbSizeInUse > limits.quota_bytes * 5 / 4):
+                    with suppress(DamagedError):
+                        oldest = min(oldest, await counted_at(etcd) or oldest)
                 # Fails harmlessly if nothing was written since the last time.
                 with suppress(UnavailableError):
                     await etcd.call(etcd.kv.Compact, rpc.CompactionRequest(revision=oldest), SLOW_CALL_S)
@@ -95,6 +98,16 @@ async def keep_up(
                 await _defragment(etcd)
             elif full:
                 await _lift_alarms(etcd)
+            if uncounted and is_checked():
+                uncounted = not await _try_census(etcd)
+
+
+async def _try_census(etcd: Etcd) -> bool:
+    try:
+        await take_census(etcd, (await etcd.status()).header.revision)
+    except (UnavailableError, DamagedError):
+        return False
+    return True
 
 
 async def drop_history(etcd: Etcd, revision: int) -> None:
@@ -117,6 +130,7 @@ async def make_room(etcd: Etcd) -> None:
             await etcd.call(etcd.kv.Compact, request, _DEFRAGMENT_TIMEOUT_S)
         await _defragment(etcd)
         await _lift_alarms(etcd)
+        await _try_census(etcd)
 
 
 def is_full(status: rpc.StatusResponse) -> bool:

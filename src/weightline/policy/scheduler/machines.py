@@ -22,8 +22,13 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
             f"machine {name} was forgotten; delete its agent's credentials folder "
             "and enrol it again with a join token",
         )
-    if known.credential is None:
-        known = replace(without_lost_key(known), unheard=known.unheard or command.was_lost)
+    if command.was_lost and known.forgotten_in == cache.generation and known.credential != command.credential:
+        cache.write(_revoke(known, command.credential, cache.now))
+    elif command.is_released:
+        unheard = known.unheard or (known.credential is None and name not in cache.state.machines)
+        cache.write(replace(known, released_key=known.released_key or command.credential, unheard=unheard))
+    elif known.credential is None:
+        known = replace(known, unheard=known.unheard or command.was_lost)
         cache.write(replace(known, credential=command.credential, for_pods=command.for_pods))
     elif known.credential != command.credential:
         raise WeightlineError(
@@ -31,17 +36,7 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
             f"another machine is enrolled as {name}; `weightline forget {name}` frees the name",
         )
     elif command.revoking and command.revoking not in known.revoked:
-        revoked = _revoke(known, command.revoking, cache.now)
-        cache.write(replace(known, revoked=revoked.revoked, revoked_at=revoked.revoked_at))
-
-
-def without_lost_key(enrolment: Enrolment) -> Enrolment:
-    """The machine is no longer awaited under that key, which `forget` must still revoke."""
-    if enrolment.is_locked_out and not enrolment.released_key:
-        enrolment = replace(enrolment, released_key=enrolment.lost_key)
-    elif enrolment.is_locked_out and enrolment.lost_key not in enrolment.older_keys:
-        enrolment = replace(enrolment, older_keys=(*enrolment.older_keys, enrolment.lost_key))
-    return replace(enrolment, lost_key="")
+        cache.write(_revoke(known, command.revoking, cache.now))
 
 
 def is_only_enrolled(state: CatalogState, name: str) -> bool:
@@ -52,16 +47,15 @@ def is_only_enrolled(state: CatalogState, name: str) -> bool:
 def is_unheard(state: CatalogState, name: str) -> bool:
     """Whether only a backup says that this machine is dead, or that it has never registered."""
     machine, enrolment = state.machines.get(name), state.enrolments.get(name)
-    return bool(enrolment and (enrolment.unheard or enrolment.is_locked_out)) and (
-        machine is None or machine.dead
-    )
+    return bool(enrolment and enrolment.unheard) and (machine is None or machine.dead)
 
 
 def stop_awaiting(cache: SchedulerCache, name: str) -> None:
-    """Gives up whatever a machine has got since a backup."""
-    enrolment = cache.state.enrolments.get(name)
-    if enrolment and (enrolment.unheard or enrolment.is_locked_out):
-        cache.write(replace(without_lost_key(enrolment), unheard=False))
+    """Gives up whatever a machine has got since a backup, and its place if it has yet to enrol again."""
+    if known := cache.state.enrolments.get(name):
+        enrolment = _revoke(known, known.released_key, cache.now) if known.credential is None else known
+        if (enrolment := replace(enrolment, unheard=False)) != known:
+            cache.write(enrolment)
 
 
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
@@ -83,21 +77,23 @@ def forget(cache: SchedulerCache, command: ForgetMachines) -> None:
     for name in command.machines:
         remove(cache, name)
         if known := state.enrolments.get(name):
-            enrolment = replace(known, released_key="", older_keys=(), unheard=False)
-            for key in (known.credential, known.lost_key, known.released_key, *known.older_keys):
-                if key and key not in enrolment.revoked:
-                    enrolment = _revoke(enrolment, key, cache.now)
-            if (enrolment := replace(enrolment, credential=None)) != known:
+            enrolment = _revoke(_revoke(known, known.credential, cache.now), known.released_key, cache.now)
+            enrolment = replace(enrolment, credential=None, released_key="", unheard=False, duty=Duty.ACTIVE)
+            if not command.only_credential:
+                enrolment = replace(enrolment, forgotten_in=cache.generation)
+            if enrolment != known:
                 cache.write(enrolment)
 
 
-def _revoke(enrolment: Enrolment, credential: str, now: float) -> Enrolment:
+def _revoke(enrolment: Enrolment, credential: str | None, now: float) -> Enrolment:
+    if not credential or credential in enrolment.revoked:
+        return enrolment
     times = enrolment.revoked_at | {credential: now}
     kept = [
         each for each in (*enrolment.revoked, credential) if now - times.get(each, now) < REVOCATION_KEPT_S
     ]
     times = {each: times[each] for each in kept if each in times}
-    return replace(enrolment, credential=None, revoked=tuple(kept), revoked_at=times, duty=Duty.ACTIVE)
+    return replace(enrolment, revoked=tuple(kept), revoked_at=times)
 
 
 def check_idle(state: CatalogState, names: Iterable[str]) -> None:

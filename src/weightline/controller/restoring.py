@@ -1,0 +1,74 @@
+"""Gathers what a restore must know, and refuses one that would mix up two clusters."""
+
+import asyncio
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from time import monotonic
+
+from msgspec.structs import replace
+
+from weightline.catalog import succession
+from weightline.controller.core import Core
+from weightline.controller.recovery import savers_of
+from weightline.etcd.backup import check_backup, records_in
+from weightline.etcd.lasting import Lasting
+from weightline.etcd.reconciling import Keys
+from weightline.records.machines import Enrolment
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Version
+
+
+async def plan_restore(
+    core: Core, path: Path, drill: bool, take_over: bool
+) -> tuple[Collection[str], Lasting, Keys | None]:
+    """The backup's versions, the facts to hold on top of it, and the keys of its machines if they are lost.
+
+    A cluster's own backup can be restored while the origin is away. Another's cannot, since only the origin
+    knows what that cluster has retired and revoked since.
+    """
+    info = await asyncio.to_thread(check_backup, path)
+    manifests = {name: version.manifest for name, version in core.catalog.state.versions.items()}
+    facts, saved = core.recovery.facts, frozenset(manifests) or None
+    lists: dict[str, Lasting] = {}
+    try:
+        lists = await core.recovery.lists_at_origin(
+            None if drill or take_over else [facts.cluster, info.cluster]
+        )
+        facts = facts.merged(lists.get(facts.cluster, Lasting()))
+        if not manifests:
+            claimed = await core.origin.saved_beyond(())
+            manifests = {each.claim.manifest.version: each.claim.manifest for each in claimed}
+            # A claim that names no cluster would make every new one seem to be in use.
+            own = savers_of(facts) - ({""} if drill or take_over else set())
+            saved = frozenset(each.claim.manifest.version for each in claimed if each.clusters & own)
+    except WeightlineError:
+        if drill or take_over:
+            raise
+    versions, keys = await asyncio.to_thread(_read, path, manifests)
+    serials = {
+        *info.serials.values(),
+        *(each.number for each in lists.get(info.cluster, Lasting()).serials.values()),
+    }
+    backup = succession.Contents(info, versions, keys, frozenset(serials))
+    heard = frozenset(news.serial for news in core.replica.rejoin.audible(monotonic()).values())
+    is_new = core.replica.describe().may_bootstrap
+    restorer = succession.Restorer(facts, core.recovery.is_drill, heard, is_new, saved)
+    succession.check_purpose(backup, restorer, drill, take_over)
+    if drill or take_over:
+        return versions, *succession.inherit(backup, facts, lists, drill)
+    cluster = info.cluster or facts.cluster
+    facts = replace(facts, cluster=cluster).merged(lists.get(cluster, Lasting()))
+    return versions, facts.merged(Lasting(predecessors=info.predecessors)), None
+
+
+def _read(backup: Path, saved: Mapping[str, Manifest]) -> tuple[frozenset[str], frozenset[tuple[str, str]]]:
+    """The names of its versions, and its machines' keys. Refuses one that gives a name other bytes."""
+    names = set()
+    for version in records_in(backup, Version):
+        names.add(name := version.name)
+        if (own := saved.get(name)) and own.files and not version.has_bytes_of(own):
+            message = f"the backup has {name} with other bytes, so it is another cluster's"
+            raise WeightlineError(Code.VERSION_CONFLICT, message)
+    keys = ((each.name, each.credential) for each in records_in(backup, Enrolment) if each.credential)
+    return frozenset(names), frozenset(keys)

@@ -1,0 +1,123 @@
+"""What must change in a catalog that has lost writes, before it opens again. Pure."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from weightline.etcd.lasting import Lasting
+from weightline.policy.state import CatalogState
+from weightline.records.catalog import Change, Deletion
+from weightline.records.machines import Duty, Enrolment, Inventory, Machine
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import EndedStart, Start, State
+from weightline.records.versions import Version
+
+Keys = Collection[tuple[str, str]]
+"""Pairs of a machine's name and a credential."""
+
+
+@dataclass(frozen=True)
+class Restoration:
+    """A backup, and what is to hold on top of it."""
+
+    backup: Path
+    lasting: Lasting
+    serials: dict[str, str]
+    lost_keys: Keys | None = None
+    """Those of the machines that must enrol again. None if the backup is this cluster's own."""
+
+
+def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: float) -> Iterator[Change]:
+    """Drops what a lost write may have changed, and repeats the lasting facts. It names no record twice."""
+    enrolments, forgotten = _enrolments(state, facts, lost_keys)
+    yield from (each for each in enrolments if each != state.enrolments.get(each.name))
+    for start in state.starts.values():
+        if start.state == State.QUEUED:
+            # It may have been placed by a lost write. If its server runs, the scheduler adopts it.
+            yield Deletion(Start, start.name)
+        elif start.machine in forgotten:
+            reason = Reason(Code.MACHINE_DEAD, f"the catalog was restored, and {start.machine} is forgotten")
+            yield EndedStart(
+                start.name, replace(start, state=State.LOST, reason=reason, endpoint=None, ended_at=now)
+            )
+            yield Deletion(Start, start.name)
+    for name, machine in state.machines.items():
+        # Another cluster's generations say nothing of which of this cluster's agents is the later.
+        generation = machine.generation if lost_keys is None else 0
+        if name in forgotten:
+            yield Deletion(Machine, name)
+        elif (changed := replace(machine, duty=_undrained(machine.duty), generation=generation)) != machine:
+            yield changed
+    for name, inventory in state.inventories.items():
+        # Its machine may have got copies since, and any list that it sends is newer.
+        yield Deletion(Inventory, name) if name in forgotten else replace(inventory, sequence=0, partial=True)
+    yield from (deployment.as_restored(now) for deployment in state.deployments.values())
+    for version in state.versions.values():
+        if (updated := _version(version, facts)) != version:
+            yield updated
+
+
+def _version(version: Version, facts: Lasting) -> Version:
+    name = version.name
+    if name in facts.purged and not version.purged:
+        return replace(version, retired=True, warm=0, keep=0, purged=True, origin_broken=False, damage=())
+    if name in facts.retired and not version.retired:
+        version = replace(version, retired=True, warm=0, keep=0)
+    if name in facts.findings and not (version.purged or version.origin_broken):
+        damage = facts.findings[name].damage_of(version)
+        version = replace(version, origin_broken=bool(damage), damage=damage)
+    return version
+
+
+def _undrained(duty: Duty) -> Duty:
+    """A drain may have been ended since, and would stop the newer servers."""
+    return Duty.CORDONED if duty is Duty.DRAINING else duty
+
+
+def _enrolments(
+    state: CatalogState, facts: Lasting, lost_keys: Keys | None
+) -> tuple[list[Enrolment], set[str]]:
+    """Every enrolment as it should be, and the machines whose key in the backup has been revoked."""
+    revoked, enrolled, released, lost = map(
+        _by_name, (facts.revoked, facts.keys, facts.released, lost_keys or ())
+    )
+    enrolments, forgotten = [], set()
+    for name in sorted({*state.enrolments, *revoked, *enrolled, *released, *lost}):
+        each = state.enrolments.get(name) or Enrolment(name, None)
+        alive = name in state.machines and not state.machines[name].dead
+        # Release 0.6.0 kept the lost key of a machine that was declared dead before it had enrolled again.
+        given_up = (
+            [each.released_key]
+            if each.released_key and not (each.credential or each.unheard or alive)
+            else []
+        )
+        each = replace(each, revoked=tuple(dict.fromkeys((*each.revoked, *revoked[name], *given_up))))
+        if (each.credential or each.released_key) in each.revoked:
+            forgotten.add(name)
+            each, alive = replace(each, credential=None, released_key=""), False
+        void = [*released[name], each.released_key]
+        if lost_keys is not None:
+            void += [each.credential or "", *lost[name]]
+            each = replace(each, credential=None)
+        each = replace(each, released_key=_first_unrevoked(void, each))
+        is_later = each.credential is None and (key := _first_unrevoked(enrolled[name], each))
+        if is_later:
+            each = replace(each, credential=key, for_pods=facts.enrolled[key].for_pods)
+        # It may have been at work since, although there is no live record of it.
+        unheard = bool(is_later) or not (alive or replace(each, unheard=False).is_forgotten)
+        enrolments.append(replace(each, unheard=unheard, duty=_undrained(each.duty)))
+    return enrolments, forgotten
+
+
+def _first_unrevoked(keys: Iterable[str], enrolment: Enrolment) -> str:
+    return next((key for key in keys if key and key not in enrolment.revoked), "")
+
+
+def _by_name(keys: Keys) -> Mapping[str, list[str]]:
+    found = defaultdict(list)
+    for name, key in sorted(keys):
+        found[name].append(key)
+    return found
