@@ -61,6 +61,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | Entry | Subject | Superseded |
 |---|---|---|
 | [pods-pins](pods-pins.md) | When a Pod's pin may end | |
+| [container-starts](container-starts.md) | Holding a container back until its copy has been checked: NRI against a link through FUSE | |
 | [steering-pods](steering-pods.md) | Scheduling gates and nominations | |
 | [kubernetes-credentials](kubernetes-credentials.md) | The gate's own token, and how nodes enrol without one | |
 | [controllers-in-pods](controllers-in-pods.md) | Running the controllers as a StatefulSet | |

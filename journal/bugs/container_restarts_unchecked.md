@@ -1,5 +1,7 @@
 # A Pod's container started on a copy that had not been checked since its mount
 
+The barrier that this entry describes has been [replaced](../container-starts.md), which also ended what it lists as open.
+
 **Found by.** A model that read the manual, which admitted it.
 
 **How it showed.** A copy was damaged under a running Pod, whose container was then killed. The new container read the wrong bytes.

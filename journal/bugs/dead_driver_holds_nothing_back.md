@@ -1,5 +1,7 @@
 # A container restarted unchecked while the CSI driver was down
 
+The barrier that this entry describes has been [replaced](../container-starts.md), which also ended what it lists as open.
+
 **Found by.** The model that wrote the check before each container's start, which listed it as a known issue.
 
 **How it showed.** With the driver killed, a copy was damaged and its container crashed. The new container read the wrong bytes.

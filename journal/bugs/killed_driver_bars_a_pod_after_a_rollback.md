@@ -1,5 +1,7 @@
 # A Pod that a killed driver was holding stays barred after a rollback to 0.5.0
 
+The barrier that this entry describes has been [replaced](../container-starts.md), which also ended what it lists as open.
+
 **Found by.** The model that fixed `rollback_leaves_a_pod_barred_for_good`.
 
 **How it shows.** A container waits for its check, the driver is killed, and the release is rolled back before another has started. The container fails with

@@ -1,5 +1,7 @@
 # A container with its own /etc/hosts was never checked again
 
+The barrier that this entry describes has been [replaced](../container-starts.md), which also ended what it lists as open.
+
 **Found by.** A model that tested the check before each container's start.
 
 **How it showed.** Such a container restarted on a damaged copy, read wrong bytes and was not evicted.

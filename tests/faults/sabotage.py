@@ -202,6 +202,20 @@ SAFEGUARDS = {
         {"silent_pod"},
         suite="tests.faults.pods",
     ),
+    "container-check": Sabotage(
+        "kubernetes/csi/driver.py",
+        {"await self._checks.admit(call.owner)": "pass"},
+        ["rot"],
+        {"wrong_bytes", "pinned_copy_changed"},
+        suite="tests.faults.pods",
+    ),
+    "container-link": Sabotage(
+        "kubernetes/csi/driver.py",
+        {"self._turnstile and self._turnstile / name_of(call.target)": "None"},
+        ["rot_unwatched"],
+        {"unchecked_container"},
+        suite="tests.faults.pods",
+    ),
     "pod-release": Sabotage(
         "policy/agent/pods.py",
         {"pod.granted.phase = Phase.STOPPING": "pass"},

@@ -23,6 +23,8 @@ from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Phase
 from weightline.records.starts import Owner, Start, StartSpec, State
 
+ON_M0 = dict.fromkeys("ab", "m0")
+
 
 class Site:
     """One budget over a StatefulSet, whose Pods `a` and `b` serve on a damaged copy."""
@@ -54,7 +56,7 @@ class Site:
     async def deletes(self, at: float = 0, **awaiting_repair: str) -> bool:
         damaged, unsound = tuple(Owner("ns", name, name) for name in "ab"), dict.fromkeys("ab", ("m:1",))
         view = KubernetesView({}, {}, (), (), damaged, {}, unsound=unsound, awaiting_repair=awaiting_repair)
-        view = msgspec.structs.replace(view, wrong_bytes=self.wrong_bytes)
+        view = msgspec.structs.replace(view, wrong_bytes=self.wrong_bytes, damaged_on=ON_M0)
         for now in (at, at + evictions.CIRCLE_S):
             self.clock.monotonic.return_value = now
             await self.evictions.evict(view)
@@ -125,6 +127,7 @@ async def test_a_circle_must_be_seen_to_last(monkeypatch):
     site.add("c", "Pending")
     damaged, unsound = tuple(Owner("ns", name, name) for name in "ab"), dict.fromkeys("ab", ("m:1",))
     view = KubernetesView({}, {}, (), (), damaged, {}, unsound=unsound, awaiting_repair={"c": "m0"})
+    view = msgspec.structs.replace(view, damaged_on=ON_M0)
     calls = Mock()
     calls.read.side_effect = view, WeightlineError(Code.CATALOG_UNAVAILABLE, "away"), view
     upkeep = Upkeep(AsyncMock(), calls, Cluster(), Mock(), site.evictions, Settings, Mock())

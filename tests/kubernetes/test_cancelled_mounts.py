@@ -11,16 +11,17 @@ import pytest
 from tests.support.kubernetes import pod
 from weightline.kubernetes.csi import binding, protocol
 from weightline.kubernetes.csi.driver import Driver
+from weightline.kubernetes.csi.notes import Notes
 from weightline.protocol import volumes
 
 CONTEXT = {protocol.POD_NAMESPACE: "default", protocol.POD_NAME: "p", protocol.POD_UID: "u", "version": "m:1"}
 
 
-async def test_a_mount_that_stays_is_guarded_whenever_its_call_is_cancelled(
+async def test_a_mount_that_stays_is_noted_whenever_its_call_is_cancelled(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     bound: set[Path] = set()
-    monkeypatch.setattr(binding, "bind", lambda _folder, _agent, target: bound.add(target))
+    monkeypatch.setattr(binding, "bind", lambda _folder, _agent, target, _link: bound.add(target))
     monkeypatch.setattr(binding, "unbind", bound.discard)
     monkeypatch.setattr(binding, "is_bound", bound.__contains__)
     wanted, api, socket = pod("p", "m:1"), AsyncMock(), str(tmp_path / "a")
@@ -38,7 +39,6 @@ async def test_a_mount_that_stays_is_guarded_whenever_its_call_is_cancelled(
     async with await asyncio.start_unix_server(agent, socket), asyncio.TaskGroup() as tasks:
         for steps in count():
             driver, target = Driver(socket, api, Mock(), tasks, tmp_path / str(steps)), tmp_path / f"m{steps}"
-            driver.guards = Mock()
             confirmed.clear()
             publishing = tasks.create_task(driver.publish(str(target), CONTEXT))
             await confirmed.wait()
@@ -47,5 +47,5 @@ async def test_a_mount_that_stays_is_guarded_whenever_its_call_is_cancelled(
             if not publishing.cancel():
                 break
             await asyncio.wait([publishing])
-            assert driver.guards.add.called == (target in bound)
+            assert (str(target) in Notes(tmp_path / str(steps)).mounted) == (target in bound)
     assert len(bound) > 1

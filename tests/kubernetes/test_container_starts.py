@@ -2,21 +2,27 @@
 
 import json
 import os
-import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from pathlib import Path
 
 import psutil
 import pytest
-from lightkube.resources.core_v1 import Pod
 
-from tests.kubernetes.test_node_changes import deploy, rot
-from tests.kubernetes.test_real_kubelet import await_shown, kill, run_pod, under
 from tests.support.clusters import eventually, sha256_of_files
-from tests.support.installed_chart import STORE, Installation, container_pod, installed_chart, report
-from tests.support.kubelet import IMAGE, NODE
+from tests.support.installed_chart import Installation, container_pod, installed_chart, report
+from tests.support.kubelet import CTR, IMAGE, NODE
+from tests.support.pod_steps import (
+    await_eviction,
+    await_shown,
+    crash,
+    deploy,
+    kill,
+    rot,
+    run_pod,
+    under,
+    watch_for_wrong_bytes,
+)
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 
@@ -35,25 +41,6 @@ def site(installation: Installation) -> Iterator[Installation]:
     eventually(lambda: not any(copy.pins for copy in installation.client.copies()))
 
 
-def await_eviction(site: Installation, name: str) -> None:
-    eventually(lambda: name not in {pod.metadata.name for pod in site.api.list(Pod)})
-
-
-def crash(site: Installation, name: str) -> None:
-    for shell in site.node.processes(name):
-        shell.kill()
-
-
-def watch_for_wrong_bytes(site: Installation, name: str, hashes: dict[str, str]) -> bool:
-    """Call it again and again, since the logs go with the Pod."""
-    try:
-        read = set(re.findall(r"(\w{64})  \./", site.node.container_logs(name)))
-    except FileNotFoundError:
-        return True
-    assert read <= set(hashes.values())
-    return True
-
-
 @pytest.mark.parametrize("part", [False, True])
 def test_no_container_starts_on_bytes_that_were_damaged_during_the_image_pull(
     site: Installation, part: bool
@@ -65,7 +52,7 @@ def test_no_container_starts_on_bytes_that_were_damaged_during_the_image_pull(
     site.create(name, version, containers=[container], restartPolicy="Never")
     await_shown(site, name, "ErrImageNeverPull")
     rot(site, name)
-    site.node.box.run("/mnt/debian/usr/bin/ctr", "--namespace=k8s.io", "images", "tag", IMAGE, image)
+    site.node.box.run(CTR, "--namespace=k8s.io", "images", "tag", IMAGE, image)
 
     eventually(lambda: watch_for_wrong_bytes(site, name, hashes) and not site.pins(version))
     await_eviction(site, name)
@@ -141,11 +128,6 @@ def test_no_container_restarts_on_damaged_bytes_while_another_keeps_etc_hosts_op
     writer = server | {"name": "writer", "command": command, "securityContext": {"runAsUser": 0}}
     hashes = run_pod(site, "beside", containers=[server, writer])
     eventually(lambda: "opened" in site.node.container_logs("beside_"))
-    hosts = site.node.box.path(f"/var/lib/kubelet/pods/{site.api.get(Pod, 'beside').metadata.uid}/etc-hosts")
-    eventually(
-        lambda: re.search(rf"LEASE +ACTIVE .*:{hosts.stat().st_ino} ", Path("/proc/locks").read_text())
-    )
-    assert "beside" in hosts.read_text()
     rot(site, "beside")
     crash(site, "beside")
     eventually(lambda: watch_for_wrong_bytes(site, "beside", hashes) and not site.pins("ok/beside:1"))
@@ -155,28 +137,15 @@ OWN_HOSTS = {"name": "hosts", "mountPath": "/etc/hosts"}
 HOSTS_VOLUME = {"name": "hosts", "hostPath": {"path": "/etc/hosts"}}
 
 
-def test_a_container_with_its_own_etc_hosts_is_checked_after_its_start(site: Installation) -> None:
+def test_no_container_with_its_own_etc_hosts_restarts_on_damaged_bytes(site: Installation) -> None:
     spec = container_pod("hosted", "ok/hosted:1")
-    aid = {"name": "aid", "image": IMAGE, "command": ["sh", "-c", "sleep 1d; true", "aid"]}
-    containers = [*spec["containers"], aid | {"volumeMounts": [OWN_HOSTS]}]
-    run_pod(site, "hosted", containers=containers, volumes=[*spec["volumes"], HOSTS_VOLUME])
-    passed = f"/var/lib/kubelet/pods/{site.api.get(Pod, 'hosted').metadata.uid}/plugins/weightline/passed"
-    eventually(lambda: "aid" in site.node.box.path(passed).read_text() and site.node.processes("aid"), 20)
-    rot(site, "hosted")
-    crash(site, "aid")
-    await_eviction(site, "hosted")
-
-
-def test_no_container_with_its_own_etc_hosts_gets_a_copy(site: Installation) -> None:
-    site.publish("ok/unheld:1")
-    spec = container_pod("unheld", "ok/unheld:1")
     spec["containers"][0]["volumeMounts"].append(OWN_HOSTS)
-    site.create("unheld", containers=spec["containers"], volumes=[*spec["volumes"], HOSTS_VOLUME])
-    await_shown(site, "unheld", "use `hostAliases`")
-    assert not site.node.processes("unheld") and not site.pins("ok/unheld:1")
+    hashes = run_pod(site, "hosted", containers=spec["containers"], volumes=[*spec["volumes"], HOSTS_VOLUME])
+    rot(site, "hosted")
+    crash(site, "hosted")
+    eventually(lambda: watch_for_wrong_bytes(site, "hosted", hashes) and not site.pins("ok/hosted:1"))
 
 
-@pytest.mark.xfail(strict=True, reason="own_hosts_file_gets_no_check: it comes after the Pod's mount")
 def test_no_ephemeral_container_with_its_own_etc_hosts_starts_unchecked(site: Installation) -> None:
     spec = container_pod("debugged", "ok/debugged:1")
     run_pod(site, "debugged", volumes=[*spec["volumes"], HOSTS_VOLUME])
@@ -191,6 +160,7 @@ def test_no_ephemeral_container_with_its_own_etc_hosts_starts_unchecked(site: In
         assert site.node.processes("latecomer") == []
     finally:
         agent.resume()
+    eventually(lambda: site.node.processes("latecomer"))
 
 
 @contextmanager
@@ -207,43 +177,72 @@ def without_driver(site: Installation) -> Iterator[None]:
         select(None)
 
 
-def test_a_start_that_a_dead_driver_missed_is_checked_when_it_is_back(site: Installation) -> None:
-    run_pod(site, "missed")
-    with without_driver(site):
-        rot(site, "missed")
-        kill(site, "missed")
-    await_eviction(site, "missed")
+def test_no_container_starts_while_the_driver_is_down_and_the_sound_ones_start_afterwards(
+    site: Installation,
+) -> None:
+    """One Pod may never restart, so a container that ran and found nothing would be its end."""
+    damaged = run_pod(site, "unguarded")
+    run_pod(site, "whole")
+    site.publish("ok/partial:1")
+    (container,) = container_pod("partial", "ok/partial:1")["containers"]
+    container["volumeMounts"][0]["subPath"] = "shards"
+    site.create("partial", "ok/partial:1", containers=[container])
+    part = site.checked("partial")
+    (container,) = container_pod("once", "ok/whole:1")["containers"]
+    container |= {"image": "localhost/once:1", "imagePullPolicy": "Never"}
+    site.create("once", "ok/whole:1", containers=[container], restartPolicy="Never")
+    await_shown(site, "once", "ErrImageNeverPull")
+    names = "unguarded", "whole", "partial", "once"
 
-
-@pytest.mark.xfail(strict=True, reason="dead_driver_holds_nothing_back: no process is left to hold it")
-def test_no_container_restarts_on_damaged_bytes_while_the_driver_is_down(site: Installation) -> None:
-    hashes = run_pod(site, "unguarded")
     with without_driver(site):
         rot(site, "unguarded")
-        crash(site, "unguarded")
-        eventually(
-            lambda: (
-                site.node.container_logs("unguarded_").count("checked") == 2
-                or "CreateContainer" in site.describe("unguarded")
-            )
-        )
-        watch_for_wrong_bytes(site, "unguarded", hashes)
+        for name in names:
+            crash(site, name)
+        site.node.box.run(CTR, "--namespace=k8s.io", "images", "tag", IMAGE, container["image"])
+        for name in names:
+            await_shown(site, name, "Started(?s:.*)Started|transport endpoint is not connected")
+        assert [name for name in names if site.node.processes(name)] == []
+        site.node.kill()
+        site.node.start()
+
+    eventually(lambda: watch_for_wrong_bytes(site, "unguarded", damaged) and not site.pins("ok/unguarded:1"))
+    eventually(lambda: all(map(site.node.processes, names[1:])))
+    assert site.checked("once") == site.checked("whole") and site.checked("partial") == part
 
 
-def test_a_pod_whose_driver_kept_no_notes_is_guarded_and_adopted_too(site: Installation) -> None:
-    """As after an upgrade from 0.5.0."""
-    hashes, pins = run_pod(site, "older"), site.pins("ok/older:1")
-    own = f"/var/lib/kubelet/pods/{site.api.get(Pod, 'older').metadata.uid}/plugins/weightline"
-    site.node.box.run("rm", "-r", own)
-    kill(site, "csi")
-    eventually(lambda: list(site.node.box.path(own).glob("*.json")), 30)
+def test_a_runtime_that_dies_while_it_is_held_asks_again(site: Installation) -> None:
+    hashes = run_pod(site, "dropped")
+    run_pod(site, "retried")
+    (agent,) = site.node.processes("node-agent")
+    agent.suspend()
+    try:
+        for name in ("dropped", "retried"):
+            crash(site, name)
+        for name in ("dropped", "retried"):
+            await_shown(site, name, "agent of this node is away")
+        site.node.kill("containerd")
+        rot(site, "dropped")
+        site.node.start_runtime()
+    finally:
+        agent.resume()
+    eventually(lambda: watch_for_wrong_bytes(site, "dropped", hashes) and not site.pins("ok/dropped:1"))
+    eventually(lambda: site.node.processes("retried"))
 
-    site.node.box.run("rm", "-r", f"{STORE}/pins")
-    kill(site, "node-agent")
-    eventually(lambda: site.pins("ok/older:1") not in (pins, []), 30)
-    rot(site, "older")
-    crash(site, "older")
-    eventually(lambda: watch_for_wrong_bytes(site, "older", hashes) and not site.pins("ok/older:1"))
+
+def test_a_running_pod_costs_no_check_and_only_containers_with_a_copy_wait(site: Installation) -> None:
+    aid = {"name": "aid", "image": IMAGE, "command": ["sh", "-c", "sleep 1d; true", "aid"]}
+    run_pod(site, "aided", containers=[*container_pod("aided", "ok/aided:1")["containers"], aid])
+    eventually(lambda: site.node.processes("aid"))
+    (agent,) = site.node.processes("node-agent")
+    agent.suspend()
+    try:
+        site.node.kill()
+        site.node.start()
+        for _ in range(2):
+            kill(site, "aid")
+        assert "is away" not in site.describe("aided")
+    finally:
+        agent.resume()
 
 
 @pytest.mark.parametrize("unavailable", [0, 1])

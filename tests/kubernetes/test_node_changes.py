@@ -1,6 +1,5 @@
 """Pods on a real kubelet while their node's disk, keys, chart values or kubelet change."""
 
-import json
 import os
 import re
 from collections.abc import Iterator
@@ -9,7 +8,6 @@ from pathlib import Path
 import pytest
 from lightkube.resources.core_v1 import Pod
 
-from tests.kubernetes.test_real_kubelet import ask_to_enrol, await_shown, kill, run_pod, seen_by, under
 from tests.support.clusters import eventually, sha256_of_files
 from tests.support.installed_chart import (
     CHART,
@@ -21,10 +19,9 @@ from tests.support.installed_chart import (
     report,
 )
 from tests.support.kubelet import NODE
+from tests.support.pod_steps import MB, ask_to_enrol, await_shown, deploy, kill, rot, run_pod, seen_by, under
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
-
-MB = 1_000_000
 
 
 @pytest.fixture(scope="module")
@@ -39,29 +36,6 @@ def site(installation: Installation) -> Iterator[Installation]:
     print(report(installation))
     installation.plane.kubectl("delete", "poddisruptionbudgets,deployments,pods", "--all")
     eventually(lambda: not any(copy.pins for copy in installation.client.copies()))
-
-
-def rot(site: Installation, name: str) -> None:
-    with site.node.box.path(f"{STORE}/copies/ok+{name}@1/shards/0.bin").open("r+b") as file:
-        file.write(b"rot")
-
-
-def deploy(site: Installation, name: str, gated: bool, unavailable: int, *more: str) -> dict[str, str]:
-    """Three replicas, and a disruption budget."""
-    hashes, labels, kubectl = site.publish(f"ok/{name}:1"), {"app": name}, site.plane.kubectl
-    template = {
-        "metadata": {"labels": labels},
-        "spec": container_pod(name, f"ok/{name}:1", *more, gated=gated),
-    }
-    spec = {"replicas": 3, "selector": {"matchLabels": labels}, "template": template}
-    deployment = {"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": name}, "spec": spec}
-    kubectl("apply", "--filename=-", stdin=json.dumps(deployment))
-    kubectl("rollout", "status", f"deployment/{name}")
-    kubectl(
-        "create", "poddisruptionbudget", name, f"--selector=app={name}", f"--max-unavailable={unavailable}"
-    )
-    eventually(lambda: kubectl("get", "pdb", name, "--output=jsonpath={.status.currentHealthy}") == "3")
-    return hashes
 
 
 @pytest.mark.parametrize("gated", [False, True])

@@ -6,7 +6,6 @@ import re
 import shutil
 import subprocess
 import time
-from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -14,25 +13,20 @@ from pathlib import Path
 import grpc
 import pytest
 import yaml
-from lightkube import Client as Kube
-from lightkube import KubeConfig
-from lightkube.resources.certificates_v1 import CertificateSigningRequest
 from lightkube.resources.core_v1 import Event, Pod
 
 from tests.support.clusters import eventually, sha256_of_files
 from tests.support.installed_chart import CHECK, DISK, STORE, Installation, installed_chart, report
 from tests.support.kubelet import IMAGE, NODE
+from tests.support.pod_steps import MB, ask_to_enrol, await_shown, kill, run_pod, seen_by, under
 from weightline.client import State
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.csi import protocol
 from weightline.kubernetes.csi.process import socket_path
-from weightline.kubernetes.node import SIGNER
-from weightline.net.pki.authority import create_key, signing_request
 from weightline.records.reasons import WeightlineError
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 
-MB = 1_000_000
 STORE_BYTES = 200 * MB
 GUIDE = Path(__file__).parents[2] / "docs/guides/kubernetes.md"
 
@@ -55,28 +49,6 @@ def site(installation: Installation) -> Iterator[Installation]:
     assert "kubernetes.io~csi" not in site.node.box.run("cat", "/proc/self/mountinfo")
 
 
-def under(folder: str, hashes: dict[str, str]) -> dict[str, str]:
-    return {f"{folder}/{path}": digest for path, digest in hashes.items()}
-
-
-def seen_by(site: Installation, pod: str) -> dict[str, str]:
-    """What the running container would read now."""
-    (shell,) = site.node.processes(pod)
-    return sha256_of_files(f"/proc/{shell.pid}/root/models/v0")
-
-
-def run_pod(site: Installation, name: str, size: int = MB, **options: object) -> dict[str, str]:
-    hashes = site.publish(f"ok/{name}:1", size)
-    site.create(name, f"ok/{name}:1", **options)
-    assert site.checked(name) == under("v0", hashes)
-    eventually(lambda: list(site.client.starts(version=f"ok/{name}:1", state="running")))
-    return hashes
-
-
-def await_shown(site: Installation, pod: str, text: str, namespace: str = "default") -> None:
-    eventually(lambda: re.search(text, site.describe(pod, namespace)))
-
-
 def try_to_evict_everything(site: Installation, pod: str) -> None:
     """Asks for a version that fits only in an empty store, and expects to be told that there is no room."""
     site.publish("ok/filler:1", 97 * MB)
@@ -86,12 +58,6 @@ def try_to_evict_everything(site: Installation, pod: str) -> None:
     site.delete(pod)
     # The kubelet would let its call run on for two minutes, and the filler would be fetched once it fits.
     eventually(lambda: not site.node.box.path(f"/var/lib/kubelet/pods/{uid}").exists(), 60)
-
-
-def kill(site: Installation, command: str) -> None:
-    (process,) = site.node.processes(command)
-    process.kill()
-    eventually(lambda: [other for other in site.node.processes(command) if other != process])
 
 
 def test_a_cold_pod_shows_progress_and_then_reads_verified_read_only_copies(site: Installation) -> None:
@@ -383,17 +349,6 @@ def test_a_node_that_has_lost_its_key_enrols_again_and_its_pods_keep_a_pin(site:
     kill(site, "node-agent")
     eventually(lambda: site.pins("ok/bystander:1") not in (pins, []))
     assert seen_by(site, "bystander") == hashes
-
-
-def ask_to_enrol(site: Installation, tmp_path: Path, name: str, *token_options: str) -> str:
-    token = site.plane.kubectl("create", "token", "weightline-node", "-n", "weightline", *token_options)
-    kubeconfig = site.plane.write_kubeconfig(tmp_path / "kubeconfig", token.strip())
-    pem = signing_request(name, create_key(tmp_path / "key.pem")).encode()
-    spec = {"request": b64encode(pem).decode(), "signerName": SIGNER, "usages": ["client auth"]}
-    request = CertificateSigningRequest.from_dict({"metadata": {"generateName": "test-"}, "spec": spec})
-    made = Kube(KubeConfig.from_file(kubeconfig), trust_env=False).create(request).metadata.name
-    (answer,) = eventually(lambda: site.api.get(CertificateSigningRequest, made).status.conditions)
-    return f"{answer.type}: {answer.message}"
 
 
 def test_a_node_can_enrol_only_under_its_own_name(site: Installation, tmp_path: Path) -> None:

@@ -62,7 +62,7 @@ class Installation:
         assert result.returncode == 0, result.stderr
         return result.stdout
 
-    def install(self, **values: object) -> None:
+    def install(self, chart: Path = CHART, **values: object) -> None:
         """Returns once the node can mount."""
         setup, kubectl = self.cluster.setup, self.plane.kubectl
         for what, file in (
@@ -71,7 +71,7 @@ class Installation:
         ):
             kubectl("create", *what.split(), "--namespace=weightline", f"--from-file={setup / file}")
         (setup / "values.json").write_text(json.dumps({"image": CHART_IMAGE} | values))
-        self.helm("install", "weightline", CHART, f"--values={setup / 'values.json'}")
+        self.helm("install", "weightline", chart, f"--values={setup / 'values.json'}")
         eventually(
             lambda: NOT_READY_TAINT not in kubectl("get", "node", NODE, "--output=jsonpath={.spec.taints}")
         )
@@ -138,7 +138,10 @@ def installed_chart(
 
 @contextmanager
 def empty_cluster(
-    controllers: int, store_bytes: int | None = None, managers: Sequence[str] = ()
+    controllers: int,
+    store_bytes: int | None = None,
+    managers: Sequence[str] = (),
+    release: Path | None = None,
 ) -> Iterator[Installation]:
     """Kubernetes, the origin and Weightline's keys. The caller is on the sandbox's network meanwhile."""
     tools = node_tools()
@@ -153,7 +156,7 @@ def empty_cluster(
         source = ("-t", "tmpfs", "-o", f"size={store_bytes}", "disk") if store_bytes else ("--bind", disk)
         box.run("mount", "--mkdir", *source, DISK)
         stack.enter_context(box.network())
-        cluster = _Cluster(folder, controllers)
+        cluster = _Cluster(folder, controllers, release)
         stack.callback(cluster.close)
         cluster.start("origin", "origin")
         managers = ("daemonset", "root-ca-certificate-publisher-controller", "disruption", *managers)

@@ -28,9 +28,12 @@ from weightline.etcd.supervisor.binary import find_etcd, install_once
 NODE = "gpu-1"
 NODE_ADDRESS = "192.0.2.100"
 IMAGE = "localhost/weightline:test"
+CTR = "/mnt/debian/usr/bin/ctr"
 BUILT_ARCHIVE = os.environ.get("WEIGHTLINE_TEST_IMAGE")
 """What build_image.sh made. If it is given, the chart runs that image, and nothing is borrowed."""
 CHART_IMAGE = "localhost/weightline:built" if BUILT_ARCHIVE else IMAGE
+OTHER_CONTAINERD = os.environ.get("WEIGHTLINE_TEST_CONTAINERD")
+"""A folder with another release of containerd and its shim, to be used instead of Debian's."""
 
 _PACKAGES = "containerd runc containernetworking-plugins busybox-static"
 _SOURCE = Path(weightline.__file__).parents[1]
@@ -41,10 +44,12 @@ _BORROWED = {
     "usr": Path("/usr"),
     "ssl": Path("/etc/ssl"),
 }
-_PATH = "/mnt/kubelet/bin:/mnt/debian/usr/bin:/mnt/debian/usr/sbin"
+_PATH = "/mnt/kubelet/bin:/mnt/containerd:/mnt/debian/usr/bin:/mnt/debian/usr/sbin"
 _CONTAINERD = f"""version = 2
 [plugins."io.containerd.internal.v1.opt"]
 path = "/var/lib/containerd-opt"
+[plugins."io.containerd.nri.v1.nri"]
+disable = false
 [plugins."io.containerd.grpc.v1.cri"]
 sandbox_image = "{IMAGE}"
 disable_cgroup = true
@@ -96,7 +101,8 @@ def node_tools() -> dict[str, Path]:
     download = f"apt-get download {_PACKAGES} || (apt-get update && apt-get download {_PACKAGES})"
     debian = installed("containerd", f'{download}; for d in *.deb; do dpkg -x "$d" .; rm "$d"; done')
     kubelet = install_once(f"kubernetes-node {RELEASE}.*", "kubelet").parents[1]
-    return {"debian": debian, "kubelet": kubelet, **_borrowed()}
+    other = {"containerd": Path(OTHER_CONTAINERD)} if OTHER_CONTAINERD else {}
+    return {"debian": debian, "kubelet": kubelet, **other, **_borrowed()}
 
 
 def _borrowed() -> dict[str, Path]:
@@ -117,9 +123,19 @@ class Kubelet:
         assert self._programs["kubelet"].poll() is None, (self._folder / "kubelet.log").read_text()[-2000:]
         return True
 
-    def kill(self) -> None:
+    def start_runtime(self) -> None:
+        self.box.run("rm", "-f", socket := "/run/containerd/containerd.sock")
+        self.spawn("containerd", "--config=/run/node/containerd.toml")
+        eventually(self.box.path(socket).exists)
+
+    def add_image(self, archive: bytes) -> None:
+        self.box.run(
+            CTR, "--namespace=k8s.io", "images", "import", "--snapshotter=native", "-", stdin=archive
+        )
+
+    def kill(self, program: str = "kubelet") -> None:
         """Its containers keep running."""
-        outer = self._programs["kubelet"]
+        outer = self._programs[program]
         for child in psutil.Process(outer.pid).children():
             child.kill()
         outer.wait()
@@ -143,8 +159,8 @@ class Kubelet:
 
 @contextmanager
 def kubelet(box: Sandbox, plane: ControlPlane, *flags: str) -> Iterator[Kubelet]:
-    node, ctr = Kubelet(box, plane.folder), "/mnt/debian/usr/bin/ctr"
-    spec = json.loads(box.run(ctr, "oci", "spec"))
+    node = Kubelet(box, plane.folder)
+    spec = json.loads(box.run(CTR, "oci", "spec"))
     del spec["process"]["rlimits"]
     for name, folder in () if BUILT_ARCHIVE else _borrowed().items():
         bind = {"type": "bind", "source": f"/mnt/{name}", "options": ["rbind", "ro"]}
@@ -159,22 +175,26 @@ def kubelet(box: Sandbox, plane: ControlPlane, *flags: str) -> Iterator[Kubelet]
     }
     for name, text in files.items():
         box.write(f"/run/node/{name}", text)
-    node.spawn("containerd", "--config=/run/node/containerd.toml")
-    eventually(box.path("/run/containerd/containerd.sock").exists)
+    node.start_runtime()
     built = [Path(BUILT_ARCHIVE).read_bytes()] if BUILT_ARCHIVE else []
-    for image in _image(box.path("/mnt/debian/bin/busybox").read_bytes()), *built:
-        box.run(ctr, "--namespace=k8s.io", "images", "import", "--snapshotter=native", "-", stdin=image)
+    for image in image_of(box, IMAGE), *built:
+        node.add_image(image)
     node.start(*flags)
     eventually(lambda: node.is_running() and plane.answers("get", "node", NODE))
     yield node
 
 
-def _image(busybox: bytes) -> bytes:
-    command = f'#!/bin/sh\nPYTHONPATH={_SOURCE} exec {sys.executable} -m weightline "$@"\n'.encode()
+def image_of(box: Sandbox, name: str, release: Path | None = None) -> bytes:
+    """Its `weightline` is this checkout's, or else that of the release in this folder."""
+    busybox, source = box.path("/mnt/debian/bin/busybox").read_bytes(), "/release" if release else _SOURCE
+    command = f'#!/bin/sh\nPYTHONPATH={source} exec {sys.executable} -m weightline "$@"\n'.encode()
+    paths = (path for path in release.rglob("*") if path.is_file()) if release else ()
+    files = {f"release/{path.relative_to(release)}": path.read_bytes() for path in paths}
     links = {f"bin/{tool}": "busybox" for tool in ("sh", "sleep", "test", "touch", "find", "sha256sum")}
     links["bin/etcd"] = str(find_etcd(None).resolve())
     layer = _tar(
         {"bin/busybox": busybox, "bin/weightline": command, **links, "lib": "usr/lib", "lib64": "usr/lib64"}
+        | files
     )
     config = {
         "architecture": {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()],
@@ -182,7 +202,7 @@ def _image(busybox: bytes) -> bytes:
         "config": {"Env": ["PATH=/bin"], "Cmd": ["sleep", "1d"]},
         "rootfs": {"type": "layers", "diff_ids": [f"sha256:{hashlib.sha256(layer).hexdigest()}"]},
     }
-    index = [{"Config": "config", "RepoTags": [IMAGE], "Layers": ["layer"]}]
+    index = [{"Config": "config", "RepoTags": [name], "Layers": ["layer"]}]
     return _tar(
         {"layer": layer, "config": json.dumps(config).encode(), "manifest.json": json.dumps(index).encode()}
     )

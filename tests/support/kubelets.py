@@ -18,7 +18,8 @@ from lightkube.resources.core_v1 import Pod
 
 from tests.support.gates import pods_socket
 from tests.support.kubernetes import ControlPlane
-from weightline.kubernetes.csi import binding, protocol
+from weightline.agent.kernel import check, libc
+from weightline.kubernetes.csi import protocol
 from weightline.kubernetes.csi.process import socket_path
 from weightline.kubernetes.gate.watching import follow
 from weightline.kubernetes.pods import DRIVER
@@ -28,6 +29,7 @@ CALL_S = 120.0
 FIRST_PAUSE_S, MOST_PAUSE_S = 0.5, 122.0
 """The real kubelet's limit on a call, and its pauses after failures."""
 STARTING_AT_ONCE = 24
+_MNT_DETACH = 2
 
 OnMounted = Callable[[Pod, dict[str, Path]], None]
 """Gets a Pod whose volumes are all there, and the folder of each version."""
@@ -120,7 +122,9 @@ class Kubelets:
         await asyncio.gather(
             *(self._insist(pod, "NodePublishVolume", t, volume_context=a | named) for t, a in volumes.items())
         )
-        self.on_mounted(pod, {attributes["version"]: target for target, attributes in volumes.items()})
+        # As the runtime does, and so has the copies checked.
+        folders = [await asyncio.to_thread(target.resolve, strict=True) for target in volumes]
+        self.on_mounted(pod, {a["version"]: at for a, at in zip(volumes.values(), folders, strict=True)})
         running = {"metadata": {"uid": about.uid}, "status": {"phase": "Running"}}
         async with self._patching:
             with suppress(ApiError):
@@ -136,6 +140,13 @@ class Kubelets:
                 self.failures.append(f"{pod.metadata.name}: {method}: {error.details()}")
             await asyncio.sleep(pause_s)
             pause_s = min(MOST_PAUSE_S, 2 * pause_s)
+
+
+def unmount_all(folder: Path) -> None:
+    """As a reboot does, it leaves the links and the empty folders."""
+    points = [line.split()[4] for line in Path("/proc/self/mountinfo").read_text().splitlines()]
+    for point in (point for point in points if point.startswith(f"{folder}/")):
+        check("umount", libc.umount2(os.fsencode(point), _MNT_DETACH))
 
 
 class _Finished(Exception):
@@ -162,5 +173,4 @@ async def running_kubelets(
             driver.kill()
         for driver in kubelets.drivers.values():
             driver.wait()
-        for target in (plane.folder / "kubelets").glob("*/pods/*/*/mount"):
-            binding.unbind(target)
+        unmount_all(plane.folder / "kubelets")

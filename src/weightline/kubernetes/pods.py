@@ -63,12 +63,6 @@ def spec_of(pod: Pod) -> StartSpec | None:
             raise WeightlineError(Code.BAD_REQUEST, message)
     if not versions:
         return None
-    for container in (*(pod.spec.initContainers or ()), *pod.spec.containers):
-        mounts = container.volumeMounts or ()
-        # The kubelet writes no `etc-hosts` for it, so the driver could not hold it back for a check.
-        if any(m.mountPath == "/etc/hosts" for m in mounts) and any(m.name in versions for m in mounts):
-            message = "a container with a Weightline volume cannot mount /etc/hosts; use `hostAliases`"
-            raise WeightlineError(Code.BAD_REQUEST, message)
     main = versions.pop(next(iter(versions)))
     spec = StartSpec(main, gpus_of(pod), with_versions=versions)
     try:

@@ -39,7 +39,7 @@ class Mounted(Data, tag="mounted"):
 class Check(Data, tag="check"):
     """Before a container starts on this mounted target, and on its Pod's others.
 
-    Answered by any number of Waiting, and then by Refused or Done. The pin stays either way.
+    Answered by any number of Waiting, and then by Refused or Verified. The pin stays either way.
     """
 
     target: str
@@ -83,14 +83,17 @@ class Granted(Data, tag="granted"):
     folder: str
 
 
+class Verified(Data, tag="verified"):
+    at: float
+    """On the node's monotonic clock, since a driver that was paused reads this late."""
+
+
 class Done(Data, tag="done"):
     targets: tuple[str, ...] = ()
-    granted: tuple[Adopt, ...] = ()
-    """The Pods that have a pin, from which the driver makes the notes that it lacks."""
 
 
 Call = Acquire | Mounted | Check | Release | Adopt | ListTargets
-Reply = Waiting | Refused | Granted | Done
+Reply = Waiting | Refused | Granted | Verified | Done
 
 
 def send(writer: asyncio.StreamWriter, message: Call | Reply) -> None:

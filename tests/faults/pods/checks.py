@@ -17,6 +17,8 @@ from tests.faults.record import Entry
 EVENT_EVERY_S = 5
 API_SERVER_AWAY = {"crash_api_server", "pause_api_server"}
 TAKEOVER_S = 7
+SAME_CONTAINER_S = 0.2
+"""A check that is no older than this may serve for a container."""
 
 
 class PodHistory(History):
@@ -62,20 +64,20 @@ class PodHistory(History):
 
 
 def wrong_bytes(history: PodHistory) -> Iterator[Violation]:
-    """Only the suite's own damage, done on that node after the mount was asked for, may be seen."""
+    """Only the suite's own damage, done on that node after the container was asked for, may be seen."""
     damage, mounts = by(history.of["damage"], "digest"), by(history.mounts, "target")
     for target, reads in by(history.of["pod_read"], "target").items():
         before: dict[float, Entry] = {}
         for read in reads:
             mount = [one for one in mounts[target] if one["at"] <= read["began"]][-1]
             right, last = history.saved.get(mount["version"], {}), before.get(mount["at"])
+            asked_at = max(history.asked_from(mount), read["asked_at"] - SAME_CONTAINER_S)
             wrong = {
                 path: digest
                 for path in right.keys() | read["files"].keys()
                 if (digest := read["files"].get(path)) != right.get(path)
                 and not any(
-                    one["machine"] == mount["node"] and one["at"] >= history.asked_from(mount)
-                    for one in damage[digest]
+                    one["machine"] == mount["node"] and one["at"] >= asked_at for one in damage[digest]
                 )
             }
             repaired = last and any(
@@ -88,6 +90,17 @@ def wrong_bytes(history: PodHistory) -> Iterator[Violation]:
             before[mount["at"]] = read
         if any(read["writable"] for read in reads):
             yield Violation("mount_writable", target)
+
+
+def unchecked_container(history: PodHistory) -> Iterator[Violation]:
+    """No container is created wholly within a time in which its node has no driver."""
+    for attempt in (one for one in history.of["container"] if one["ran"]):
+        for gone in history.of["driver_gone"]:
+            if (
+                gone["node"] == attempt["node"]
+                and gone["began"] < attempt["sent"] < attempt["at"] < gone["at"]
+            ):
+                yield Violation("unchecked_container", str(attempt))
 
 
 def mount_not_allowed(history: PodHistory) -> Iterator[Violation]:
@@ -227,7 +240,7 @@ def server_on_node(history: PodHistory) -> Iterator[Violation]:
 
 CHECKS = [
     *(wrong_bytes, mount_not_allowed, mount_without_placement, pinned_twice, running_unpinned),
-    *(bad_status, silent_pod, silent_gate, server_on_node, pins.disk_over_cap),
+    *(unchecked_container, bad_status, silent_pod, silent_gate, server_on_node, pins.disk_over_cap),
     *(answers.slow_answer, answers.bad_answer, answers.no_reason, answers.no_convergence),
 ]
 
@@ -250,6 +263,8 @@ def _coverage(history: PodHistory) -> Entry:
         "procedures": Counter(one["name"] for one in history.of["procedure"]),
         "pods": len(history.deleted_at),
         "pods mounted": len(history.of["pod_mounted"]),
+        "containers that ran": sum(one["ran"] for one in history.of["container"]),
+        "containers that did not": sum(not one["ran"] for one in history.of["container"]),
         "reads": len(reads),
         "reads after Unpublish": sum(
             one["began"] > unpublished.get(one["target"], math.inf) for one in reads

@@ -1,7 +1,8 @@
 """A stand-in container: it binds a Pod's volumes in a mount namespace of its own, and keeps hashing them.
 
-Usage: container.py RECORD_FILE ROOT UID TARGET...
-It prints a line once it has its mounts, and exits when its standard input closes.
+Usage: container.py RECORD_FILE ROOT UID ASKED_AT TARGET...
+First it follows each target's links, as a runtime does, and exits if that fails. It prints a line once it has
+its mounts, and exits when its standard input closes.
 """
 
 import ctypes
@@ -41,7 +42,11 @@ def hashes(folder: str) -> dict[str, str]:
     return found
 
 
-def main(record_file: str, root: str, uid: str, *targets: str) -> None:
+def main(record_file: str, root: str, uid: str, asked_at: str, *targets: str) -> None:
+    try:
+        sources = {target: os.path.realpath(target, strict=True) for target in targets}
+    except OSError:
+        return
     record = os.open(record_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     checked(libc.unshare(CLONE_NEWNS))
     mount("none", "/", None, MS_REC | MS_PRIVATE)
@@ -51,12 +56,13 @@ def main(record_file: str, root: str, uid: str, *targets: str) -> None:
         os.mkdir(folder)
         # A copy that was deleted under its volume cannot be bound. The empty folder puts that on record.
         with suppress(FileNotFoundError):
-            mount(target, folder, None, MS_BIND)
+            mount(sources[target], folder, None, MS_BIND)
     print(flush=True)
     ending = False
     while True:
         for target, folder in folders.items():
             read = {"kind": "pod_read", "began": time.time(), "uid": uid, "target": target}
+            read["asked_at"] = float(asked_at)
             read |= {"files": hashes(folder), "writable": not os.statvfs(folder).f_flag & os.ST_RDONLY}
             os.write(record, json.dumps(read | {"at": time.time()}).encode() + b"\n")
         if ending:

@@ -14,7 +14,7 @@ from httpx2 import HTTPError
 from lightkube.resources.core_v1 import Pod
 
 from tests.faults.record import Recorder
-from tests.support.kubelets import CALL_S, FIRST_PAUSE_S, Kubelets
+from tests.support.kubelets import CALL_S, FIRST_PAUSE_S, Kubelets, unmount_all
 from tests.support.kubernetes import ControlPlane
 from weightline.kubernetes.csi import binding, protocol
 from weightline.kubernetes.csi.process import socket_path
@@ -38,6 +38,9 @@ class RecordingKubelets(Kubelets):
         self._recorder = recorder
         self._lives: dict[str, set[asyncio.Task[None]]] = defaultdict(set)
         self._powered_off: set[str] = set()
+        self._crashes: dict[str, asyncio.Event] = defaultdict(asyncio.Event)
+        self._gone_since: dict[str, float] = {}
+        self._creating: dict[str, set[asyncio.subprocess.Process]] = defaultdict(set)
 
     @asynccontextmanager
     async def powered_off(self, node: str) -> AsyncIterator[None]:
@@ -46,8 +49,7 @@ class RecordingKubelets(Kubelets):
         self.kill_driver(node)
         while lives := [life for life in self._lives[node] if life.cancel()]:
             await asyncio.wait(lives, timeout=5)
-        for target in self._folder(node).glob("pods/*/*/mount"):
-            binding.unbind(target)
+        unmount_all(self._folder(node))
         yield
         await self.start_driver(node)
         self._powered_off.remove(node)
@@ -57,6 +59,21 @@ class RecordingKubelets(Kubelets):
             self._recorder.note("exit", node=f"the driver of {node}", status=self.drivers[node].returncode)
         self.drivers[node].kill()
         self.drivers[node].wait()
+        self._gone_since[node] = time.time()
+
+    async def start_driver(self, node: str) -> None:
+        if node in self._gone_since:
+            self._recorder.note("driver_gone", node=node, began=self._gone_since.pop(node))
+        await super().start_driver(node)
+
+    def crash_containers(self, node: str) -> None:
+        self._crashes.pop(node, asyncio.Event()).set()
+
+    def kill_runtime(self, node: str) -> None:
+        """The containers that it is creating fail, and those that run go on."""
+        for process in self._creating[node]:
+            with suppress(ProcessLookupError):
+                process.kill()
 
     def _see(self, pod: Pod) -> None:
         conditions = (pod.status and pod.status.conditions) or ()
@@ -95,8 +112,8 @@ class RecordingKubelets(Kubelets):
         self._recorder.note("pod_waits", uid=about.uid, node=pod.spec.nodeName)
         if all(await asyncio.gather(*(self._publish(pod, *each, rng) for each in volumes.items()))):
             self._recorder.note("pod_mounted", uid=about.uid, node=pod.spec.nodeName, began=began)
-            while not deleted.is_set():
-                async with self._container(pod, list(volumes)):
+            while process := await self._create_container(pod, list(volumes), rng):
+                async with self._running(pod, process):
                     await self._keep_running(pod, volumes, rng)
                     if deleted.is_set() and rng.random() < 0.35:
                         # As after a force-deletion while the kubelet was down.
@@ -106,28 +123,56 @@ class RecordingKubelets(Kubelets):
 
     async def _keep_running(self, pod: Pod, volumes: dict[Path, dict[str, str]], rng: Random) -> None:
         """Returns when the Pod is deleted, or its container is to be restarted."""
-        deleted = self._deleted[pod.metadata.uid]
-        while not deleted.is_set() and rng.random() < 0.85:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(rng.uniform(0.2, 3)):
-                    await deleted.wait()
+        ends = self._deleted[pod.metadata.uid], self._crashes[pod.spec.nodeName]
+        while not any(end.is_set() for end in ends) and rng.random() < 0.85:
+            waits = [asyncio.create_task(end.wait()) for end in ends]
+            try:
+                await asyncio.wait(waits, timeout=rng.uniform(0.2, 3), return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                for wait in waits:
+                    wait.cancel()
             if rng.random() < 0.4:
                 # A restarted kubelet asks again.
                 target, attributes = rng.choice(list(volumes.items()))
                 await self._call(pod, "NodePublishVolume", target, attributes, repeated=True)
 
-    @asynccontextmanager
-    async def _container(self, pod: Pod, targets: Sequence[Path]) -> AsyncIterator[None]:
-        about, root = pod.metadata, self._plane.folder / "container-root"
+    async def _create_container(
+        self, pod: Pod, targets: Sequence[Path], rng: Random
+    ) -> asyncio.subprocess.Process | None:
+        """Tries until it runs, or the Pod is deleted."""
+        uid, node, root = pod.metadata.uid, pod.spec.nodeName, self._plane.folder / "container-root"
         root.mkdir(exist_ok=True)
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-IS", Path(__file__).with_name("container.py")),
-            *(self._recorder.folder / "containers.jsonl", root, about.uid, *targets),
-            stdin=asyncio.subprocess.PIPE,
-            stdout=asyncio.subprocess.PIPE,
-        )
+        asked_at = time.time()
+        while not self._deleted[uid].is_set():
+            attempt = {"uid": uid, "node": node, "sent": time.time(), "ran": False}
+            process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-IS", Path(__file__).with_name("container.py")),
+                *(self._recorder.folder / "containers.jsonl", root, uid, str(asked_at), *targets),
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+            )
+            self._creating[node].add(process)
+            try:
+                # A short limit stands for a runtime that dies at some step.
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(CALL_S if rng.random() < 0.9 else rng.uniform(0.005, 0.1)):
+                        attempt["ran"] = bool(await process.stdout.readline())
+            finally:
+                self._creating[node].remove(process)
+                self._recorder.note("container", **attempt)
+                if not attempt["ran"]:
+                    with suppress(ProcessLookupError):
+                        process.kill()
+            if attempt["ran"]:
+                return process
+            await process.wait()
+            await asyncio.sleep(FIRST_PAUSE_S)
+        return None
+
+    @asynccontextmanager
+    async def _running(self, pod: Pod, process: asyncio.subprocess.Process) -> AsyncIterator[None]:
+        about = pod.metadata
         try:
-            assert await process.stdout.readline(), "a container could not mount its volumes"
             self.started.add(about.name)
             running = {"metadata": {"uid": about.uid}, "status": {"phase": "Running"}}
             with suppress(HTTPError):

@@ -18,6 +18,7 @@ from tests.support.kubernetes import ControlPlane
 NODE = {"kill": 1, "crash": 3, "pause": 2, "cut": 2, "cut_in": 1, "cut_out": 1, "full_disk": 1}
 NODE |= {"relapse": 1, "clock_jump": 1, "kill_child": 1, "flip": 1, "flip_arriving": 1}
 NODE |= {"crash_driver": 3, "pause_driver": 1, "lose_pin_files": 2, "reboot": 2, "wipe": 1}
+NODE |= {"crash_runtime": 1, "rot": 1, "rot_unwatched": 2}
 CONTROLLER = {"kill": 2, "pause": 2, "cut": 1, "wipe": 1, "depose": 2, "kill_most": 1, "kill_all": 1}
 DISASTERS = {"restore": 4, "accept_loss": 2}
 ORIGIN = {"kill": 2, "pause": 2, "cut": 1, "stutter": 1, "change_origin": 2}
@@ -40,6 +41,31 @@ class NodeLane(nemesis.Lane):
             self.load.kubelets.drivers[node].send_signal(signal.SIGSTOP)
             await self._a_while()
             self.load.kubelets.drivers[node].send_signal(signal.SIGCONT)
+
+    async def crash_runtime(self, node: str) -> None:
+        """While the driver holds it, for want of the agent."""
+        with self._noted("crash_runtime", node):
+            async with self._killed("kill", node):
+                self.load.kubelets.crash_containers(node)
+                await self._a_while()
+                self.load.kubelets.kill_runtime(node)
+
+    async def rot(self, node: str) -> None:
+        """Every copy is damaged, and then every container crashes."""
+        with self._noted("flip", node):
+            for path in sorted(self.local.disks[node].glob("copies/*/shard-0.bin")):
+                await self._plant("flip", node, path, 0.5)
+            await asyncio.sleep(0.3)
+            self.load.kubelets.crash_containers(node)
+
+    async def rot_unwatched(self, node: str) -> None:
+        """The same while the driver and the agent are both down, as in an upgrade."""
+        with self._noted("crash_driver", node):
+            self.load.kubelets.kill_driver(node)
+            async with self._killed("kill", node):
+                await self.rot(node)
+                await self._a_while()
+            await self.load.kubelets.start_driver(node)
 
     async def lose_pin_files(self, node: str) -> None:
         """They are not synced. The containers run on, so only their mounts keep the copies."""

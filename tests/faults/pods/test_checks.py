@@ -9,6 +9,7 @@ FILES = [{"path": "w", "bytes": 1, "sha256": "a" * 64}]
 CALL = {"kind": "csi", "uid": "u", "name": "p", "namespace": "team", "node": "m0", "target": "/t"}
 CALL |= {"version": "m:1", "repeated": False, "status": "OK", "message": "", "bound": True}
 READ = {"kind": "pod_read", "uid": "u", "target": "/t", "files": {"w": "a" * 16}, "writable": False}
+READ |= {"asked_at": 12}
 START = {"id": "s", "version": "m:1", "with": {}, "state": "running", "machine": "m0", "placed_at": 11}
 START |= {"owner": {"uid": "u"}, "runtime": "(pod)", "deployment": None, "reason": None, "fetched": True}
 START |= {"gpus": [], "attempt": 1}
@@ -35,6 +36,8 @@ def life() -> dict[str, Entry]:
         "waits": {"kind": "pod_waits", "at": 10, "uid": "u", "node": "m0"},
         "publish": CALL | {"method": "NodePublishVolume", "sent": 10, "at": 12},
         "mounted": {"kind": "pod_mounted", "began": 10, "at": 12, "uid": "u", "node": "m0"},
+        "container": {"kind": "container", "sent": 12, "at": 12.5, "uid": "u", "node": "m0", "ran": True},
+        "driver gone": {"kind": "driver_gone", "began": 20, "at": 21, "node": "m0"},
         "first read": READ | {"began": 13, "at": 13},
         "list": GET | {"path": "/v1/starts?state=live", "sent": 14, "at": 14} | listing(START),
         "repeat": CALL | {"method": "NodePublishVolume", "sent": 15, "at": 15, "repeated": True},
@@ -59,6 +62,7 @@ def test_a_sound_record_is_clean():
     [
         ("wrong_bytes", "first read", {"files": {"w": "b" * 16}}),
         ("pinned_copy_changed", "last read", {"files": {}}),
+        ("unchecked_container", "driver gone", {"began": 11}),
         ("mount_writable", "first read", {"writable": True}),
         ("mount_not_allowed", "allowed", {"namespaces": {"team": ["n:*"], "default": ["*"]}}),
         ("mount_without_placement", "list", listing(START | {"placed_at": 12.5})),
@@ -77,3 +81,11 @@ def test_a_spoiled_record_is_not(check: str, entry: str, change: Entry):
     record = life()
     record[entry] |= change
     assert check in found(record)
+
+
+@pytest.mark.parametrize(("asked_at", "checks"), [(12, set()), (25, {"pinned_copy_changed"})])
+def test_only_a_container_that_was_asked_for_before_the_damage_may_see_it(asked_at: int, checks: set[str]):
+    record = life()
+    record["damage"] = {"kind": "damage", "at": 22, "machine": "m0", "digest": "b" * 16}
+    record["last read"] |= {"files": {"w": "b" * 16}, "asked_at": asked_at}
+    assert found(record) == checks

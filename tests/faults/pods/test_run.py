@@ -14,3 +14,4 @@ def test_no_promise_to_a_pod_breaks_under_random_faults():
     # Something happened: more Pods ran than convergence alone starts, and some outlived their Unpublish.
     assert int(coverage["pods mounted"]) > 28
     assert int(coverage["reads after Unpublish"]) > 0
+    assert int(coverage["containers that did not"]) > 0

@@ -1,6 +1,7 @@
 {{- $image := required "set `image` to the image that you built from deploy/Containerfile" .Values.image }}
 {{- $name := printf "%s-node" .Release.Name }}
 {{- $node := .Values.node }}
+{{- $own := printf "%s/plugins/weightline" $node.kubeletDir }}
 {{- include "weightline.checkStore" . }}
 apiVersion: v1
 kind: ServiceAccount
@@ -108,10 +109,20 @@ spec:
             - --node=$(NODE)
             - --agent=/run/weightline/agent.sock
             - {{ printf "--kubelet-dir=%s" $node.kubeletDir | quote }}
+            {{- if $node.plainMounts }}
+            - --no-check-containers
+            {{- end }}
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
           resources:
             requests: {cpu: 20m, memory: 128Mi}
+          {{- if not $node.plainMounts }}
+          # The runtime waits for the driver to create a container, so one that hangs must be ended.
+          livenessProbe:
+            exec: {command: [test, -L, {{ printf "%s/turnstile/ffffffffffffffff" $own | quote }}]}
+            timeoutSeconds: 10
+            failureThreshold: 6
+          {{- end }}
           securityContext:
             runAsUser: 0
             # Kubernetes lets only a privileged container make mounts that the node can see.
@@ -120,11 +131,13 @@ spec:
           volumeMounts:
             - {name: socket, mountPath: /run/weightline}
             - {name: pods, mountPath: {{ printf "%s/pods" $node.kubeletDir | quote }}, mountPropagation: Bidirectional}
+            - {name: own, mountPath: {{ quote $own }}, mountPropagation: Bidirectional}
             - {name: plugins, mountPath: {{ printf "%s/plugins_registry" $node.kubeletDir | quote }}}
       volumes:
         - {name: state, hostPath: {path: {{ quote $node.statePath }}, type: DirectoryOrCreate}}
         - {name: store, hostPath: {path: {{ quote $node.storePath }}, type: DirectoryOrCreate}}
         - {name: pods, hostPath: {path: {{ printf "%s/pods" $node.kubeletDir | quote }}, type: Directory}}
+        - {name: own, hostPath: {path: {{ quote $own }}, type: DirectoryOrCreate}}
         - {name: plugins, hostPath: {path: {{ printf "%s/plugins_registry" $node.kubeletDir | quote }}, type: Directory}}
         - {name: socket, emptyDir: {}}
         - {name: authority, configMap: {name: {{ quote .Values.authority }}}}

@@ -61,12 +61,12 @@ def identity(folder: str) -> tuple[int, int]:
     return status.st_dev, status.st_ino
 
 
-def mount_id(path: Path) -> str:
+def mount_id(path: Path, flags: int = 0) -> str:
     """The id of the mount that the path lies on.
 
     Unlike a device number, it tells a bind mount from its source.
     """
-    descriptor = os.open(path, os.O_PATH)
+    descriptor = os.open(path, os.O_PATH | flags)
     try:
         return str(re.findall(r"mnt_id:\s*(\d+)", Path(f"/proc/self/fdinfo/{descriptor}").read_text())[0])
     finally:

@@ -16,7 +16,7 @@ from weightline.agent.pods import pin_files
 from weightline.agent.pods.mounts import is_missing, mounted_versions, strays
 from weightline.common.threads import in_thread
 from weightline.policy.agent import AgentState, actions, events, layout
-from weightline.protocol import leases, volumes
+from weightline.protocol import volumes
 from weightline.records.names import check_name
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -51,7 +51,6 @@ class PodService:
         self._saves: asyncio.Queue[actions.SavePodPin] = asyncio.Queue()
         self._latest: dict[str, actions.SavePodPin] = {}
         """By UID, until it is on the disk."""
-        self._leases = leases.Duplicates()
         self._search: asyncio.Task[None] | None = None
         """For mounts whose folders were deleted."""
 
@@ -71,7 +70,6 @@ class PodService:
             raise WeightlineError(
                 Code.BAD_CONFIG, f"cannot listen on `pods_socket`, {path}: {error}"
             ) from None
-        self._tasks.create_task(self._keep_leases(path, server))
         return server
 
     def perform(self, action: actions.SavePodPin | actions.AnswerVolume | actions.ScanMounts) -> None:
@@ -84,13 +82,6 @@ class PodService:
                     answer.set_result(action.refusal)
             case actions.ScanMounts():
                 self._tasks.create_task(self._scan(action.job))
-
-    async def _keep_leases(self, path: str, server: asyncio.Server) -> None:
-        try:
-            with self._leases.receiving(path):
-                await server.wait_closed()
-        except OSError as error:
-            log.warning("containers will not wait for a CSI driver that restarts: %s", error)
 
     async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError):
@@ -114,8 +105,7 @@ class PodService:
                         volumes.send(writer, volumes.Done())
                     case volumes.ListTargets(shown=shown):
                         await self._compare(shown)
-                        self._leases.keep_only([pod.owner.uid for pod in self._state.holdings.pods.granted()])
-                        volumes.send(writer, self._listing())
+                        volumes.send(writer, volumes.Done(tuple(self._state.holdings.pods.targets)))
             except (ValueError, msgspec.DecodeError, WeightlineError) as error:
                 volumes.send(writer, volumes.Refused(Reason(Code.BAD_REQUEST, str(error))))
 
@@ -148,7 +138,7 @@ class PodService:
         await self._compare(call.shown)
         if refusal := await self._answer_to(events.ContainerStarting(call.target, call.direct_io), report):
             return volumes.send(writer, volumes.Refused(refusal))
-        return volumes.send(writer, volumes.Done())
+        return volumes.send(writer, volumes.Verified(time.monotonic()))
 
     async def _compare(self, shown: volumes.Shown) -> None:
         """Tells the state machine of the mounts that are not of the store's copies, or whose copies went."""
@@ -225,11 +215,6 @@ class PodService:
         name = start_id(now, secrets.randbits(12), secrets.randbits(20))
         start = Start(name, spec, State.PLACED, now, machine, 1, owner=call.owner)
         self._emit(events.PodsFound((events.PodPin(start, call.targets),), frozenset()))
-
-    def _listing(self) -> volumes.Done:
-        pods = self._state.holdings.pods
-        granted = (volumes.Adopt(pod.owner, pod.spec, tuple(sorted(pod.targets))) for pod in pods.granted())
-        return volumes.Done(tuple(pods.targets), tuple(granted))
 
     def _progress(self, call: volumes.Acquire) -> volumes.Waiting:
         return volumes.Waiting(self._work_on(call.spec), self._state.holdings.pods.obstacle(call.owner.uid))

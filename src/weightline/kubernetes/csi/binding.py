@@ -1,4 +1,8 @@
-"""Read-only bind mounts of copies, at the paths that the kubelet names."""
+"""Read-only bind mounts of copies, for the paths that the kubelet names.
+
+The copy is mounted beside such a target, which is a link to the turnstile. Without a link, the target is the
+mount itself, and nothing holds its containers back.
+"""
 
 import ctypes
 import errno
@@ -7,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from weightline.agent.kernel import check, libc
+from weightline.agent.kernel import check, exchange, libc
 from weightline.agent.pods.mounts import mount_id
 
 _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
@@ -16,40 +20,89 @@ _OPEN_TREE_CLONE = 1
 _CLONE_FS, _CLONE_NEWNS = 0x200, 0x20000
 _MOVE_MOUNT_F_EMPTY_PATH = 4
 _READ_ONLY_NOSUID_NODEV = 1 | 2 | 4
-_MS_PRIVATE = 1 << 18
+_MS_REC, _MS_PRIVATE = 1 << 14, 1 << 18
 _MNT_DETACH, _UMOUNT_NOFOLLOW = 2, 8
 
 
+def mount_of(target: Path) -> Path | None:
+    """Where the target's copy is mounted, if it is."""
+    point = _beside(target) if target.is_symlink() else target
+    return point if _is_mount(point) else None
+
+
 def is_bound(target: Path) -> bool:
-    try:
-        return mount_id(target) != mount_id(target.parent)
-    except FileNotFoundError:
-        return False
+    return mount_of(target) is not None
 
 
-def bind(folder: str, seen_by: int, target: Path) -> None:
+def bind(folder: str, seen_by: int, target: Path, link: Path | None) -> None:
     """Mounts the folder that the process `seen_by` finds at this path.
 
     Here the same path may lead to another disk, since each container keeps the disks that it started with.
     The mount is read-only before it is attached. A later remount would not spread out of our container.
     """
-    target.mkdir(exist_ok=True)
+    unbind(target)
+    point = _beside(target) if link else target
+    point.mkdir()
     with ThreadPoolExecutor(1) as thread:
         tree = thread.submit(_clone_as_seen_by, seen_by, folder).result()
     try:
         attributes = bytes((ctypes.c_uint64 * 4)(_READ_ONLY_NOSUID_NODEV, 0, _MS_PRIVATE, 0))
         _call("mount_setattr", _MOUNT_SETATTR, tree, b"", _AT_EMPTY_PATH, attributes, len(attributes))
-        _call("move_mount", _MOVE_MOUNT, tree, b"", _AT_FDCWD, bytes(target), _MOVE_MOUNT_F_EMPTY_PATH)
+        _call("move_mount", _MOVE_MOUNT, tree, b"", _AT_FDCWD, bytes(point), _MOVE_MOUNT_F_EMPTY_PATH)
     finally:
         os.close(tree)
+    if link:
+        target.symlink_to(link)
+
+
+def relink(target: Path, link: Path | None) -> None:
+    """Makes a mounted target what `bind` would have made it, in one step, and disturbs no container."""
+    point, beside = mount_of(target), _beside(target)
+    if point == target:
+        beside.unlink(missing_ok=True)
+    if point and point != (beside if link else target):
+        if link:
+            beside.symlink_to(link)
+        with ThreadPoolExecutor(1) as thread:
+            thread.submit(_swap_with_mount, target, point).result()
+        if not link:
+            beside.unlink()
 
 
 def unbind(target: Path) -> None:
     """Removing the folder also ends the copies of the mount that other containers took when they started."""
-    while is_bound(target):
-        check("umount", libc.umount2(bytes(target), _MNT_DETACH | _UMOUNT_NOFOLLOW))
-    with suppress(FileNotFoundError):
-        target.rmdir()
+    for path in _beside(target), target:
+        _unmount(path)
+        with suppress(FileNotFoundError):
+            path.unlink() if path.is_symlink() else path.rmdir()
+
+
+def _beside(target: Path) -> Path:
+    return target.with_name(f"{target.name}.copy")
+
+
+def _is_mount(path: Path) -> bool:
+    try:
+        return mount_id(path, os.O_NOFOLLOW) != mount_id(path.parent)
+    except FileNotFoundError:
+        return False
+
+
+def _unmount(point: Path) -> None:
+    while _is_mount(point):
+        check("umount", libc.umount2(bytes(point), _MNT_DETACH | _UMOUNT_NOFOLLOW))
+
+
+def _swap_with_mount(target: Path, point: Path) -> None:
+    """A mount point can be renamed from a namespace where it is none, and its mounts elsewhere move with it.
+
+    Leaves this thread in such a namespace.
+    """
+    check("unshare", libc.unshare(_CLONE_FS | _CLONE_NEWNS))
+    check("mount", libc.mount(None, b"/", None, _MS_REC | _MS_PRIVATE, None))
+    _unmount(point)
+    if not exchange(str(target), str(_beside(target))):
+        raise OSError(errno.EOPNOTSUPP, "its file system cannot swap two names")
 
 
 def _clone_as_seen_by(process: int, folder: str) -> int:

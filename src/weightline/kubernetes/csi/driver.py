@@ -1,14 +1,16 @@
 """Publishes and unpublishes volumes: it asks the node's agent for the pin, and mounts the copy."""
 
 import asyncio
+import errno
 import logging
 import os
 import socket
 import struct
+import time
 from collections.abc import AsyncIterator, Coroutine, Iterable
 from contextlib import asynccontextmanager, closing, suppress
-from functools import partial
 from pathlib import Path
+from typing import NoReturn, TypeVar
 from weakref import WeakValueDictionary
 
 from lightkube import ApiError, AsyncClient
@@ -16,20 +18,23 @@ from msgspec.structs import replace
 
 from weightline.agent.pods.mounts import identity
 from weightline.kubernetes.csi import binding, protocol
-from weightline.kubernetes.csi.guards import Guards
-from weightline.kubernetes.csi.notes import Notes
+from weightline.kubernetes.csi.checks import Checks
+from weightline.kubernetes.csi.notes import Notes, name_of
 from weightline.kubernetes.csi.progress import Progress
 from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import DIRECT_IO, DRIVER, owner_of, sources_of, spec_of, version_in
-from weightline.protocol import leases, volumes
+from weightline.protocol import volumes
+from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Owner
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 KUBELET_DIR = Path("/var/lib/kubelet")
 RETRY_S = 0.2
-API_RETRY_S = 1.0
+API_RETRY_S = CHECK_AGAIN_S = 1.0
 PATIENCE_S = 4.0
 """For the API server and for the agent, which speaks twice a second while it waits for a copy."""
 LOOK_AT_POD_EVERY_S = 3.0
@@ -37,10 +42,10 @@ SWEEP_EVERY_S = 5.0
 
 
 class Driver:
-    """Answers the kubelet's calls for volumes.
+    """Answers the kubelet's calls for volumes, and the runtime when it follows their links.
 
-    It may restart at any moment, since the agent remembers the targets. Its own notes say which Pods'
-    containers to guard, and stand in for a pin file that the agent has lost.
+    It may restart at any moment, since the agent remembers the targets. Its own notes say which Pod each link
+    belongs to, and stand in for a pin file that the agent has lost.
     """
 
     def __init__(
@@ -50,16 +55,21 @@ class Driver:
         progress: Progress,
         tasks: asyncio.TaskGroup,
         kubelet_dir: Path = KUBELET_DIR,
+        turnstile: Path | None = None,
     ) -> None:
+        self._turnstile = turnstile
         self._agent_socket = agent_socket
         self._client = client
         self._progress = progress
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._notes = Notes(kubelet_dir)
-        self.guards = Guards(self._notes, self._check, tasks, partial(leases.share, agent_socket))
+        self._checks = Checks(self._check, tasks)
         for call in self._notes.mounted.values():
-            if binding.is_bound(Path(call.target)):
-                self.guards.add(call.owner, just_verified=False)
+            self._take_over(call)
+
+    @property
+    def has_mounts(self) -> bool:
+        return bool(self._notes.mounted)
 
     async def publish(self, target: str, context: dict[str, str]) -> None:
         """Waits for as long as waiting can help, since the kubelet doubles its pause after each failure.
@@ -84,10 +94,17 @@ class Driver:
     async def unpublish(self, target: str) -> None:
         """Without the agent it still succeeds, and `sweep` releases the pin later."""
         async with self._lock(target):
-            self._notes.remove(target)
-            self.guards.keep_only({call.owner for call in self._notes.mounted.values()})
             await asyncio.to_thread(binding.unbind, Path(target))
+            self._notes.remove(target)
             await self._try_to_call(volumes.Release(target))
+
+    async def lead(self, name: str) -> Path:
+        """Where the link of this name leads, once its Pod's copies have been checked. Raises OSError."""
+        if call := self._notes.named(name):
+            await self._checks.admit(call.owner)
+            if point := binding.mount_of(Path(call.target)):
+                return point
+        raise OSError(errno.ENXIO, "the volume is not mounted")
 
     async def sweep(self) -> None:
         """Keeps the agent's list of targets right, also where no call from the kubelet will come."""
@@ -100,9 +117,22 @@ class Driver:
                 for target in listed.targets:
                     if target not in self._locks and not Path(target).parent.exists():
                         await self.unpublish(target)
-                for pod in listed.granted:
-                    await self._make_missing_notes(pod)
             await asyncio.sleep(SWEEP_EVERY_S)
+
+    def _take_over(self, call: volumes.Acquire) -> None:
+        """A mount that had no link gets one, and a check, since containers may have started on it."""
+        target = Path(call.target)
+        is_unchecked = binding.mount_of(target) == target
+        try:
+            binding.relink(target, self._link_for(call))
+            self._notes.end_old_barrier(call)
+        except OSError as error:
+            log.error("cannot take over the mount at %s: %s", target, error)
+        if is_unchecked and self._turnstile:
+            self._checks.begin(call.owner)
+
+    def _link_for(self, call: volumes.Acquire) -> Path | None:
+        return self._turnstile and self._turnstile / name_of(call.target)
 
     async def _list_targets(self) -> volumes.Reply | None:
         """It also lets the agent see whether each mount is of its own copy."""
@@ -113,55 +143,48 @@ class Driver:
         if calls := self._mounts_of(owner):
             await self._try_to_call(volumes.Adopt(owner, calls[0].spec, tuple(call.target for call in calls)))
 
-    async def _make_missing_notes(self, pod: volumes.Adopt) -> None:
-        """For the mounts of a driver that kept none, or whose notes were lost."""
-
-        def unnoted() -> list[str]:
-            idle = (t for t in pod.targets if t not in self._notes.mounted and t not in self._locks)
-            return [target for target in idle if binding.is_bound(Path(target))]
-
-        with suppress(WeightlineError, OSError):
-            if unnoted() and (read := await self._try_to_read(pod.owner)):
-                for target in unnoted():
-                    self._notes.add(volumes.Acquire(target, "", pod.owner, pod.spec, _reads_directly(read)))
-                    self.guards.add(pod.owner, just_verified=False)
-
     def _mounts_of(self, owner: Owner) -> list[volumes.Acquire]:
         noted = (call for call in self._notes.mounted.values() if call.owner == owner)
         return [call for call in noted if binding.is_bound(Path(call.target))]
 
-    async def _check(self, owner: Owner) -> Reason | None:
+    async def _check(self, owner: Owner) -> float | None:
         """It gives up for a deleted Pod, which the kubelet cannot end while it is held."""
         try:
-            await _first_of(self._await_check(owner), self._fail_once_deleted(owner))
-        except WeightlineError as error:
-            return error.reason
-        return None
+            return await _first_of(self._await_check(owner), self._fail_once_deleted(owner))
+        except WeightlineError:
+            return None
 
-    async def _await_check(self, owner: Owner) -> None:
-        """Has the agent verify what the Pod has mounted. It waits for an agent that is away."""
+    async def _await_check(self, owner: Owner) -> float:
+        """Has the agent verify what the Pod has mounted. It waits for as long as waiting can help."""
         self._progress.asked(owner)
         while calls := self._mounts_of(owner):
+            asked_at = time.monotonic()
             try:
-                refusal = await self._ask_for_check(calls)
+                reply = await self._ask_for_check(calls)
             except OSError as error:
                 self._explain_absence(owner, error)
                 await asyncio.sleep(RETRY_S)
                 continue
-            if refusal:
-                held = replace(refusal, message=f"no container of this Pod may start: {refusal.message}")
-                self._progress.waiting(owner, volumes.Waiting(reason=held))
+            if isinstance(reply, volumes.Verified):
+                self._progress.pinned(owner, calls[0].spec.versions)
+                return max(asked_at, min(reply.at, time.monotonic()))
+            refusal = reply.reason
+            held = replace(refusal, message=f"no container may start on this copy: {refusal.message}")
+            is_final = refusal.cause == COPY_DAMAGED
+            self._progress.waiting(owner, volumes.Waiting(reason=held), at_once=is_final)
+            if is_final:
                 raise WeightlineError.of(refusal)
-            return self._progress.pinned(owner, calls[0].spec.versions)
+            await asyncio.sleep(CHECK_AGAIN_S)
         raise WeightlineError(Code.CONFLICT, "the Pod has no volume mounted")
 
-    async def _ask_for_check(self, calls: list[volumes.Acquire]) -> Reason | None:
+    async def _ask_for_check(self, calls: list[volumes.Acquire]) -> volumes.Verified | volumes.Refused:
         call = calls[0]
         async with self._connection() as (reader, writer):
             volumes.send(writer, volumes.Check(call.target, call.spec, _shown_by(calls), call.direct_io))
             while isinstance(reply := await _reply(reader), volumes.Waiting):
                 self._progress.waiting(call.owner, reply)
-            return reply.reason if isinstance(reply, volumes.Refused) else None
+            assert isinstance(reply, volumes.Verified | volumes.Refused)
+            return reply
 
     async def _read_pod(self, owner: Owner) -> Pod:
         while (pod := await self._try_to_read(owner)) is None:
@@ -169,7 +192,7 @@ class Driver:
             await asyncio.sleep(API_RETRY_S)
         return pod
 
-    async def _fail_once_deleted(self, owner: Owner) -> None:
+    async def _fail_once_deleted(self, owner: Owner) -> NoReturn:
         """The kubelet lets the call of a deleted Pod run on, which would evict and fetch for nobody."""
         while True:
             await asyncio.sleep(LOOK_AT_POD_EVERY_S)
@@ -210,17 +233,15 @@ class Driver:
             self._explain_absence(call.owner, error)
         finally:
             if not confirmed:
-                self._notes.remove(call.target)
+                # In this order, since no container could start on a mount that has no note.
                 binding.unbind(target)
-        if confirmed:
-            # Before any `await`, since the mount stays even if the kubelet's call is cancelled.
-            self.guards.add(call.owner, just_verified=True)
+                self._notes.remove(call.target)
         return confirmed
 
     def _bind(self, call: volumes.Acquire, folder: str, agent: int) -> None:
         try:
             self._notes.add(call)
-            binding.bind(folder, agent, Path(call.target))
+            binding.bind(folder, agent, Path(call.target), self._link_for(call))
         except OSError as error:
             if agent and not os.path.exists(f"/proc/{agent}/ns/mnt"):
                 raise ConnectionResetError("it has just ended") from None
@@ -253,11 +274,11 @@ class Driver:
 def _shown_by(calls: Iterable[volumes.Acquire]) -> volumes.Shown:
     shown = {}
     for target in (call.target for call in calls):
-        # In this order, since another thread may be unmounting it.
         with suppress(OSError):
-            folder = identity(target)
-            if binding.is_bound(Path(target)):
-                shown[target] = folder
+            if point := binding.mount_of(Path(target)):
+                folder = identity(str(point))
+                if binding.is_bound(Path(target)):  # Another thread may have unmounted it.
+                    shown[target] = folder
     return shown
 
 
@@ -281,7 +302,7 @@ def _reads_directly(pod: Pod) -> bool:
     return any((each.volumeAttributes or {}).get(DIRECT_IO) == "true" for each in sources_of(pod).values())
 
 
-async def _first_of(*work: Coroutine[None, None, None]) -> None:
+async def _first_of(*work: Coroutine[None, None, T]) -> T:
     """Ends as the first to end does, once the others have been cancelled."""
     tasks = [asyncio.create_task(each) for each in work]
     try:
@@ -290,7 +311,7 @@ async def _first_of(*work: Coroutine[None, None, None]) -> None:
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
-    next(task for task in tasks if task in done).result()
+    return next(task for task in tasks if task in done).result()
 
 
 def _process_behind(writer: asyncio.StreamWriter) -> int:

@@ -13,9 +13,16 @@ import msgspec
 from weightline.common.files import write_secret
 from weightline.kubernetes.pods import DRIVER
 from weightline.protocol.volumes import Acquire
-from weightline.records.starts import Owner
 
 log = logging.getLogger(__name__)
+
+_SUFFIX, _OLD_SUFFIX = ".note", ".json"
+"""A driver of 0.6.0 could not start if it found a note whose target is a link."""
+
+
+def name_of(target: str) -> str:
+    """Of its note, and of its link in the turnstile."""
+    return sha256(target.encode()).hexdigest()[:16]
 
 
 class Notes:
@@ -24,12 +31,19 @@ class Notes:
     def __init__(self, kubelet_dir: Path) -> None:
         self.mounted: dict[str, Acquire] = {}
         self._pods = kubelet_dir / "pods"
-        for path in self._pods.glob(f"*/plugins/{DRIVER}/*.json"):
+        folders = f"*/plugins/{DRIVER}"
+        for path in [
+            *self._pods.glob(f"{folders}/*{_SUFFIX}"),
+            *self._pods.glob(f"{folders}/*{_OLD_SUFFIX}"),
+        ]:
             try:
-                call = msgspec.json.decode(path.read_bytes(), type=Acquire)
+                call = msgspec.json.decode(path.replace(path.with_suffix(_SUFFIX)).read_bytes(), type=Acquire)
                 self.mounted[call.target] = call
             except (OSError, msgspec.DecodeError) as error:
                 log.warning("passing over %s: %s", path, error)
+
+    def named(self, name: str) -> Acquire | None:
+        return next((call for target, call in self.mounted.items() if name_of(target) == name), None)
 
     def add(self, call: Acquire) -> None:
         """Raises OSError. A note is not synced, since no mount outlasts a reboot."""
@@ -41,9 +55,12 @@ class Notes:
             with suppress(OSError):  # A note counts only while its target is mounted.
                 self._path(call).unlink()
 
-    def folder_of(self, pod: Owner) -> Path:
-        return self._pods / pod.uid / "plugins" / DRIVER
+    def end_old_barrier(self, call: Acquire) -> None:
+        """0.6.0 held a Pod back by setting the kubelet's `etc-hosts` aside for a link to nowhere."""
+        own = self._path(call).parent
+        hosts, aside = own.parents[1] / "etc-hosts", own / "etc-hosts"
+        if hosts.is_symlink():
+            aside.replace(hosts) if aside.exists() else hosts.unlink()
 
     def _path(self, call: Acquire) -> Path:
-        name = sha256(call.target.encode()).hexdigest()[:16]
-        return self.folder_of(call.owner) / f"{name}.json"
+        return self._pods / call.owner.uid / "plugins" / DRIVER / f"{name_of(call.target)}{_SUFFIX}"

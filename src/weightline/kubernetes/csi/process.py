@@ -9,10 +9,9 @@ from typing import Any
 import grpc
 from lightkube import AsyncClient
 
-from weightline.agent.kernel import LEASE_SIGNAL
 from weightline.common.node import run_until_stopped
 from weightline.kubernetes.api import kube_config
-from weightline.kubernetes.csi import protocol
+from weightline.kubernetes.csi import protocol, turnstile
 from weightline.kubernetes.csi.driver import Driver
 from weightline.kubernetes.csi.progress import Progress
 from weightline.kubernetes.node import machine_name
@@ -27,20 +26,24 @@ def socket_path(kubelet_dir: Path) -> Path:
     return kubelet_dir / "plugins_registry" / f"{DRIVER}.sock"
 
 
-def run(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
+def run(node: str, agent_socket: Path, kubelet_dir: Path, check_containers: bool) -> None:
     """Returns on SIGTERM or SIGINT, and leaves every mount in place."""
-    run_until_stopped(node, lambda: _serve(node, agent_socket, kubelet_dir))
+    run_until_stopped(node, lambda: _serve(node, agent_socket, kubelet_dir, check_containers))
 
 
-async def _serve(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
+async def _serve(node: str, agent_socket: Path, kubelet_dir: Path, check_containers: bool) -> None:
     endpoint = socket_path(kubelet_dir)
     if not endpoint.parent.is_dir():
         message = f"there is no {endpoint.parent}; set `kubeletDir` to the kubelet's root folder"
         raise WeightlineError(Code.BAD_CONFIG, message)
     client, server = AsyncClient(kube_config()), grpc.aio.server()
+    links = kubelet_dir / "plugins" / DRIVER / "turnstile" if check_containers else None
     async with asyncio.TaskGroup() as tasks:
-        driver = Driver(str(agent_socket), client, Progress(client, node, tasks), tasks, kubelet_dir)
-        asyncio.get_running_loop().add_signal_handler(LEASE_SIGNAL, driver.guards.wake)
+        device = _mount_turnstile(links) if links else None
+        progress = Progress(client, node, tasks)
+        driver = Driver(str(agent_socket), client, progress, tasks, kubelet_dir, links)
+        if device is not None:
+            tasks.create_task(turnstile.serve(device, driver.lead))
         service = _Service(driver, node, endpoint)
         protocol.serve(server, service.handlers())
         server.add_insecure_port(f"unix:{endpoint}")
@@ -50,6 +53,16 @@ async def _serve(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
             raise WeightlineError(Code.BAD_CONFIG, f"the kubelet refused the driver: {await service.refusal}")
         finally:
             await server.stop(None)
+            if links and not driver.has_mounts:
+                turnstile.unmount(links)  # So that an uninstall leaves nothing.
+
+
+def _mount_turnstile(folder: Path) -> int:
+    try:
+        return turnstile.mount(folder)
+    except OSError as error:
+        message = f"cannot mount {folder} ({error}); the node needs the kernel module `fuse`"
+        raise WeightlineError(Code.BAD_CONFIG, message) from None
 
 
 class _Service:

@@ -59,8 +59,10 @@ class Progress:
         }
         return self._stories.setdefault(pod, _Story(now + QUIET_S))
 
-    def waiting(self, pod: Owner, waiting: Waiting) -> None:
+    def waiting(self, pod: Owner, waiting: Waiting, at_once: bool = False) -> None:
         story, now = self.asked(pod), time.monotonic()
+        if at_once and not story.counts:
+            story.due_at = now
         if now >= story.due_at:
             story.due_at = now + UPDATE_EVERY_S
             self._tell(pod, story, describe(waiting))

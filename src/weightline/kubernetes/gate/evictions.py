@@ -107,9 +107,9 @@ class Evictions:
         await self._break_circles(view, held)
 
     def _is_on(self, uid: str, machine: str | None) -> bool:
-        """A machine speaks only for its own Pods. A controller of 0.5.0 does not name it."""
+        """A machine speaks only for its own Pods."""
         pod = self._pods.get(uid)
-        return pod is not None and machine in (None, machine_name(pod.spec.nodeName or ""))
+        return pod is not None and machine == machine_name(pod.spec.nodeName or "")
 
     async def _evict_the_roomless(self, view: KubernetesView) -> None:
         now, before = time.monotonic(), self._roomless_since

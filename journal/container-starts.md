@@ -1,0 +1,65 @@
+# Holding a container back until its copy has been checked
+
+**Problem.** CSI has no call for a container's start. 0.6.0 held the kubelet with a kernel lease on its private file `etc-hosts`, and guessed
+from time stamps which starts it had missed. Three tests were marked as expected to fail. A container started unchecked while the driver and the agent were down, and so did
+an ephemeral one with its own `/etc/hosts`. A Pod stayed barred if no driver that knew the bar followed.
+
+All of it had one cause. The open state was the resting state, and a living process had to close it in time.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An NRI plugin that supplies the real mount | Built as `bench/nri_hook.py`. It cannot keep a container from starting: see below |
+| `etc-hosts` as a link that dies with the driver | On paper. It fails closed, but still misses a container with its own `/etc/hosts`, and rests on a private file |
+| `etc-hosts` as a link to `/proc/PID/fd/N` | On paper. Once the process id is used again, the kubelet writes to a stranger's file |
+| An autofs trigger | On paper. It cannot be mounted in a user namespace, so the confined kubelet could not test it |
+| The copy itself served by FUSE | On paper. Every read would pass through the driver, and running servers would die with it |
+| **The volume's path as a link through a FUSE folder** | Chosen |
+
+### NRI
+
+Kubernetes 1.34 and containerd 1.7.24, with `restartPolicy: Never`. The volume is an empty folder, which the plugin replaces.
+
+| The plugin | The container |
+|---|---|
+| Passes it at once | Ran on the copy |
+| Refuses it at once | Was refused |
+| Passes it, and the mount has a `subPath` | Ran on an empty folder, since the kubelet had already bound that part of the empty one |
+| Needs 3 s, and would then refuse | Ran on an empty folder. The runtime gives up on a plugin after 2 s, and goes on |
+| Is down | Ran on an empty folder |
+
+No wrong byte is read, but the container starts, and a Job would fail for good. Making the plugin required takes the runtime's validator, which each node's operator must turn on.
+That could not be tried: Debian's newest containerd, 2.1.9, has no such setting, and conda-forge has no containerd. 2.1.9 also starts no Pod in the test sandbox, which has no cgroups.
+NRI is off by default in 1.7 and absent from 1.6, so a second mechanism would have been needed beside it. That second one, once built, left NRI nothing to do.
+
+### The turnstile
+
+The copy is mounted beside the kubelet's target, and the target is a symbolic link to a link in a FUSE folder. CRI asks runtimes to follow a mount's links, and the kubelet follows them for a `subPath`.
+The driver answers `readlink` only after a check, and names the real mount. With no driver the kernel fails the look-up, so no container is made and the kubelet tries again.
+It needs no setting of the runtime and no change to a Pod. Containers that mount no copy no longer wait.
+
+The file system has six operations and no state, in about 100 lines. libfuse would have added a native package to the image, and a second event loop.
+
+- A runtime follows the link several times for one container. With a check for each, the second would count as relying on the first, which orders a read of the disk. So a verdict serves for 0.2 s.
+- The first version let a reader take the result of any check that was under way. A driver that is paused with the agent's answer unread would then pass a container on an old verdict. The agent now stamps its answer.
+- A hung driver holds the runtime without limit, where the lease ran out after 45 s and let the container start. The chart's liveness probe ends it.
+
+## Running Pods in an upgrade
+
+A mount point cannot be renamed, and unmounting it first would show an empty folder for a moment. But the rule holds only in the caller's own namespace. A thread makes a private one, unmounts
+the target there, and exchanges it with the link. The mount moves in every other namespace, in one step. The same exchange goes back, which is what `node.plainMounts` does before a rollback.
+
+Going back cannot be automatic. `helm rollback` runs only the older chart's hooks, and a driver that handed its Pods back whenever it stopped would leave them unguarded in every upgrade.
+Notes have a new suffix, because a driver of 0.6.0 would crash on one whose target is a dead link, and so serve no new Pod either.
+
+## Cost
+
+While a node has no driver, none of its containers that mount a copy can restart. That is the promise, but a bad image now costs restarts as well as new Pods. Nodes need the kernel module `fuse`.
+
+## Tests that changed
+
+`test_barrier.py` went with the barrier. Its expected failure asked that a container start once no driver is left, which is the opposite of the promise. What remains of that bug is
+a bar that nobody can lift, and `test_chart_upgrade.py` shows that one left by 0.6.0 is lifted, and that Pods can be handed back.
+Three tests that asked for a check *after* a start, or for a refusal of Pods with their own `/etc/hosts`, now ask that no such container starts on damaged bytes.
+The fault suite used to excuse any damage since the mount, and now excuses only damage since the container was asked for.

@@ -1,0 +1,105 @@
+"""A volume's link leads to its copy only after a check that is no older than the reader's question."""
+
+import asyncio
+import errno
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from weightline.kubernetes.csi import checks
+from weightline.kubernetes.csi.checks import Checks
+from weightline.records.starts import Owner
+
+POD = Owner("n", "p", "u")
+SERVER = """
+import asyncio, errno, sys
+from pathlib import Path
+from weightline.kubernetes.csi import turnstile
+
+async def lead(name):
+    if name[0] == "a":
+        return Path("/proc")
+    if name[0] == "b":
+        print("asked", flush=True)
+        await asyncio.sleep(600)
+    raise OSError(errno.EIO, "refused")
+
+device = turnstile.mount(Path(sys.argv[1]))
+print("mounted", flush=True)
+asyncio.run(turnstile.serve(device, lead))
+"""
+READERS = """
+start() { "$1" -c "$2" t > said & server=$!; exec 3< said; read line <&3; }
+mkfifo said; start "$@"
+realpath -e t/aaaaaaaaaaaaaaaa
+stat -L t/cccccccccccccccc; stat t/other; ls t && stat -f -c listed t
+stat -L t/bbbbbbbbbbbbbbbb & held=$!; read line <&3
+realpath -e t/aaaaaaaaaaaaaaaa
+kill -9 $server; wait $held; stat -L t/aaaaaaaaaaaaaaaa
+start "$@"; realpath -e t/aaaaaaaaaaaaaaaa
+umount t; wait $server || echo ended
+"""
+
+
+def test_readers_wait_for_their_own_answers_and_fail_without_the_driver(tmp_path: Path) -> None:
+    shell = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "env", "LC_ALL=C", "sh", "-c"]
+    words = [*shell, READERS, "sh", sys.executable, SERVER]
+    result = subprocess.run(words, cwd=tmp_path, capture_output=True, text=True, timeout=120)
+    assert result.stdout.split() == ["/proc", "listed", "/proc", "/proc", "ended"], result.stderr
+    errors = [line.rpartition(": ")[2] for line in result.stderr.splitlines() if line.startswith("stat")]
+    assert errors == [
+        "Input/output error",
+        "No such file or directory",
+        "Software caused connection abort",
+        "Transport endpoint is not connected",
+    ]
+
+
+class Agent:
+    """Each check ends with the next of `answers`."""
+
+    def __init__(self) -> None:
+        self.answers: asyncio.Queue[float | None] = asyncio.Queue()
+        self.asked = 0
+
+    async def check(self, pod: Owner) -> float | None:
+        self.asked += 1
+        return await self.answers.get()
+
+
+async def test_one_check_serves_the_readers_of_one_container(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(checks, "SAME_CONTAINER_S", 600)
+    async with asyncio.TaskGroup() as tasks:
+        checking = Checks((agent := Agent()).check, tasks)
+        agent.answers.put_nowait(time.monotonic())
+        await asyncio.gather(checking.admit(POD), checking.admit(POD))
+        await checking.admit(POD)
+    assert agent.asked == 1
+
+
+async def test_a_verdict_from_before_the_question_does_not_count() -> None:
+    """As when the driver was paused with the agent's answer unread."""
+    async with asyncio.TaskGroup() as tasks:
+        checking = Checks((agent := Agent()).check, tasks)
+        for answer in (time.monotonic() - 1, None):
+            agent.answers.put_nowait(answer)
+        with pytest.raises(OSError, match="cannot be used"):
+            await checking.admit(POD)
+
+
+async def test_a_check_that_outlasts_the_hold_goes_on_for_the_next_try(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        checking = Checks((agent := Agent()).check, tasks)
+        with monkeypatch.context() as patch, pytest.raises(OSError, match="not been checked") as refusal:
+            patch.setattr(checks, "HOLD_S", 0.01)
+            await checking.admit(POD)
+        retrying = tasks.create_task(checking.admit(POD))
+        await asyncio.sleep(0)
+        agent.answers.put_nowait(time.monotonic())
+        await retrying
+    assert (refusal.value.errno, agent.asked) == (errno.EAGAIN, 1)
