@@ -94,7 +94,7 @@ async def test_only_the_leaders_clock_judges_the_key_of_a_forget():
 
 def test_a_keys_record_keeps_only_what_the_reply_shows():
     shown = Deployment(
-        "chat", StartSpec("m:1"), 1, RollLimits(), 5.0, shows_halt=True, reason=Reason(Code.BAD_RELEASE, "x")
+        "chat", StartSpec("m:1"), 1, RollLimits(), 5.0, halted=True, reason=Reason(Code.BAD_RELEASE, "x")
     )
-    learnt = replace(shown, failed_on={"m0": 1}, stuck=("s",), rollback=shown.reason, last_good=shown.spec)
+    learnt = replace(shown, failed_on={"m0": 1}, stuck=("s",), why_halted=shown.reason, last_good=shown.spec)
     assert learnt.as_shown == shown

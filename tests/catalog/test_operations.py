@@ -10,7 +10,7 @@ from tests.support.catalog import Replicas, note, retried, until
 from weightline.catalog import operations
 from weightline.etcd.backup import check_backup
 from weightline.etcd.lasting import Enrolled, Lasting
-from weightline.records.deployments import Deployment, RollLimits, Trial
+from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.machines import Enrolment, Inventory, Machine, MachineSpec
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
@@ -61,9 +61,9 @@ async def test_a_working_catalog_is_restored_only_by_naming_its_generation(repli
         await operations.restore(catalog, backup, generation, ())
 
 
-async def test_a_restore_ends_a_trial_and_keeps_the_halt_that_it_showed(replicas: Replicas) -> None:
-    good, trial = StartSpec("m:1"), Trial("m0", lasts_s=9, suspends=True)
-    chat = Deployment("chat", StartSpec("m:2"), 1, RollLimits(), 0.0, good, shows_halt=True, trial=trial)
+async def test_a_restore_marks_a_deployment_and_keeps_its_halt(replicas: Replicas) -> None:
+    good = StartSpec("m:1")
+    chat = Deployment("chat", StartSpec("m:2"), 1, RollLimits(), 0.0, last_good=good, halted=True)
     await replicas.write(chat)
     backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
     await replicas.notes("c0")
@@ -72,7 +72,7 @@ async def test_a_restore_ends_a_trial_and_keeps_the_halt_that_it_showed(replicas
     await until(lambda: catalog.generation > generation)
     await replicas.notes("c0")
     restored = catalog.state.deployments["chat"]
-    assert restored.restored and restored.unknown_since and restored.halted and restored.trial is None
+    assert restored.restored and restored.unknown_since and restored.halted
 
 
 async def test_a_cut_or_changed_backup_is_refused(replicas: Replicas) -> None:

@@ -220,3 +220,34 @@ def test_replicas_of_an_edited_runtime_are_not_up_to_date(client, folder):
     assert eventually(lambda: client.get_deployment("d").reason).cause == "runtime_changed"
     found = client.get_deployment("d")
     assert (found.serving, found.up_to_date) == (1, 0)
+
+
+def test_a_canary_is_promoted_and_the_release_rolled_back(cluster, client):
+    def run(*words):
+        return weightline_json(*words, "--wait", cluster=cluster)
+
+    def versions(view):
+        return view["version"], view["serving_version"], view["previous_version"]
+
+    first = run("scale", "d", "--version", "m:1", "--replicas", 2, "--runtime", "web", "--drain-seconds", 0)
+    assert versions(first) == ("m:1", "m:1", None)
+    assert "no earlier release" in weightline("rollback", "d", cluster=cluster).stderr
+    tried = run("scale", "d", "--version", "m:2", "--canary", 1, "--min-ready", "4s")
+    assert versions(tried) == ("m:2", "m:1", "m:1")
+    assert (tried["canary"], tried["min_ready_s"], tried["up_to_date"], tried["serving"]) == (1, 4, 1, 2)
+    assert "canary of 1; serving m:1" in weightline("deployments", cluster=cluster).stdout
+    (canary,) = [start.id for start in client.endpoints("d") if start.version == "m:2"]
+    with pytest.raises(WeightlineError, match="has changed since"):
+        client.promote("d", if_match=first["etag"])
+
+    assert versions(run("promote", "d")) == ("m:2", "m:2", "m:1")
+    assert canary in [start.id for start in client.endpoints("d")]
+    client.update_deployment("d", min_ready_s=None)
+    assert versions(run("rollback", "d")) == ("m:1", "m:1", "m:2")
+    rows = [(each.version, each.current, each.previous, each.serving) for each in client.releases("d")]
+    assert rows == [("m:1", True, False, 2), ("m:2", False, True, 0), ("m:1", False, False, 0)]
+    assert len(weightline_json("releases", "d", cluster=cluster)["items"]) == 3
+    assert weightline("releases", "d", cluster=cluster).stdout.splitlines()[2].split()[:2] == [
+        "m:2",
+        "previous",
+    ]

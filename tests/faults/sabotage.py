@@ -134,7 +134,7 @@ SAFEGUARDS = {
     ),
     "stand-ins": Sabotage(
         "policy/scheduler/deployments/rollout.py",
-        {"if (good := self._stand_in) and count > 0:": "if (good := None):"},
+        {"        if good := self._stand_in:": "        if good := None:"},
         ["stutter"],
         {"count_not_kept"},
         seconds=120,

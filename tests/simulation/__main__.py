@@ -41,7 +41,12 @@ def main() -> None:
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),
     ):
         parser.add_argument(option, action="store_const", dest="play", const=play, help=about)
+    parser.add_argument(
+        "--controls", action="store_true", help="add canaries, rollbacks and min-ready to rolls"
+    )
     options = parser.parse_args()
+    if options.controls:
+        options.play = partial(options.play, controls=True)
     play = partial(attempt, options.play or simulate)
     with Pool(options.jobs, maxtasksperchild=20) as pool:
         totals = sum(

@@ -12,7 +12,7 @@ from weightline.records.deployments import DeploymentChanges, RollLimits
 from weightline.records.starts import Start, StartSpec, State
 
 
-def simulate_contest(seed: int) -> Counter[str]:
+def simulate_contest(seed: int, controls: bool = False) -> Counter[str]:
     rng = Random(seed)
     gpus, machines = rng.choice([1, 2, 4, 4]), rng.randint(1, 3)
     width = rng.randint(1, min(2, gpus))
@@ -24,7 +24,8 @@ def simulate_contest(seed: int) -> Counter[str]:
         fleet.submit(commands.SetDeployment("batch", StartSpec("other:1"), rivals, RollLimits()))
 
     def roll(version: str) -> None:
-        fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(version, gpus=width)))
+        more = {"canary": rng.choice([None, 1]), "min_ready_s": rng.choice([0, 6])} if controls else {}
+        fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(version, gpus=width, **more)))
 
     want(0)
     fleet.scale(
@@ -52,7 +53,7 @@ def simulate_contest(seed: int) -> Counter[str]:
         fleet.run(rng.choice([0.25, 0.25, 0.5, 1, 2, 3]))
         rivals = [start.name for start in fleet.running("other:1")]
         one = tuple(rng.sample(rivals, min(1, len(rivals))))
-        match rng.choice(["failover", "roll", "stop", "crash", "crash"]):
+        match rng.choice(["failover", "roll", "stop", "crash", "crash", *["promote", "rollback"] * controls]):
             case "failover":
                 fleet.fail_over()
             case "roll":
@@ -61,7 +62,10 @@ def simulate_contest(seed: int) -> Counter[str]:
                 fleet.submit(commands.StopStarts(one))
             case "crash":
                 crashed.update(one)
+            case move:
+                fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), move=move))
     fleet.run(100)
     running = sum(start.deployment == "chat" for start in fleet.running())
-    assert running >= count, f"room was lost: python -m tests.simulation --contests --first {seed} --seeds 1"
+    again = f"python -m tests.simulation --contests --first {seed} --seeds 1{' --controls' * controls}"
+    assert running >= count, f"room was lost: {again}"
     return Counter(halts=fleet.catalog.deployments["chat"].halted)

@@ -1,6 +1,7 @@
 """One seeded run of a deployment under requests and faults, held to the invariants in `rollout.py`.
 
 The judge sees only commits and what really happens on the machines, never the scheduler's memory.
+With `controls`, the operator also uses canaries, `promote`, `rollback` and `min_ready_s`.
 """
 
 from collections import Counter
@@ -30,13 +31,17 @@ class JudgedFleet(Fleet):
     def __init__(self, machines: int, gpus: int) -> None:
         self.counts: Counter[str] = Counter()
         self.stopped_by_hand: set[str] = set()
-        self.disturbed_s = self.raised_s = self.failed_over_s = 0.0
+        self.disturbed_s = self.raised_s = self.failed_over_s = self.halted_s = 0.0
         self.linger_s = 0.0
         """How long a stopped server's workers outlive it."""
         self._unhealthy_as_reported: set[str] = set()
         self._drains: dict[str, tuple[float, float]] = {}
         self._room_made_s: float | None = None
         self._explained_s = 0.0
+        self._ready_s: dict[str, float] = {}
+        self._before_halt: set[str] = set()
+        self.proven: list[StartSpec] = []
+        """The releases of which some replica has come to run."""
         super().__init__(machines, gpus, racks=2, disk_bytes=100 * MB)
         self.breaks = lambda start: (
             kind_of(start.spec) == "broken" or (kind_of(start.spec) == "crashing" and self.age_s(start) > 20)
@@ -47,12 +52,29 @@ class JudgedFleet(Fleet):
     def replicas(self) -> list[Start]:
         return list(self.catalog.starts_of_deployment["chat"].values())
 
+    @property
+    def min_ready_s(self) -> float:
+        return self.catalog.deployments["chat"].limits.min_ready_s or 0.0
+
     def serves(self, start: Start) -> bool:
         troubled = start.machine in self.silent or start.name in self._unhealthy_as_reported
         return start.state is State.RUNNING and not troubled
 
     def is_absent(self, start: Start) -> bool:
         return start.machine in self.silent
+
+    def may_halt(self, deployment: Deployment) -> bool:
+        return kind_of(deployment.spec) in ("broken", "crashing")
+
+    def keeps_count(self, deployment: Deployment) -> bool:
+        """Whether just the count serves, apart from one retry, which may take a place in a long halt."""
+        serving = list(filter(self.serves, self.replicas))
+        if not deployment.halted:
+            return len(serving) == deployment.replicas
+        good = sum(start.spec == deployment.last_good for start in serving)
+        tried = [s for s in self.replicas if s.spec == deployment.spec and not self.is_absent(s)]
+        is_displaced = bool(deployment.limits.max_unavailable) and self.elapsed_s - self.halted_s >= 300
+        return len(tried) <= 1 and deployment.replicas - is_displaced <= good <= deployment.replicas
 
     def report(self, name, *holdings, incarnation=None) -> None:
         for held in holdings:
@@ -65,6 +87,11 @@ class JudgedFleet(Fleet):
         before, earlier = {start.name: start for start in self.replicas}, self.catalog.deployments.get("chat")
         changes = super().commit()
         if deployment := self.catalog.deployments.get("chat"):
+            for start in (start for start in self.replicas if start.state is State.RUNNING):
+                self._ready_s.setdefault(start.name, self.elapsed_s)
+                self.proven += [start.spec] * (start.spec not in self.proven)
+            if deployment.halted and not (earlier and earlier.halted):
+                self.halted_s, self._before_halt = self.elapsed_s, set(before)
             self._check_stops(deployment, before)
             self._check_starts(deployment, [start for start in self.replicas if start.name not in before])
             self._check_drains(deployment, before)
@@ -83,6 +110,7 @@ class JudgedFleet(Fleet):
                 continue
             if self.serves(was):
                 assert serving >= deployment.replicas - deployment.limits.max_unavailable, "availability"
+                self._check_min_ready(deployment, start, serving)
                 drained = self.catalog.machines[start.machine].duty is Duty.DRAINING
                 if serving < deployment.replicas and not drained and self._room_made_s is None:
                     self.counts["dips"] += 1
@@ -94,6 +122,30 @@ class JudgedFleet(Fleet):
                 )
                 assert serving + unheard >= deployment.replicas, "silence"
 
+    def _check_min_ready(self, deployment: Deployment, stopped: Start, serving: int) -> None:
+        new = [start for start in self.replicas if start.spec == deployment.spec and self.serves(start)]
+        is_rolling = stopped.spec == deployment.last_good != deployment.spec
+        if is_rolling and not deployment.halted:
+            young = sum(self.elapsed_s - self._ready_s[s.name] < self.min_ready_s - 1 for s in new)
+            self.counts["awaited"] += bool(self.min_ready_s)
+            assert serving - young >= deployment.replicas - deployment.limits.max_unavailable, "min ready"
+
+    def _check_share(self, deployment: Deployment) -> None:
+        """Call it when a replica of the new release has been added."""
+        new = [
+            start
+            for start in self.replicas
+            if start.spec == deployment.spec
+            and start.state is not State.STOPPING
+            and not (self.is_absent(start) or self.catalog.machines[start.machine].duty is Duty.DRAINING)
+        ]
+        if deployment.halted:
+            self.counts["retries"] += 1
+            assert sum(start.name not in self._before_halt for start in new) <= 1, "more than one retry"
+        elif deployment.canary:
+            self.counts["canaries"] += 1
+            assert len(new) <= deployment.canary, "canary"
+
     def _check_starts(self, deployment: Deployment, created: list[Start]) -> None:
         count, surge = deployment.replicas, deployment.limits.max_surge
         if created:
@@ -101,16 +153,14 @@ class JudgedFleet(Fleet):
             assert live <= count + (-(-count // 4) if surge is None else surge), "surge"
         for start in created:
             assert not self.catalog.versions[start.spec.version].retired, "retirement"
-            is_tried = deployment.trial is not None and deployment.trial.replica == start.name
-            on_trial = deployment.previous if is_tried and deployment.last_good == deployment.target else None
-            assert start.spec in (deployment.spec, deployment.last_good, on_trial), (
-                "a release that nobody asked for"
-            )
+            assert start.spec in (deployment.spec, deployment.last_good), "a release that nobody asked for"
             self.counts["stand-ins"] += start.spec != deployment.target
+        if any(start.spec == deployment.spec for start in created):
+            self._check_share(deployment)
         if self._room_made_s is None:
             return
         failing = deployment.failures or deployment.crashes or deployment.halted
-        used = any(start.spec == deployment.target for start in created)
+        used = any(start.spec == deployment.target or deployment.canary for start in created)
         if used or failing or self.disturbed_s >= self._room_made_s:
             self._room_made_s = None
         else:
@@ -134,17 +184,24 @@ class JudgedFleet(Fleet):
     def _check_record(self, deployment: Deployment, earlier: Deployment) -> None:
         if deployment.halted and not earlier.halted:
             self.counts["halts"] += 1
-            assert kind_of(deployment.spec) in ("broken", "crashing"), "blame"
+            assert self.may_halt(deployment), "blame"
             assert not self.catalog.versions[deployment.last_good.version].retired, "retirement"
         up_to_date = sum(self.serves(s) and s.spec == deployment.spec for s in self.replicas)
-        under_way = any(s.state is not State.RUNNING or self.age_s(s) < 30 for s in self.replicas)
+        if deployment.canary and up_to_date >= deployment.canary:
+            up_to_date = sum(map(self.serves, self.replicas))
+        young_s = 30 + self.min_ready_s
+        patient = self.min_ready_s and self.elapsed_s - self.disturbed_s < young_s
+        under_way = patient or any(
+            s.state is not State.RUNNING or self.age_s(s) < young_s for s in self.replicas
+        )
         if deployment.reason or under_way or up_to_date >= deployment.replicas:
             self._explained_s = self.elapsed_s
         assert self.elapsed_s - self._explained_s < 10, "no reason"
 
 
 class Run:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, controls: bool) -> None:
+        self._controls = controls
         self.rng = rng = Random(seed)
         self.fleet = JudgedFleet(rng.randint(3, 6), rng.choice([2, 4]))
         self._slots = len(self.fleet.catalog.machines) * self.fleet.spec.gpus
@@ -160,6 +217,8 @@ class Run:
         fleet.submit(command)
         events = [self._roll, self._scale, self._silence, self._silence, self._sicken, self._drain]
         events += [self._retire, self._set_clock, self._fail_over, self._stop_replica, self._compete]
+        if self._controls:
+            events += [self._canary, self._canary, self._promote, self._roll_back, self._min_ready]
         while fleet.elapsed_s < STORM_S:
             fleet.run(rng.choice([0.25, 1, 4, 20]))
             fleet.disturbed_s = fleet.elapsed_s
@@ -179,9 +238,22 @@ class Run:
     def _change(self, **changes: object) -> None:
         self.fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(**changes)))
 
-    def _roll(self) -> None:
+    def _roll(self, **more: object) -> None:
         kind = self.rng.choice(KINDS)
-        self._change(version=self._publish(kind), gpus=None, runtime="typo" if kind == "mistyped" else None)
+        runtime = "typo" if kind == "mistyped" else None
+        self._change(version=self._publish(kind), gpus=None, runtime=runtime, **more)
+
+    def _canary(self) -> None:
+        self.rng.choice([self._roll, self._roll, self._change])(canary=self.rng.choice([1, 1, 2, 5]))
+
+    def _promote(self) -> None:
+        self.fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), move="promote"))
+
+    def _roll_back(self) -> None:
+        roll_back(self.fleet)
+
+    def _min_ready(self) -> None:
+        self._change(min_ready_s=self.rng.choice([0, 10, 25]))
 
     def _scale(self) -> None:
         count = self._count()
@@ -241,10 +313,14 @@ class Run:
         deployment = fleet.catalog.deployments["chat"]
         usable = [spec for spec in (deployment.spec, deployment.last_good) if spec and self._works(spec)]
         if deployment.target in usable or (usable and kind_of(deployment.spec) == "mistyped"):
-            assert len(fleet.running()) == deployment.replicas, "count"
+            is_beside_a_dud = deployment.canary and deployment.last_good not in usable
+            assert fleet.keeps_count(deployment) or is_beside_a_dud, "count"
+        if deployment.canary and len(usable) == 2:
+            moved = sum(start.spec == deployment.spec for start in fleet.running())
+            assert moved == min(deployment.canary, deployment.replicas), "the canary did not settle"
         version = self._publish("good")
         fleet.disturbed_s = fleet.raised_s = fleet.elapsed_s
-        self._change(version=version, replicas=2, gpus=None, runtime=None)
+        self._change(version=version, replicas=2, gpus=None, runtime=None, min_ready_s=0)
         fleet.run(90)
         assert len(fleet.running(version)) == len(fleet.catalog.starts) == 2, "the last roll did not finish"
         assert fleet.catalog.deployments["chat"].reason is None
@@ -254,14 +330,23 @@ class Run:
         return kind_of(spec) not in ("broken", "crashing", "mistyped") and not retired
 
 
-def simulate_rollouts(seed: int) -> Counter[str]:
+def roll_back(fleet: JudgedFleet) -> None:
+    before = fleet.catalog.deployments["chat"]
+    if not fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), move="rollback")).refusal:
+        after = fleet.catalog.deployments["chat"]
+        fleet.counts["rollbacks"] += 1
+        assert before.spec != after.spec in fleet.proven, "a rollback to a release that never served"
+        assert not (after.halted or after.canary)
+
+
+def simulate_rollouts(seed: int, controls: bool = False) -> Counter[str]:
     """Raises on the first broken invariant. Returns counts of what happened."""
-    run = Run(seed)
+    run = Run(seed, controls)
     try:
         return run.play()
     except Exception as error:
         error.add_note(
             f"seed {seed}, at {run.fleet.elapsed_s} s, {run.fleet.catalog.deployments.get('chat')}: "
-            f"python -m tests.simulation --rollouts --first {seed} --seeds 1"
+            f"python -m tests.simulation --rollouts --first {seed} --seeds 1{' --controls' * controls}"
         )
         raise

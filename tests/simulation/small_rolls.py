@@ -10,7 +10,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from tests.simulation.rollouts import JudgedFleet, kind_of
+from tests.simulation.rollouts import JudgedFleet, kind_of, roll_back
 from tests.support.scheduling import holding
 from weightline.records import commands
 from weightline.records.catalog import Change
@@ -22,6 +22,7 @@ from weightline.records.reports import Holding, Phase
 from weightline.records.starts import Start, StartSpec, State
 
 SETTLE_S = 100.0
+MENDED_WITHIN_S = 1_000.0
 REPLACED_WITHIN_S = 8.0
 UNKILLABLE = Reason(Code.STALLED, "a process has outlived SIGKILL", "unkillable")
 LINGERING = Reason(Code.SERVER_EXITED, "some of its processes have not ended yet", "processes_remain")
@@ -33,7 +34,7 @@ class RivalledFleet(JudgedFleet):
     """Adds workers that are slow or stuck, a broken machine, and the invariants that concern a rival."""
 
     def __init__(self, machines: int, gpus: int) -> None:
-        self.roomy = self.traffic = False
+        self.roomy = self.traffic = self.mended = False
         self.broken_machine: str | None = None
         self.crashed: set[str] = set()
         self.hung: set[str] = set()
@@ -55,8 +56,18 @@ class RivalledFleet(JudgedFleet):
     def is_drained(self, start: Start) -> bool:
         return start.machine is not None and self.catalog.machines[start.machine].duty is Duty.DRAINING
 
+    def may_halt(self, deployment: Deployment) -> bool:
+        """Or it has been tried on a broken machine, and has no other room that is free and untried."""
+        machines = self.catalog.machines.values()
+        untried = (m.name for m in machines if m.duty is Duty.ACTIVE and m.name not in deployment.failed_on)
+        used = {name: sum(len(s.gpus) for s in self.catalog.starts_on[name].values()) for name in untried}
+        is_full = all(self.spec.gpus - gpus < deployment.spec.gpus for gpus in used.values())
+        return super().may_halt(deployment) or (is_full and self.broken_machine in deployment.failed_on)
+
     def _breaks(self, start: Start) -> bool:
         kind = kind_of(start.spec)
+        if self.mended:
+            return False
         dies = kind == "crashing" and self.traffic and start.state is State.RUNNING
         return dies or kind == "broken" or start.name in self.crashed or start.machine == self.broken_machine
 
@@ -108,7 +119,8 @@ class RivalledFleet(JudgedFleet):
 
 
 class SmallRoll:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, controls: bool) -> None:
+        self._controls = controls
         self.rng = rng = Random(seed)
         self.count, self.width = rng.choice([1, 1, 2, 2, 3, 4]), rng.choice([1, 2])
         roomy, per_machine = rng.random() < 0.5, rng.choice([1, 2])
@@ -117,6 +129,8 @@ class SmallRoll:
         fleet.roomy, fleet.linger_s = roomy, rng.choice([0.0, 4.0])
         self._spare = machines * per_machine - self.count
         self.limits = RollLimits(*rng.choice([(1, 0), (2, 0), (0, 1), (1, 1)]), rng.choice([0.0, 2.0]))
+        if controls:
+            self.limits = replace(self.limits, min_ready_s=rng.choice([None, None, 10]))
         self._room_lost = False
 
     def play(self) -> Counter[str]:
@@ -125,14 +139,17 @@ class SmallRoll:
         self._roll()
         faults = [self._fail_over, self._fail_over, self._crash, self._crash_in_failover, self._stop]
         faults += [self._hang, self._drain, self._roll]
+        faults += [self._promote, self._promote, lambda: roll_back(fleet)] * self._controls
         for fault in rng.sample(faults, rng.randint(0, 3)):
             fleet.run(rng.choice([0.25, 0.5, 1, 2, 3, 5, 12]))
             fleet.disturbed_s = fleet.elapsed_s
             fault()
-        fleet.run(SETTLE_S)
+        settle_s = SETTLE_S + self.count * fleet.min_ready_s
+        fleet.run(settle_s)
         fleet.traffic = True
-        fleet.run(SETTLE_S)
+        fleet.run(settle_s)
         self._check_end()
+        self._check_that_the_halt_clears()
         return fleet.counts
 
     def _fill(self, with_broken_machine: bool) -> None:
@@ -163,8 +180,13 @@ class SmallRoll:
             changes = DeploymentChanges("good:0", runtime=None, with_versions={"adapter": version})
         else:
             changes = DeploymentChanges(version, runtime="typo" if kind == "mistyped" else None)
+        if self._controls and self.rng.random() < 0.6:
+            changes = replace(changes, canary=self.rng.choice([1, 1, 2]))
         command = commands.ChangeDeployment("chat", replace(changes, gpus=self.width))
         assert fleet.submit(command).refusal is None
+
+    def _promote(self) -> None:
+        self.fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), move="promote"))
 
     def _serving(self) -> list[Start]:
         """One replica that serves, if there is one."""
@@ -212,22 +234,42 @@ class SmallRoll:
         assert kind != "crashing" or deployment.last_good != deployment.spec, "no rollback"
         if kind == "endless" or kind_of(deployment.last_good) == "crashing":
             return
-        assert len(serving) == self.count, "count"
+        assert fleet.keeps_count(deployment), "count"
         assert not any(map(fleet.is_drained, live)), "a drain did not end"
-        if kind != "mistyped":
-            assert all(start.spec == deployment.target for start in live), "the roll did not finish"
-        if fleet.roomy:
+        if deployment.halted:
+            assert kind in ("broken", "crashing"), "a sound release stayed halted"
+            serving = [start for start in serving if start.spec != deployment.spec]
+            assert all(start.spec in (deployment.last_good, deployment.spec) for start in live)
+        elif kind != "mistyped":
+            moved = min(self.count, deployment.canary or self.count)
+            specs = moved * [deployment.spec] + (self.count - moved) * [deployment.last_good]
+            assert sorted((s.spec for s in live), key=deployment.spec.__ne__) == specs, (
+                "the roll did not finish"
+            )
+        if fleet.roomy and not deployment.canary:
             assert max(Counter(s.machine for s in serving).values()) <= -(-self.count // 2), "spread"
 
+    def _check_that_the_halt_clears(self) -> None:
+        """Once nothing fails any more, it does wherever the limits and the fleet leave room for a retry."""
+        fleet = self.fleet
+        fleet.mended, began_s = True, fleet.elapsed_s
+        if fleet.catalog.deployments["chat"].halted and not self._room_lost | fleet.roomy:
+            self._set("batch", 0)
+        has_room = fleet.roomy or (not self._room_lost and (self._spare or self.limits.max_unavailable))
+        while has_room and fleet.catalog.deployments["chat"].halted:
+            assert fleet.elapsed_s - began_s < MENDED_WITHIN_S, "a halt was final"
+            fleet.run(5)
+        fleet.counts["cleared"] += fleet.elapsed_s > began_s
 
-def simulate_small_roll(seed: int) -> Counter[str]:
+
+def simulate_small_roll(seed: int, controls: bool = False) -> Counter[str]:
     """Raises on the first broken invariant. Returns counts of what happened."""
-    run = SmallRoll(seed)
+    run = SmallRoll(seed, controls)
     try:
         return run.play()
     except Exception as error:
         error.add_note(
             f"seed {seed}, at {run.fleet.elapsed_s} s, {run.fleet.catalog.deployments.get('chat')}: "
-            f"python -m tests.simulation --small-rolls --first {seed} --seeds 1"
+            f"python -m tests.simulation --small-rolls --first {seed} --seeds 1{' --controls' * controls}"
         )
         raise

@@ -18,7 +18,10 @@ from weightline.records.reasons import Code, WeightlineError
 _COMMANDS = {
     "Try it": {"lab": "demo up down fault bench", "simulate": "simulate workload"},
     "Models": {"publish": "publish purge", "versions": "versions copies warm retire verify"},
-    "Servers": {"starts": "start stop starts explain logs", "deployments": "scale deployments"},
+    "Servers": {
+        "starts": "start stop starts explain logs",
+        "deployments": "scale promote rollback deployments releases",
+    },
     "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget"},
     "Real clusters": {
         "nodes": "init controller agent origin",

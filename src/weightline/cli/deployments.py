@@ -1,6 +1,7 @@
 """Commands about deployments."""
 
 import sys
+import time
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -14,12 +15,12 @@ from weightline.cli.options import (
     parse_pairs,
     split_commas,
 )
-from weightline.cli.output import format_counts, print_json, print_table
+from weightline.cli.output import format_counts, format_seconds, print_json, print_table
 from weightline.cli.starts import print_starts
 from weightline.client import Client
-from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES
-from weightline.records.views import DeploymentView, Page
+from weightline.records.units import parse_seconds
+from weightline.records.views import DeploymentView, Page, ReleaseView
 
 
 def scale(
@@ -36,6 +37,8 @@ def scale(
     max_surge: int | None = None,
     max_unavailable: int | None = None,
     drain_seconds: float | None = None,
+    min_ready: str | None = None,
+    canary: int | None = None,
     delete: Flag = False,
     wait: Flag = False,
     cluster: ClusterOption = None,
@@ -55,6 +58,8 @@ def scale(
         max_surge: Replicas above the count during a roll. Default: a quarter of it.
         max_unavailable: Replicas below the count during a roll. Default: 0.
         drain_seconds: How long a replica is `stopping` before it gets SIGTERM. Default: 5.
+        min_ready: How long a new replica must serve before an old one goes, such as 90s or 5m. Default: 0.
+        canary: Move only this many replicas to the release, until `promote` or `rollback`.
         delete: Remove the deployment and stop its replicas.
         wait: Return once the count serves as specified and the other replicas have gone. Fail if it halts.
     """
@@ -64,7 +69,8 @@ def scale(
         if wait:
             with client.tracker() as tracker:
                 stopped = tracker.wait(stopped, until=ENDED_STATES)
-        return print_starts(stopped, json)
+        print_starts(stopped, json)
+        return
     given = {
         "version": version,
         "replicas": replicas,
@@ -73,6 +79,8 @@ def scale(
         "max_surge": max_surge,
         "max_unavailable": max_unavailable,
         "drain_s": drain_seconds,
+        "min_ready_s": None if min_ready is None else parse_seconds(min_ready),
+        "canary": canary,
     }
     changes: dict[str, Any] = {field: value for field, value in given.items() if value is not None}
     if param:
@@ -81,20 +89,74 @@ def scale(
         changes["labels"] = _edits("--label", split_commas(label))
     if with_:
         changes["with_versions"] = _edits("--with", split_commas(with_))
-    try:
-        deployment = client.update_deployment(name, create=True, **changes)
-    except WeightlineError as error:
-        if error.reason.code is not Code.METHOD_NOT_ALLOWED:
-            raise
-        # Merging the change here and sending the whole could undo a release that somebody set meanwhile.
-        message = "no controller that answers can change a part of a deployment; upgrade a controller first"
-        raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished") from None
+    _show_change(client, client.update_deployment(name, create=True, **changes), wait, json)
+
+
+def promote(
+    name: str, /, *, wait: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Move a deployment's other replicas to its canary's release. The canary's servers stay.
+
+    Args:
+        name: The deployment.
+        wait: Return once the roll is done. Fail if it halts.
+    """
+    client = Client.from_file(cluster)
+    _show_change(client, client.promote(name), wait, json)
+
+
+def rollback(
+    name: str, /, *, wait: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Roll a deployment back to the latest earlier release that served.
+
+    Args:
+        name: The deployment.
+        wait: Return once the roll is done. Fail if it halts.
+    """
+    client = Client.from_file(cluster)
+    _show_change(client, client.rollback(name), wait, json)
+
+
+def releases(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """List a deployment's recent releases, newest first."""
+    found = Client.from_file(cluster).releases(name)
+    if json:
+        return print_json(Page(found))
+    now = time.time()
+    rows = (
+        (
+            each.version,
+            "current" if each.current else "previous" if each.previous else None,
+            each.set_at and f"{format_seconds(max(0, now - each.set_at))} ago",
+            "yes" if each.served else "no",
+            each.serving,
+            _settings(each),
+        )
+        for each in found
+    )
+    return print_table(("VERSION", "ROLE", "SET", "SERVED", "SERVING", "SETTINGS"), rows)
+
+
+def _settings(release: ReleaseView) -> str:
+    """The rest of a release, in the words of `scale`."""
+    words = [f"--gpus {release.gpus}", *([f"--runtime {release.runtime}"] if release.runtime else [])]
+    for option, pairs in (
+        ("param", release.params),
+        ("label", release.labels),
+        ("with", release.with_versions),
+    ):
+        words += (f"--{option} {name}={value}" for name, value in pairs.items())
+    return " ".join(words)
+
+
+def _show_change(client: Client, deployment: DeploymentView, wait: bool, json: bool) -> None:
     if wait:
         deployment = client.wait_for_deployment(deployment, on_poll=_say_reason())
         if left := sum(deployment.counts.values()) - deployment.replicas:
             print(
                 f"Not waited for: {left} more on silent machines, or with processes that will not end. "
-                f"They get no traffic; see `weightline starts --deployment {name}`.",
+                f"They get no traffic; see `weightline starts --deployment {deployment.name}`.",
                 file=sys.stderr,
             )
     return print_json(deployment) if json else _table([deployment])
@@ -137,8 +199,18 @@ def _table(found: Iterable[DeploymentView]) -> None:
             each.version,
             f"{each.up_to_date}/{each.replicas}",
             format_counts(each.counts),
-            each.reason and f"{each.reason.code}: {each.reason.message}",
+            _detail(each),
         )
         for each in found
     )
     print_table(("NAME", "VERSION", "UP-TO-DATE", "REPLICAS", "DETAIL"), rows)
+
+
+def _detail(deployment: DeploymentView) -> str:
+    reason, serving = deployment.reason, deployment.serving_version
+    notes = (
+        deployment.canary and f"canary of {deployment.canary}",
+        deployment.serving and serving != deployment.version and f"serving {serving}",
+        reason and f"{reason.code}: {reason.message}",
+    )
+    return "; ".join(str(note) for note in notes if note)

@@ -296,6 +296,8 @@ class Client:
         drain_s: float = 5.0,
         if_match: str | None = None,
         with_versions: Mapping[str, str] | None = None,
+        min_ready_s: float = 0.0,
+        canary: int | None = None,
     ) -> views.DeploymentView:
         """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`."""
         body = views.DeploymentBody(
@@ -308,6 +310,8 @@ class Client:
             max_surge=max_surge,
             max_unavailable=max_unavailable,
             drain_s=drain_s,
+            min_ready_s=min_ready_s or None,
+            canary=canary,
             with_versions=dict(with_versions or {}) or None,
         )
         path = f"/v1/deployments/{_segment(name)}"
@@ -321,6 +325,20 @@ class Client:
         if "with_versions" in changes:
             changes["with"] = changes.pop("with_versions")
         return self._told(self._change("PATCH", path, views.DeploymentView, changes, if_match=if_match))
+
+    def rollback(self, name: str, *, if_match: str | None = None) -> views.DeploymentView:
+        """Rolls a deployment to the latest earlier release that served."""
+        path = f"/v1/deployments/{_segment(name)}/rollback"
+        return self._change("POST", path, views.DeploymentView, if_match=if_match)
+
+    def promote(self, name: str, *, if_match: str | None = None) -> views.DeploymentView:
+        """Moves a deployment's other replicas to its canary's release."""
+        path = f"/v1/deployments/{_segment(name)}/promote"
+        return self._change("POST", path, views.DeploymentView, if_match=if_match)
+
+    def releases(self, name: str) -> list[views.ReleaseView]:
+        """A deployment's recent releases, newest first."""
+        return self.call("GET", f"/v1/deployments/{_segment(name)}/releases", Page[views.ReleaseView]).items
 
     def wait_for_deployment(
         self,

@@ -29,9 +29,6 @@ def wait_until_settled(
     past_failure_at: float | None = None
     began = read_at = time.monotonic()
     while True:
-        if not latest.etag:
-            message = "a controller is too old to say whether the deployment has settled; finish the upgrade"
-            raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
         if _release(latest) != _release(asked):
             message = f"the deployment {asked.name} was given another release meanwhile"
             raise WeightlineError(Code.CONFLICT, message)

@@ -1,5 +1,7 @@
 """Every change that can be asked of the catalog. The scheduler applies each once for each key."""
 
+from typing import Literal
+
 from weightline.records.base import Data
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.machines import Duty, MachineSpec, Node
@@ -69,6 +71,7 @@ class SetDeployment(Data, tag=True):
     limits: RollLimits
     if_match: tuple[str, ...] | None = None
     """Refuses the command unless the deployment's etag is among these, or "*" is."""
+    canary: int | None = None
 
 
 class ChangeDeployment(Data, tag=True):
@@ -78,6 +81,8 @@ class ChangeDeployment(Data, tag=True):
     changes: DeploymentChanges
     create: bool = False
     if_match: tuple[str, ...] | None = None
+    move: Literal["rollback", "promote"] | None = None
+    """In place of `changes`, since only the leader knows the latest record. It needs format 3."""
 
 
 class DeleteDeployment(Data, tag=True):

@@ -4,7 +4,7 @@ import hashlib
 from typing import TypeVar
 
 from msgspec import UNSET, UnsetType, field, msgpack
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from weightline.records.base import Data
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -18,10 +18,8 @@ KEEPS_FAILING = "keeps_failing"
 """The cause while its replicas fail, time after time, before they serve."""
 CRASH_LOOP = "crash_loop"
 """The cause while they end, time after time, soon after they have begun to serve."""
-ON_TRIAL = "on_trial"
-"""The cause while a rollback may yet be taken back, since machines may be at fault."""
 UNKNOWN_AT_MOST_S = 30.0
-"""After a restore. The leader waits for reports for half as long, but one of 0.5.0 never says that it has."""
+"""After a restore. The leader waits for reports for half as long."""
 
 
 class RollLimits(Data):
@@ -32,6 +30,11 @@ class RollLimits(Data):
     max_unavailable: int = 0
     drain_s: float = 5.0
     """How long a replica is `stopping` before it gets SIGTERM."""
+    min_ready_s: float | None = None
+    """How long a new replica must serve before an old one goes. It needs format 3.
+
+    Never 0, which would be encoded, so that a controller of 0.6.0 would work out another `etag`.
+    """
 
     def check(self) -> None:
         if self.max_surge == 0 and self.max_unavailable == 0:
@@ -39,85 +42,27 @@ class RollLimits(Data):
             raise WeightlineError(Code.BAD_REQUEST, message)
 
 
-class Trial(Data):
-    """A roll waits to see whether the good release fails where the new one did."""
+class Release(Data):
+    """One that a deployment has had."""
 
-    machine: str
-    replica: str | None = None
-    lasts_s: float = 0.0
-    """How long it must run, if the new release's servers ended only after they were ready."""
-    after_roll: bool = False
-    """The release was `last_good` until this trial began, and will be again if it is cleared."""
-    suspends: bool = False
-    """Ready servers ended on several machines. That is seldom their fault, so it shows as a halt."""
+    spec: StartSpec
+    set_at: float | None
+    """None if it was set before such times were kept."""
+    served: bool
+    """It came to serve, and was not fallen back from."""
 
 
-class Deployment(Data, tag="deployment"):
-    """What was asked for, and what the scheduler has learnt of it. A release is one value of `spec`."""
+class Desired(Data):
+    """What was asked of a deployment. A release is one value of `spec`."""
 
     name: str
     spec: StartSpec
     replicas: int
     limits: RollLimits
     updated_at: float
-    """When `spec`, `replicas` or `limits` last changed."""
-    last_good: StartSpec | None = None
-    """The release that last served at full count: what a halted roll goes back to."""
-    previous: StartSpec | None = None
-    """The good release before `last_good`, kept until that one has shown that it does not crash."""
-    failures: int = 0
-    """Servers that ended before they had served, since the count was last served in full."""
-    crashes: int = 0
-    """Servers that ended soon after they had begun to serve, since the release was last steady."""
-    rounds: int = 0
-    """How many times in a row replacements have had to pause. The pause doubles with each."""
-    shows_halt: bool = field(default=False, name="halted")
-    """It is `halted` or `is_suspended`. To 0.5.0, which knows no trial, both are a final halt."""
-    reason: Reason | None = None
-    restored: bool = False
-    """It has not been set since the catalog lost writes, so its count and spec may be out of date."""
-    unknown_since: float = 0.0
-    """When the catalog was restored, until the leader has heard which replicas run today."""
-    adopted: bool = False
-    """The catalog had lost it altogether, and it is made up from the replicas that were found running."""
-    standing: int = 0
-    """How many replicas had come to run before the present roll. `last_good` replaces losses up to this."""
-    stuck: tuple[str, ...] = ()
-    """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
-    failed_on: dict[str, int] = {}
-    """`failures` and `crashes` by machine, for the first few machines."""
-    trials_s: dict[str, float] = {}
-    """For each of those machines where a server had been ready, how long a trial there must last."""
-    unsound: tuple[str, ...] = ()
-    """Machines that ended the good release's ready servers too, in a trial. They are tried last."""
-    rollback: Reason | None = None
-    """Why it is `halted`, or will be after a `trial`. `reason` repeats this, and adds what is wrong now."""
-    trial: Trial | None = None
-    has_served: bool = False
-    """A replica of `spec` has been relied on, so from then on `spec` replaces losses unless it fails."""
-    room_due: dict[str, int] = {}
-    """By machine, for how many replicas it claims room that is free, but that it has yet to use."""
-
-    @property
-    def halted(self) -> bool:
-        """Whether the servers of `spec` kept failing, so that `last_good` runs until `spec` changes."""
-        return self.shows_halt and not self.is_suspended
-
-    @property
-    def target(self) -> StartSpec:
-        """The release that all replicas should run."""
-        return self.last_good if self.halted and self.last_good else self.spec
-
-    @property
-    def fallback(self) -> StartSpec | None:
-        """The release that a halt would go back to."""
-        return self.previous if self.last_good == self.target else self.last_good
-
-    @property
-    def needed_versions(self) -> tuple[str, ...]:
-        """Those that it keeps against `retire`, at any count. A release that has halted may be given up."""
-        good = self.last_good or self.target
-        return good.versions if self.is_suspended else (*self.target.versions, *good.versions)
+    """When any of the other fields last changed."""
+    canary: int | None = None
+    """Only this many replicas move to `spec`. It needs format 3."""
 
     @property
     def most_replicas(self) -> int:
@@ -126,24 +71,103 @@ class Deployment(Data, tag="deployment"):
         return self.replicas + (-(-self.replicas // 4) if surge is None else surge)
 
     @property
+    def etag(self) -> str:
+        """Changes with the desired state and with nothing else, also across a deletion or a restore."""
+        fields = [self.spec, self.replicas, self.limits, self.updated_at, *filter(None, [self.canary])]
+        return hashlib.blake2b(msgpack.encode(fields, order="sorted"), digest_size=8).hexdigest()
+
+
+class Deployment(Desired, tag="deployment"):
+    """What was asked for, and what the scheduler has learnt. A leader of 0.6.0 reads and writes it too."""
+
+    last_good: StartSpec | None = None
+    """The release that last served at full count. It stands in for `spec`, and runs beside a canary."""
+    previous: StartSpec | None = None
+    """The good release before `last_good`, kept until that one has shown that it does not crash."""
+    earlier: tuple[Release, ...] = ()
+    """The latest releases before `spec`, oldest first."""
+    released_at: float | None = None
+    standing: int = 0
+    """How many replicas had come to run before the present roll. `last_good` replaces losses up to this."""
+    has_served: bool = False
+    """A replica of `spec` has been relied on, so from then on `spec` replaces losses unless it fails."""
+    reason: Reason | None = None
+    stuck: tuple[str, ...] = ()
+    """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
+    room_due: dict[str, int] = {}
+    """By machine, how many free GPUs it keeps for itself."""
+
+    failures: int = 0
+    """Servers that ended before they had served, since the count was last served in full."""
+    crashes: int = 0
+    """Servers that ended soon after they had begun to serve, since the release was last steady."""
+    rounds: int = 0
+    """How many times in a row replacements have had to pause. The pause doubles with each."""
+    failed_on: dict[str, int] = {}
+    """`failures` and `crashes` by machine, for the first few machines."""
+    lived_s: float | None = None
+    """The longest that any of those servers had run, if that is known."""
+    unsound: tuple[str, ...] = ()
+    """Machines on which `spec` failed before it came to serve on another. They are tried last."""
+    halted: bool = False
+    """The servers of `spec` kept failing, so `last_good` runs until a retry has served."""
+    why_halted: Reason | None = field(default=None, name="rollback")
+    """`reason` repeats this, and adds what is wrong now."""
+    retry: str | None = None
+    """The latest replica of `spec` that was started during the halt."""
+
+    restored: bool = False
+    """It has not been set since the catalog lost writes, so its count and spec may be out of date."""
+    unknown_since: float = 0.0
+    """When the catalog was restored, until the leader has heard which replicas run today."""
+    adopted: bool = False
+    """The catalog had lost it altogether, and it is made up from the replicas that were found running."""
+    guessed: tuple[str, ...] = ()
+    """The replicas that were started on the backup's word."""
+    stale: bool = False
+    """A replica has been found that runs another release than the backup's."""
+
+    @property
+    def desired(self) -> Desired:
+        return Desired(*(getattr(self, name) for name in Desired.__struct_fields__))
+
+    @property
+    def target(self) -> StartSpec:
+        """The release that is to make up the count."""
+        return self.last_good if self.halted and self.last_good else self.spec
+
+    @property
+    def fallback(self) -> StartSpec | None:
+        """The release that a halt goes back to."""
+        return self.previous if self.last_good == self.spec else self.last_good
+
+    @property
+    def history(self) -> tuple[Release, ...]:
+        """`earlier`, or what can be told of it from a record that 0.6.0 wrote."""
+        good = (spec for spec in (self.previous, self.last_good) if spec and spec != self.spec)
+        return self.earlier or tuple(Release(spec, None, True) for spec in good)
+
+    @property
+    def previous_release(self) -> StartSpec | None:
+        """Where `rollback` goes: the latest release before `spec` that served."""
+        served = (each.spec for each in reversed(self.earlier) if each.served and each.spec != self.spec)
+        return self.fallback or next(served, None)
+
+    @property
+    def needed_versions(self) -> tuple[str, ...]:
+        """Those that it keeps against `retire`, at any count. A release that has halted may be given up."""
+        return (*self.target.versions, *(self.last_good or self.target).versions)
+
+    @property
     def needs_operator(self) -> bool:
-        """Whether `spec` is not expected to come to run by itself. The API calls this `halted`."""
-        return self.shows_halt or (self.reason is not None and self.reason.cause == UNPLACEABLE)
-
-    @property
-    def is_taken_over(self) -> bool:
-        """Whether the good release replaces all replicas until a trial ends."""
-        return self.trial is not None and self.trial.lasts_s > 0 and not self.halted
-
-    @property
-    def is_suspended(self) -> bool:
-        """Whether it shows as rolled back, unless its trial clears it."""
-        return self.trial is not None and self.trial.suspends
+        """Whether `spec` is failing, or fits no machine. The API calls this `halted`."""
+        return self.halted or (self.reason is not None and self.reason.cause == UNPLACEABLE)
 
     @property
     def has_arrived(self) -> bool:
-        """Whether no roll is left to finish. Until then a rollback would go to the release before."""
-        return not self.needs_operator and (self.last_good in (None, self.spec) or not self.replicas)
+        """Whether no roll is left to finish, unless it is a canary's."""
+        is_done = self.has_served if self.canary else self.last_good in (None, self.spec)
+        return not self.needs_operator and (is_done or not self.replicas)
 
     def is_unknown(self, now: float) -> bool:
         """Whether the replicas on record may still be a backup's."""
@@ -151,19 +175,13 @@ class Deployment(Data, tag="deployment"):
 
     def as_restored(self, now: float) -> "Deployment":
         """The record that a backup's becomes."""
-        return replace(self, restored=True, adopted=False, trial=None, unknown_since=now)
+        return replace(self, restored=True, adopted=False, guessed=(), stale=False, unknown_since=now)
 
     @property
     def as_shown(self) -> "Deployment":
         """With only what a reply shows, since that is kept for a day under the key of each write."""
-        desired = self.name, self.spec, self.replicas, self.limits, self.updated_at
-        return Deployment(*desired, shows_halt=self.shows_halt, reason=self.reason)
-
-    @property
-    def etag(self) -> str:
-        """Changes with the desired state and with nothing else, also across a deletion or a restore."""
-        desired = msgpack.encode([self.spec, self.replicas, self.limits, self.updated_at], order="sorted")
-        return hashlib.blake2b(desired, digest_size=8).hexdigest()
+        earlier = tuple(Release(spec, None, True) for spec in [self.previous_release] if spec)
+        return Deployment(**asdict(self.desired), earlier=earlier, halted=self.halted, reason=self.reason)
 
 
 class DeletedDeployments(Data, tag="deleted_deployments"):
@@ -191,17 +209,18 @@ class DeploymentChanges(Data):
     max_unavailable: int | UnsetType | None = UNSET
     drain_s: float | UnsetType | None = UNSET
     with_versions: dict[str, str | None] | UnsetType | None = UNSET
+    min_ready_s: float | UnsetType | None = UNSET
+    canary: int | UnsetType | None = UNSET
 
-    def as_new(self, name: str) -> tuple[StartSpec, int, RollLimits]:
+    def as_new(self, name: str) -> Desired:
         if self.version is UNSET or self.replicas is UNSET:
             message = f"there is no deployment called {name}; a new one needs --version and --replicas"
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, message)
-        return self.applied_to(StartSpec(self.version), 0, RollLimits(), None)
+        return self.applied_to(Desired(name, StartSpec(self.version), 0, RollLimits(), 0.0), None)
 
-    def applied_to(
-        self, old: StartSpec, replicas: int, limits: RollLimits, default_gpus: int | None
-    ) -> tuple[StartSpec, int, RollLimits]:
+    def applied_to(self, before: Desired, default_gpus: int | None) -> Desired:
         """The whole desired state afterwards. `default_gpus` is the old version's."""
+        old, limits = before.spec, before.limits
         version, defaults = _changed(old.version, self.version, old.version), RollLimits()
         # If the old version's default applied, so does the new version's.
         gpus = None if version != old.version and old.gpus == default_gpus else old.gpus
@@ -221,10 +240,15 @@ class DeploymentChanges(Data):
             _changed(limits.max_surge, self.max_surge, defaults.max_surge),
             _changed(limits.max_unavailable, self.max_unavailable, defaults.max_unavailable),
             _changed(limits.drain_s, self.drain_s, defaults.drain_s),
+            _changed(limits.min_ready_s, self.min_ready_s, None) or None,
         )
         spec.check()
         limits.check()
-        return spec, _changed(replicas, self.replicas, 0), limits
+        # A canary belongs to its release, so another release goes to all replicas unless it says otherwise.
+        is_same = replace(spec, gpus=default_gpus if spec.gpus is None else spec.gpus) == old
+        canary = _changed(before.canary if is_same else None, self.canary, None)
+        replicas = _changed(before.replicas, self.replicas, 0)
+        return replace(before, spec=spec, replicas=replicas, limits=limits, canary=canary)
 
 
 def _changed(present: T, given: T | UnsetType | None, default: T) -> T:

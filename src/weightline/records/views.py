@@ -235,6 +235,10 @@ class Verified(View):
     reason: Reason | None
 
 
+MinReady = Annotated[float, Meta(ge=0, le=86_400)]
+Canary = Annotated[int, Meta(ge=1, le=MAX_REPLICAS)]
+
+
 class DeploymentBody(Body):
     version: Name
     replicas: Annotated[int, Meta(ge=0, le=MAX_REPLICAS)]
@@ -247,6 +251,8 @@ class DeploymentBody(Body):
     max_unavailable: Count = 0
     drain_s: Annotated[float, Meta(ge=0, le=3600)] = 5.0
     with_versions: dict[str, Name] | None = field(name="with", default=None)
+    min_ready_s: MinReady | None = None
+    canary: Canary | None = None
 
 
 class DeploymentPatch(Body):
@@ -263,6 +269,8 @@ class DeploymentPatch(Body):
     max_unavailable: Count | UnsetType | None = UNSET
     drain_s: Annotated[float, Meta(ge=0, le=3600)] | UnsetType | None = UNSET
     with_versions: dict[str, Name | None] | UnsetType | None = field(name="with", default=UNSET)
+    min_ready_s: MinReady | UnsetType | None = UNSET
+    canary: Canary | UnsetType | None = UNSET
 
 
 class DeploymentView(View):
@@ -293,6 +301,29 @@ class DeploymentView(View):
     with_versions: dict[str, str] = field(name="with", default_factory=dict)
     notice: str | UnsetType = UNSET
     """Sent in a write's reply if the runtime does not use a name under `with`."""
+    min_ready_s: float = 0.0
+    canary: int | None = None
+    serving_version: str | None = None
+    """The good release's while any of that serves, and otherwise that of most replicas. None if none has."""
+    previous_version: str | None = None
+    """Where `rollback` goes."""
+
+
+class ReleaseView(View):
+    """`served` says that it came to serve and was not fallen back from. `serving` counts its replicas now."""
+
+    version: str
+    gpus: int | None
+    runtime: str | None
+    params: dict[str, str]
+    labels: dict[str, str]
+    set_at: float | None
+    served: bool
+    serving: int
+    current: bool
+    previous: bool
+    """`rollback` goes to it."""
+    with_versions: dict[str, str] = field(name="with", default_factory=dict)
 
 
 class ScrapeTarget(View):

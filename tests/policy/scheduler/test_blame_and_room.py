@@ -5,11 +5,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from tests.policy.scheduler.test_small_deployments import change, chat, crash, deployed, rival
 from tests.simulation.contests import simulate_contest
 from tests.simulation.rollouts import simulate_rollouts
+from tests.support.deployments import change, chat, crash, deployed, rival, run_until, versions
 from tests.support.scheduling import Fleet, manifest
-from weightline.policy.planner import PlannerSettings
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty
@@ -18,7 +17,7 @@ from weightline.records.starts import StartSpec, State
 
 @pytest.mark.parametrize("lasts_s", [0, 8, 100])
 @pytest.mark.parametrize("at_fault", ["machine", "release"])
-def test_the_good_release_shows_whether_the_only_machine_kills_ready_servers(at_fault, lasts_s):
+def test_a_halt_on_the_only_machine_lasts_as_long_as_ready_servers_end(at_fault, lasts_s):
     fleet = deployed(1, 1, gpus=2)
     change(fleet, version="a:2")
     fleet.run(20)
@@ -28,7 +27,9 @@ def test_the_good_release_shows_whether_the_only_machine_kills_ready_servers(at_
         and (at_fault == "machine" or start.spec.version == "a:2")
     )
     fleet.run(40 + 5 * lasts_s)
-    assert chat(fleet).halted == (at_fault == "release")
+    assert chat(fleet).halted
+    fleet.breaks = lambda _: False
+    run_until(fleet, lambda: versions(fleet) == ["a:2"] and not chat(fleet).halted, 130 + 2 * lasts_s)
 
 
 def test_a_release_that_fails_on_many_machines_is_rolled_back():
@@ -70,25 +71,6 @@ def test_a_machine_where_other_servers_start_is_not_set_aside():
         assert not fleet.catalog.machines["m1"].set_aside_until
 
 
-def test_the_replica_of_a_trial_shows_nothing_on_another_machine():
-    fleet = Fleet(2, 2, disk_bytes=10**12, planner=PlannerSettings(link_bytes_per_s=10**7))
-    fleet.submit(commands.SaveVersion(manifest("a:1", size=10**11), gpus=1, warm=0))
-    fleet.publish("a:2")
-    fleet.scale("a:1", 1)
-    fleet.run(5)
-    (holder,) = (start.machine for start in fleet.running())
-    fleet.breaks = lambda start: start.machine != holder
-    change(fleet, version="a:2", gpus=2)
-    while not chat(fleet).trial:
-        fleet.run(0.25)
-    fleet.stuck = {chat(fleet).trial.machine}
-    fleet.run(10)
-    assert fleet.catalog.starts[chat(fleet).trial.replica].machine != holder
-    # A start that makes no progress moves all the same.
-    fleet.run(20)
-    assert not chat(fleet).halted
-
-
 def test_a_release_that_had_yet_to_show_that_it_is_bad_is_not_the_last_resort():
     fleet = deployed(4, 2)
     change(fleet, version="a:2")
@@ -101,20 +83,6 @@ def test_a_release_that_had_yet_to_show_that_it_is_bad_is_not_the_last_resort():
     fleet.run(60)
     assert (chat(fleet).halted, len(fleet.running("a:1"))) == (True, 2)
     assert all(version in chat(fleet).reason.message for version in ("a:1", "a:2", "a:3"))
-
-
-def test_a_halt_keeps_no_passing_trouble_after_a_leader_that_drops_new_fields():
-    fleet = deployed(4, 2)
-    fleet.breaks = lambda start: start.spec.version == "a:2"
-    change(fleet, version="a:2")
-    fleet.run(30)
-    rollback = chat(fleet).reason
-    change(fleet, replicas=6)
-    fleet.run(5)
-    fleet.catalog.apply(replace(chat(fleet), rollback=None, replicas=2))
-    fleet.fail_over()
-    fleet.run(10)
-    assert chat(fleet).reason == rollback
 
 
 def test_a_roll_keeps_its_room_across_a_failover_in_its_pause():
@@ -200,12 +168,13 @@ def test_a_deployment_that_waits_for_other_machines_makes_no_roll_close_one(fail
     change(fleet, version="a:2")
     for _ in range(40):
         fleet.run(1)
-        assert not chat(fleet).room_due
+        # Between two tries it keeps the GPU of the last one, and no more.
+        assert sum(chat(fleet).room_due.values()) <= fails
 
 
 @pytest.mark.parametrize("at_fault", ["gpu", "release"])
 @pytest.mark.parametrize(("replicas", "machines"), [(1, 1), (4, 3)])
-def test_the_replica_of_a_trial_is_not_relied_on(replicas, machines, at_fault):
+def test_a_replica_that_ends_at_once_is_not_relied_on(replicas, machines, at_fault):
     fleet = deployed(1 if replicas == 1 else 2, replicas, gpus=2, max_surge=1)
     if machines == 3:
         fleet.join("m2")
@@ -216,10 +185,10 @@ def test_the_replica_of_a_trial_is_not_relied_on(replicas, machines, at_fault):
         and (at_fault == "gpu" or start.spec.version == "a:2")
     )
     change(fleet, version="a:2")
-    while not (chat(fleet).halted or fleet.elapsed_s > 60):
+    for _ in range(480):
         assert old <= {start.name for start in fleet.running()}
         fleet.run(0.25)
-    assert chat(fleet).halted == (at_fault == "release")
+    assert chat(fleet).halted
 
 
 @pytest.mark.parametrize("surge", [0, 1])
@@ -233,24 +202,15 @@ def test_a_roll_that_may_dip_keeps_the_rest_spread(surge):
     assert len(fleet.running("a:2")) == 4
 
 
-def test_a_long_trial_does_not_hold_up_a_higher_count():
-    fleet = deployed(1, 1, gpus=8)
-    change(fleet, version="a:2")
-    fleet.breaks = lambda start: start.spec.version == "a:2" and fleet.age_s(start) > 70
-    fleet.run(230)
-    assert chat(fleet).trial
-    change(fleet, replicas=6)
-    fleet.run(5)
-    assert len(fleet.running()) == 6
-
-
-def test_two_machines_that_kill_ready_servers_roll_no_release_back():
+def test_a_fleet_that_kills_ready_servers_for_a_while_rolls_no_release_back_for_good():
     fleet = deployed(2, 2, gpus=2)
     change(fleet, version="a:2")
     fleet.run(30)
     fleet.breaks = lambda start: start.state is State.RUNNING and fleet.age_s(start) > 5
     fleet.run(60)
-    assert not chat(fleet).halted
+    fleet.breaks = lambda _: False
+    fleet.run(120)
+    assert (chat(fleet).halted, versions(fleet)) == (False, 2 * ["a:2"])
 
 
 def test_a_drain_is_timed_from_its_own_commit_and_not_the_one_before():

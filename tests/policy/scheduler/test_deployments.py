@@ -287,15 +287,13 @@ def test_a_release_that_keeps_crashing_is_rolled_back_even_after_its_roll_has_fi
     assert len(serving) == replicas
 
     def check():
-        """From now on the API, the stored record and the replicas are those of a final halt."""
+        """From now on the good replicas stay, with at most one retry beside them."""
         assert chat(fleet).needs_operator and to_builtins(chat(fleet))["halted"]
-        assert chat(fleet).reason.code is Code.BAD_RELEASE
-        assert fleet.catalog.starts.keys() == serving == {start.name for start in fleet.running()}
+        assert (chat(fleet).reason.code, chat(fleet).reason.cause) == (Code.BAD_RELEASE, None)
+        assert serving == {start.name for start in fleet.running("a:1")}
+        assert len(fleet.catalog.starts) <= replicas + 1
 
-    check()
-    # A lone replica's three lives and its trial do not fit in four lives, so `on_trial` shows for a fifth.
-    fleet.run(life_s if replicas == 1 else 0, check)
-    assert chat(fleet).halted and chat(fleet).reason.cause is None
+    fleet.run(life_s, check)
     fleet.fail_over()
     fleet.run(4 * life_s, check)
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.policy.scheduler.test_small_deployments import chat, crash, deployed
+from tests.support.deployments import chat, crash, deployed
 from tests.support.scheduling import Fleet
 from weightline.controller.recovery import _commands_for
 from weightline.etcd.lasting import Enrolled, Lasting
@@ -19,17 +19,14 @@ def restored() -> tuple[Fleet, str]:
     fleet = deployed(2, 1)
     (gone,) = fleet.running()
     (late,) = fleet.catalog.machines.keys() - {gone.machine}
-    fleet.catalog.apply(replace(chat(fleet), restored=True, unknown_since=fleet.now))
+    fleet.catalog.apply(chat(fleet).as_restored(fleet.now))
     fleet.silence(late)
     fleet.fail_over()
     crash(fleet, gone)
     return fleet, late
 
 
-TOO_LATE = pytest.mark.xfail(strict=True, reason="restore_starts_the_backups_release: it is taken for lost")
-
-
-@pytest.mark.parametrize("late_s", [0.25, 10, pytest.param(20, marks=TOO_LATE)])
+@pytest.mark.parametrize("late_s", [0.25, 10, 20, 200])
 def test_the_backups_release_is_not_started_before_todays_replicas_are_adopted(late_s):
     fleet, late = restored()
     fleet.run(late_s)
@@ -57,6 +54,32 @@ def adopt_todays_replica(fleet: Fleet, late: str) -> None:
     fleet.restore(late)
     fleet.report(late, held)
     fleet.submit(commands.AdoptServers(late, (held,)))
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_two_releases_never_serve_on_the_backups_word(fails_over):
+    fleet, late = restored()
+    fleet.run(30)
+    if fails_over:
+        fleet.fail_over()
+    assert fleet.running("a:1")
+    adopt_todays_replica(fleet, late)
+    assert [start.name for start in fleet.running()] == ["s-today"]
+    crash(fleet, *fleet.running())
+    fleet.run(30)
+    assert not fleet.catalog.starts and "set again" in chat(fleet).reason.message
+    fleet.scale("a:2", 1)
+    fleet.run(5)
+    assert len(fleet.running("a:2")) == 1
+
+
+def test_a_count_that_was_higher_in_the_backup_is_not_made_up_with_its_release():
+    fleet, late = restored()
+    fleet.catalog.apply(replace(chat(fleet), replicas=2))
+    fleet.fail_over()
+    adopt_todays_replica(fleet, late)
+    fleet.run(30)
+    assert list(fleet.catalog.starts) == ["s-today"]
 
 
 @pytest.mark.parametrize("version", ["a:1", "a:2"])

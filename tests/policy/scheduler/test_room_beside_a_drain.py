@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.policy.scheduler.test_small_deployments import change, chat, deployed, rival
+from tests.support.deployments import change, chat, deployed, rival
 from weightline.records.starts import State
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.policy.scheduler.test_small_deployments import change, chat, crash, deployed, rival
+from tests.support.deployments import change, chat, crash, deployed, rival, versions
 from tests.support.scheduling import Fleet
 from weightline.records import commands
 from weightline.records.starts import State
@@ -48,7 +48,7 @@ def test_a_rival_gets_no_sound_gpu_however_often_a_roll_tries_the_broken_machine
         assert sum(start.machine != "new" for start in fleet.running("other:1")) <= replicas
         if fails_over:
             fleet.fail_over()
-    assert not chat(fleet).halted
+    assert not chat(fleet).halted or versions(fleet) == replicas * ["a:1"]
 
 
 def test_the_freed_gpu_is_kept_only_until_the_new_replica_serves():
@@ -75,7 +75,6 @@ def test_a_sound_roll_closes_no_machine_with_idle_gpus(replicas, unavailable, fa
         fleet.submit(commands.StopStarts((start.name,)))
 
 
-@pytest.mark.xfail(strict=True, reason="neighbours_end_gives_away_kept_room: a claim takes all or nothing")
 def test_the_freed_gpu_is_kept_when_another_server_on_its_machine_ends():
     fleet = deployed(1, 1, gpus=2, max_surge=0, max_unavailable=1, drain_s=0)
     rival(fleet, 1)
@@ -94,4 +93,14 @@ def test_a_refusal_names_the_machine_that_a_roll_keeps():
     fleet = rolling_onto_a_new_machine(2, drain_s=0, load_s=100)
     fleet.run(5)
     (refused,) = fleet.start("other:1")
-    assert refused.state is State.REFUSED and "a roll keeps m" in refused.reason.message
+    assert refused.state is State.REFUSED and "a roll keeps room on m" in refused.reason.message
+
+
+def test_idle_gpus_beside_a_kept_one_stay_open_to_others():
+    fleet = deployed(1, 1, gpus=4, max_surge=0, max_unavailable=1, drain_s=0)
+    fleet.breaks = lambda start: start.spec.version == "a:2"
+    fleet.submit(commands.RetireVersion("a:1", force=True))
+    change(fleet, version="a:2")
+    fleet.run(20)
+    assert (fleet.catalog.starts, chat(fleet).room_due) == ({}, {"m0": 1})
+    assert [start.state for start in fleet.start("other:1", 4)] == [*3 * [State.QUEUED], State.REFUSED]

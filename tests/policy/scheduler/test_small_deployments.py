@@ -4,39 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.small_rolls import LINGERING, RivalledFleet, simulate_small_roll
+from tests.support.deployments import change, chat, crash, deployed, rival, run_until, versions
 from tests.support.scheduling import Fleet, holding
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.records import commands
-from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
+from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Phase
-from weightline.records.starts import Start, StartSpec, State
-
-
-def deployed(machines: int, replicas: int, gpus: int = 1, width: int = 1, **limits: float) -> Fleet:
-    fleet = Fleet(machines, gpus)
-    fleet.publish("a:1", "a:2", "a:3", "other:1")
-    rival(fleet, 0)
-    fleet.scale(StartSpec("a:1", width), replicas, **limits)
-    fleet.run(5)
-    return fleet
-
-
-def rival(fleet: Fleet, replicas: int, version: str = "other:1", width: int = 1) -> None:
-    fleet.submit(commands.SetDeployment("batch", StartSpec(version, width), replicas, RollLimits(0, 1)))
-
-
-def chat(fleet: Fleet) -> Deployment:
-    return fleet.catalog.deployments["chat"]
-
-
-def change(fleet: Fleet, **changes: object) -> None:
-    assert fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(**changes))).refusal is None
-
-
-def crash(fleet: Fleet, *starts: Start) -> None:
-    fleet.breaks = lambda start: start.name in {each.name for each in starts}
+from weightline.records.starts import StartSpec, State
 
 
 def drain(fleet: Fleet, machine: str) -> None:
@@ -71,13 +47,15 @@ def test_only_a_release_that_keeps_dying_loses_its_place_as_the_last_good_one(ke
 
 
 @pytest.mark.parametrize(("machines", "gpus"), [(2, 2), (5, 1)])
-def test_no_release_is_rolled_back_when_every_free_gpu_is_broken(machines, gpus):
+def test_no_good_replica_is_lost_when_every_free_gpu_is_broken(machines, gpus):
     fleet = deployed(machines, 3, gpus)
     sound = {(start.machine, start.gpus) for start in fleet.running()}
     fleet.breaks = lambda start: (start.machine, start.gpus) not in sound
     change(fleet, version="a:2")
     fleet.run(300)
-    assert (chat(fleet).halted, len(fleet.running("a:1"))) == (False, 3)
+    assert {(start.machine, start.gpus) for start in fleet.running("a:1")} == sound
+    fleet.breaks = lambda _: False
+    run_until(fleet, lambda: versions(fleet) == 3 * ["a:2"], 120)
 
 
 def test_a_machine_that_breaks_after_a_roll_does_not_undo_it():
@@ -88,8 +66,9 @@ def test_a_machine_that_breaks_after_a_roll_does_not_undo_it():
     fleet.breaks = lambda start: start.deployment == "chat"
     fleet.run(15)
     fleet.breaks = lambda _: False
-    fleet.run(40)
-    assert (chat(fleet).halted, len(fleet.running("a:2"))) == (False, 1)
+    rival(fleet, 0)
+    # The good release failed there too, so the machine is set aside for ten minutes.
+    run_until(fleet, lambda: (chat(fleet).halted, versions(fleet)) == (False, ["a:2"]), 700)
 
 
 @pytest.mark.parametrize(("gpus", "surge", "unavailable"), [(1, 1, 0), (1, 1, 1), (8, 0, 1)])
@@ -141,17 +120,15 @@ def test_one_broken_machine_rolls_no_release_back(load_s, once_ready):
 
 @pytest.mark.parametrize("unavailable", [0, 1])
 @pytest.mark.parametrize("at_fault", ["machine", "release"])
-def test_the_good_release_shows_whether_the_only_free_machine_is_broken(at_fault, unavailable):
+def test_a_roll_that_may_dip_gets_past_a_broken_machine_that_has_the_only_free_room(at_fault, unavailable):
     fleet = deployed(4, 3, max_unavailable=unavailable)
     (free,) = [name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name]]
     fleet.breaks = lambda s: s.machine == free if at_fault == "machine" else s.spec.version == "a:2"
     change(fleet, version="a:2")
     fleet.run(90)
-    assert (chat(fleet).halted, len(fleet.running())) == (at_fault == "release", 3)
-    assert bool(fleet.catalog.machines[free].set_aside_until) == (at_fault == "machine")
-    assert (free in " ".join(fleet.scheduler.notices(fleet.now))) == (at_fault == "machine")
-    if at_fault == "machine":
-        assert len(fleet.running("a:2")) == 3 if unavailable else "no room" in chat(fleet).reason.message
+    finishes = at_fault == "machine" and unavailable > 0
+    assert (chat(fleet).halted, versions(fleet)) == (not finishes, 3 * ["a:2" if finishes else "a:1"])
+    assert not any(m.set_aside_until for m in fleet.catalog.machines.values() if m.name != free)
 
 
 def test_no_rollback_goes_to_a_release_whose_runtime_is_gone():
@@ -377,7 +354,9 @@ def test_a_backup_from_the_middle_of_a_roll_stops_no_replica_that_is_being_adopt
     fleet = Fleet(8)
     fleet.publish("a:1", "a:2")
     spec, good = StartSpec("a:2", 1), StartSpec("a:1", 1)
-    fleet.catalog.apply(Deployment("chat", spec, 3, RollLimits(), fleet.now, good, restored=True, standing=3))
+    fleet.catalog.apply(
+        Deployment("chat", spec, 3, RollLimits(), fleet.now, last_good=good, restored=True, standing=3)
+    )
     fleet.scheduler.follow(fleet.catalog, fleet.now)
     fleet.scheduler.lead(2, fleet.now)
     for machine in list(fleet.catalog.machines)[:4]:
@@ -388,15 +367,16 @@ def test_a_backup_from_the_middle_of_a_roll_stops_no_replica_that_is_being_adopt
     assert len(fleet.running("a:2")) == len(fleet.catalog.starts) == 4
 
 
-def test_a_roll_on_a_machine_where_no_release_starts_keeps_failing_and_is_not_rolled_back():
+def test_a_roll_on_a_machine_where_no_release_starts_says_so_and_finishes_once_it_is_mended():
     fleet = deployed(1, 1, max_unavailable=1)
     fleet.breaks = lambda start: start.state is State.PLACED
     change(fleet, version="a:2")
     fleet.run(120)
-    assert (chat(fleet).halted, chat(fleet).reason.cause) == (False, "keeps_failing")
+    assert (chat(fleet).halted, chat(fleet).reason.cause) == (True, "server_exited")
     fleet.breaks = lambda _: False
-    fleet.run(150)
-    assert fleet.running("a:2")
+    fleet.run(65)
+    assert fleet.running()
+    run_until(fleet, lambda: fleet.running("a:2") and not chat(fleet).halted, 150)
 
 
 @pytest.mark.parametrize("seed", [72, 766, 787, 808, 1512, 1543])
@@ -414,12 +394,3 @@ def test_a_roll_keeps_its_room_on_a_held_back_machine_when_a_new_server_fails(fa
     change(fleet, version="a:2")
     fleet.run(90)
     assert (chat(fleet).halted, len(fleet.running(chat(fleet).target.version))) == (failures > 1, 1)
-
-
-def test_three_broken_machines_roll_no_release_back():
-    fleet = deployed(6, 3, max_surge=3)
-    broken = {name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name]}
-    fleet.breaks = lambda start: start.machine in broken
-    change(fleet, version="a:2")
-    fleet.run(300)
-    assert not chat(fleet).halted

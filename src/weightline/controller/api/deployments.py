@@ -16,7 +16,15 @@ from weightline.records.deployments import Deployment, DeploymentChanges, RollLi
 from weightline.records.names import check_name, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
-from weightline.records.views import Body, DeploymentBody, DeploymentPatch, DeploymentView, Page, StartView
+from weightline.records.views import (
+    Body,
+    DeploymentBody,
+    DeploymentPatch,
+    DeploymentView,
+    Page,
+    ReleaseView,
+    StartView,
+)
 
 routes = Routes()
 
@@ -53,6 +61,13 @@ async def list_endpoints(api: Api, name: str, query: PageQuery) -> Page[StartVie
     return await api.pacer.page(map(api.render.start, serving), query.limit, lambda start: start.id)
 
 
+@routes("GET /v1/deployments/{name}/releases", "read", Lane.READ)
+async def list_releases(api: Api, name: str) -> Page[ReleaseView]:
+    """List a deployment's recent releases, newest first."""
+    await api.catch_up()
+    return Page(list(api.render.releases(_find(api, name))))
+
+
 @routes("PUT /v1/deployments/{name}", "start", Lane.WRITE)
 async def set_deployment(
     api: Api, name: str, body: DeploymentBody, key: str | None, request: web.Request
@@ -62,9 +77,10 @@ async def set_deployment(
     With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
     """
     check_name("deployment", name)
-    limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s)
+    limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s, body.min_ready_s or None)
     limits.check()
-    command = SetDeployment(name, spec_of(body), body.replicas, limits, _if_match(request))
+    await _check_upgraded(api, body)
+    command = SetDeployment(name, spec_of(body), body.replicas, limits, _if_match(request), body.canary)
     return await _write(api, command, body.key, key)
 
 
@@ -78,6 +94,7 @@ async def change_deployment(
     """
     if query.create:
         check_name("deployment", name)
+    await _check_upgraded(api, body)
     fields = asdict(body)
     del fields["key"]
     if isinstance(body.params, dict):
@@ -88,11 +105,33 @@ async def change_deployment(
     return await _write(api, command, body.key, key)
 
 
+@routes("POST /v1/deployments/{name}/rollback", "start", Lane.WRITE)
+async def roll_back(api: Api, name: str, key: str | None, request: web.Request) -> DeploymentView:
+    """Roll to the latest earlier release that served. It honours If-Match."""
+    await api.require_upgrade("`rollback`")
+    command = ChangeDeployment(name, DeploymentChanges(), if_match=_if_match(request), move="rollback")
+    return await _write(api, command, None, key)
+
+
+@routes("POST /v1/deployments/{name}/promote", "start", Lane.WRITE)
+async def promote(api: Api, name: str, key: str | None, request: web.Request) -> DeploymentView:
+    """Move the other replicas to the canary's release. It honours If-Match."""
+    await api.require_upgrade("`promote`")
+    command = ChangeDeployment(name, DeploymentChanges(), if_match=_if_match(request), move="promote")
+    return await _write(api, command, None, key)
+
+
 @routes("DELETE /v1/deployments/{name}", "start", Lane.WRITE)
 async def delete_deployment(api: Api, name: str, key: str | None, request: web.Request) -> Page[StartView]:
     """Remove a deployment, and return the replicas that this stops. It honours If-Match."""
     outcome = await api.core.submit(DeleteDeployment(name, _if_match(request)), key)
     return Page(await api.pacer.collect(map(api.render.start, outcome.starts)))
+
+
+async def _check_upgraded(api: Api, body: DeploymentBody | DeploymentPatch) -> None:
+    """A leader of 0.6.0 would drop these settings, and roll every replica at once."""
+    if body.canary or body.min_ready_s:
+        await api.require_upgrade("`canary` and `min_ready_s`")
 
 
 async def _write(

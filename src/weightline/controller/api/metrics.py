@@ -122,9 +122,19 @@ class _ClusterGauges:
                 ("wanted", each.replicas),
                 ("serving", each.serving),
                 ("up_to_date", each.up_to_date),
+                ("canary", each.canary or 0),
             ):
                 replicas.add_metric([each.name, kind], count)
         yield replicas
+        releases = GaugeMetricFamily(
+            "weightline_deployment_info",
+            "A deployment's versions, as labels. The value is always 1.",
+            labels=["deployment", "version", "serving_version", "previous_version", "halted"],
+        )
+        for each in self.deployments:
+            versions = each.version, each.serving_version or "", each.previous_version or ""
+            releases.add_metric([each.name, *versions, str(each.halted).lower()], 1)
+        yield releases
         halted = sum(deployment.halted for deployment in self.deployments)
         for name, meaning, value in (
             ("gpus", "GPUs on machines that are not dead.", status.gpus),

@@ -8,7 +8,7 @@ from weightline.controller.core import Core
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import Progress, runs_outdated_runtime
 from weightline.records import views
-from weightline.records.deployments import Deployment
+from weightline.records.deployments import Deployment, Release
 from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.reasons import Reason
 from weightline.records.reports import Presence
@@ -160,6 +160,10 @@ class Renderer:
         serving = list(filter(self.is_serving, starts))
         as_specified = [start for start in serving if start.spec == spec]
         pending = sum(not self._is_out_of_reach(deployment, start) for start in starts)
+        moved = min(deployment.replicas, deployment.canary or deployment.replicas)
+        kept = sum(start.spec == deployment.last_good != spec for start in serving)
+        is_as_planned = (len(as_specified), kept) == (moved, deployment.replicas - moved)
+        previous = deployment.previous_release
         has_arrived = deployment.has_arrived and not deployment.is_unknown(time.time())
         return views.DeploymentView(
             name=deployment.name,
@@ -178,10 +182,38 @@ class Renderer:
             reason=deployment.reason,
             updated_at=deployment.updated_at,
             serving=len(serving),
-            settled=len(as_specified) == pending == deployment.replicas and has_arrived,
+            settled=is_as_planned and pending == deployment.replicas and has_arrived,
             etag=deployment.etag,
             with_versions=spec.with_versions,
+            min_ready_s=limits.min_ready_s or 0.0,
+            canary=deployment.canary,
+            serving_version=_serving_version(deployment, serving),
+            previous_version=previous.version if previous else None,
         )
+
+    def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:
+        """Newest first. The replicas of a release that was set more than once count under its latest row."""
+        starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
+        serving = [start.spec for start in starts if self.is_serving(start)]
+        current = Release(deployment.spec, deployment.released_at, deployment.last_good == deployment.spec)
+        previous = deployment.previous_release
+        for release in (current, *reversed(deployment.history)):
+            spec = release.spec
+            yield views.ReleaseView(
+                version=spec.version,
+                gpus=spec.gpus,
+                runtime=spec.runtime,
+                params=spec.params,
+                labels=spec.labels,
+                with_versions=spec.with_versions,
+                set_at=release.set_at,
+                served=release.served,
+                serving=serving.count(spec),
+                current=release is current,
+                previous=release.served and spec == previous,
+            )
+            serving = [other for other in serving if other != spec]
+            previous = None if release.served and spec == previous else previous
 
     def _is_out_of_reach(self, deployment: Deployment, start: Start) -> bool:
         if start.state is State.QUEUED:
@@ -198,3 +230,10 @@ class Renderer:
         if version.name not in self._sizes:
             self._sizes[version.name] = (version.archived or version.manifest).bytes
         return self._sizes[version.name]
+
+
+def _serving_version(deployment: Deployment, serving: list[Start]) -> str | None:
+    good = deployment.last_good
+    if not serving or any(start.spec == good for start in serving):
+        return good.version if good else None
+    return Counter(start.spec.version for start in serving).most_common(1)[0][0]

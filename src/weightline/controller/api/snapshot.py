@@ -320,8 +320,8 @@ class _Survey:
 
 
 def outgoing_versions(deployment: Deployment, starts: Iterable[Start]) -> dict[str, int]:
-    """During a trial the good release may have taken over, although the target has not changed yet."""
-    staying = deployment.last_good if deployment.is_taken_over and deployment.last_good else deployment.target
     outgoing = Counter(start.spec.version for start in starts if start.state is State.RUNNING)
-    del outgoing[staying.version]
+    del outgoing[deployment.target.version]
+    if deployment.canary and deployment.last_good:
+        del outgoing[deployment.last_good.version]
     return dict(outgoing)

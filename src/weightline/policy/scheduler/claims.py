@@ -1,51 +1,64 @@
-"""The room that deployments are freeing for themselves, which no other start may take."""
+"""The free GPUs that deployments keep for themselves, which no other start may take."""
 
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping
 
-
-@dataclass
-class Claim:
-    """One deployment's claim on one machine, counted in replicas."""
-
-    leaving: frozenset[str]
-    """The stopping replicas whose end frees the room."""
-    coming: int
-    due: int = 0
-    """The part that is free already. It may be taken even if the machine is held for others too."""
+from weightline.policy.planner import Planner
 
 
 class Claims:
-    """A claim closes its whole machine to others, since it may count on idle GPUs and on disk room."""
+    """A claim is a number of free GPUs on one machine. The machine's other GPUs stay open to all."""
 
-    def __init__(self) -> None:
-        self._claims: dict[str, dict[str, Claim]] = {}
+    def __init__(self, planner: Planner) -> None:
+        self._planner = planner
+        self._gpus: dict[str, dict[str, int]] = {}
+        """By deployment and then by machine."""
+        self._disks: dict[str, Collection[str]] = {}
+        """By deployment: the machines on which it frees disk room too. They take nobody else's starts."""
+        self.releases = 0
+        """Rises whenever a claim is given up, so that others may have room."""
 
-    def of(self, deployment: str | None) -> dict[str, Claim]:
-        """By machine."""
-        return self._claims.get(deployment or "", {})
+    def of(self, deployment: str | None) -> Mapping[str, int]:
+        return self._gpus.get(deployment or "", {})
 
-    def set(self, deployment: str, claims: dict[str, Claim]) -> None:
-        if claims:
-            self._claims[deployment] = claims
-        else:
-            self._claims.pop(deployment, None)
+    def set(self, deployment: str, gpus: Mapping[str, int], disks: Collection[str] = ()) -> None:
+        before, disks_before = self._gpus.pop(deployment, {}), self._disks.pop(deployment, ())
+        shrinks = any(gpus.get(machine, 0) < count for machine, count in before.items())
+        self.releases += shrinks or any(machine not in disks for machine in disks_before)
+        if gpus:
+            self._gpus[deployment] = dict(gpus)
+        if disks:
+            self._disks[deployment] = disks
 
     def clear(self) -> None:
-        self._claims.clear()
+        self._gpus.clear()
+        self._disks.clear()
 
-    def due_to(self, deployment: str | None) -> list[str]:
-        return [machine for machine, claim in self.of(deployment).items() if claim.due]
+    def add(self, deployment: str, machine: str, gpus: int) -> None:
+        if gpus:
+            claims = self._gpus.setdefault(deployment, {})
+            claims[machine] = claims.get(machine, 0) + gpus
 
-    def against(self, deployment: str | None) -> list[str]:
-        """The machines that are closed to a replica of this deployment, or to a start of none."""
-        due = self.due_to(deployment)
-        others = (claims for owner, claims in self._claims.items() if owner != deployment)
-        return [machine for claims in others for machine in claims if machine not in due]
+    def take(self, deployment: str | None, machine: str, gpus: int) -> None:
+        claims = self._gpus.get(deployment or "", {})
+        if (left := claims.pop(machine, 0) - gpus) > 0:
+            claims[machine] = left
 
-    def give_back(self, deployment: str, machine: str) -> None:
-        """Makes the room of one replica that has ended there due to its deployment."""
-        self._claims.setdefault(deployment, {}).setdefault(machine, Claim(frozenset(), 0)).due += 1
+    def open_gpus(self, deployment: str | None, machine: str) -> int:
+        """How many of the machine's free GPUs a replica of this deployment, or a start of none, may take."""
+        free = self._planner.free_gpu_count(machine)
+        own = min(free, self.of(deployment).get(machine, 0))
+        if any(machine in disks for owner, disks in self._disks.items() if owner != deployment):
+            return own
+        others = sum(claims.get(machine, 0) for owner, claims in self._gpus.items() if owner != deployment)
+        return max(own, free - others)
 
-    def take(self, deployment: str | None, machine: str) -> None:
-        if (claim := self.of(deployment).get(machine)) and claim.due:
-            claim.due -= 1
+    def against(self, deployment: str | None, gpus: int) -> list[str]:
+        """The machines on which others' claims leave no room for a start of this many GPUs."""
+        own = self.of(deployment)
+        closed = [m for owner, disks in self._disks.items() if owner != deployment for m in disks]
+        claimed = {m: None for owner, claims in self._gpus.items() if owner != deployment for m in claims}
+        free = self._planner.free_gpu_count
+        short = [
+            machine for machine in claimed if self.open_gpus(deployment, machine) < gpus <= free(machine)
+        ]
+        return short + [machine for machine in closed if own.get(machine, 0) < max(1, gpus)]

@@ -76,7 +76,7 @@ class FaultyMachines:
             blamed = sum(self._works_elsewhere(release, name) for release in strikes)
             if blamed >= STRIKES and len(self._set_aside) < most:
                 del self._strikes[name]
-                set_aside(cache, name)
+                cache.write(replace(machines[name], set_aside_until=cache.now + SET_ASIDE_S))
 
     def notices(self) -> list[str]:
         if not (names := sorted(self._set_aside)):
@@ -119,10 +119,6 @@ class FaultyMachines:
             if not new or new.dead:
                 self._strikes.pop(old.name, None)
                 self._failed_gpus.pop(old.name, None)
-
-
-def set_aside(cache: SchedulerCache, machine: str) -> None:
-    cache.write(replace(cache.state.machines[machine], set_aside_until=cache.now + SET_ASIDE_S))
 
 
 def _release(spec: StartSpec) -> Release:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.census import serves_an_outside_server
 from weightline.policy.scheduler.deployments.desired import adopt_replica, was_deleted
-from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.faulty import SERVER_FAULTS, FaultyMachines
 from weightline.policy.scheduler.pods import is_steered
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import farthest_source, note_delay
@@ -20,7 +20,6 @@ from weightline.records.starts import Start, State
 
 DRAIN_S = 5.0
 REMEMBERED_ENDS = 10_000
-_SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 
 
 class Lifecycle:
@@ -160,7 +159,7 @@ class Lifecycle:
                 cache.end(start, State.STOPPED, None)
                 return
             reason = holding.reason or Reason(Code.SERVER_EXITED, f"the server on {machine.name} exited")
-            if start.state is State.PLACED and reason.code in _SERVER_FAULTS and not start.owner:
+            if start.state is State.PLACED and reason.code in SERVER_FAULTS and not start.owner:
                 self._faulty.failed(start, machine.name)
             cache.end(start, State.FAILED, reason)
         elif holding.reason and start.state is State.PLACED and start.placed_at:

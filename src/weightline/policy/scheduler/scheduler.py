@@ -201,7 +201,7 @@ class Scheduler:
         return of_machines + self.planner.notices(now)
 
     def _shunned_by(self, start: Start) -> list[str]:
-        reserved = self._starts.claims.against(start.deployment)
+        reserved = self._starts.claims.against(start.deployment, start.spec.gpus or 0)
         return [
             *self._waiting.rejected_by(start),
             *self._faulty.suspects(start.spec),

@@ -28,7 +28,7 @@ class Starts:
         self._faulty = faulty
         self.load = Load(cache)
         self._created = 0
-        self.claims = Claims()
+        self.claims = Claims(planner)
 
     def resolve(self, spec: StartSpec) -> StartSpec:
         require_format(self._cache.format, spec.level, "groups and priorities")
@@ -47,14 +47,14 @@ class Starts:
         while len(admitted) < count:
             spot = self.load.refusal(1) or self.find_spot(spec, avoid, deployment)
             if isinstance(spot, Reason):
-                return admitted, spot if deployment else self._naming_claims(spot)
+                return admitted, spot if deployment else self._naming_claims(spec, spot)
             admitted.append(self.attempt(self.new(spec, deployment), spot))
         return admitted, None
 
-    def _naming_claims(self, refusal: Reason) -> Reason:
-        """The caller may see free GPUs on a machine that is closed."""
-        if refusal.code is Code.NO_CAPACITY and (claimed := self.claims.against(None)):
-            return replace(refusal, message=f"{refusal.message}; a roll keeps {min(claimed)} for now")
+    def _naming_claims(self, spec: StartSpec, refusal: Reason) -> Reason:
+        """The caller may see free GPUs that are claimed."""
+        if refusal.code is Code.NO_CAPACITY and (claimed := self.claims.against(None, spec.gpus or 0)):
+            return replace(refusal, message=f"{refusal.message}; a roll keeps room on {min(claimed)} for now")
         return refusal
 
     def refuse(self, spec: StartSpec, reason: Reason, owner: Owner | None = None) -> Start:
@@ -75,8 +75,11 @@ class Starts:
     def _find_spot(
         self, spec: StartSpec, avoid: Collection[str], deployment: str | None
     ) -> Assignment | Reason:
-        now, due = self._cache.now, self.claims.due_to(deployment)
-        if claimed := self.claims.against(deployment):
+        now, due = (
+            self._cache.now,
+            [name for name, gpus in self.claims.of(deployment).items() if gpus >= (spec.gpus or 0)],
+        )
+        if claimed := self.claims.against(deployment, spec.gpus or 0):
             avoid = {*avoid, *claimed}
         if suspects := self._faulty.suspects(spec):
             spot = self._planner.place(spec, now, {*avoid, *suspects}, deployment, due)
@@ -108,7 +111,7 @@ class Starts:
             source=farthest_source(self._cache, start, spot.machine),
             decisions=(*start.decisions[1 - MAX_DECISIONS :], decision),
         )
-        self.claims.take(start.deployment, spot.machine)
+        self.claims.take(start.deployment, spot.machine, len(moved.gpus))
         self._cache.write(moved)
         return moved
 

@@ -90,17 +90,21 @@ export function bursts(items, machines) {
 }
 
 export function deployments(items) {
-  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason }, outgoing }) => {
+  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason, ...more }, outgoing }) => {
+    const { canary, min_ready_s, serving_version, previous_version } = more;
     const old = serving - up_to_date;
     const doubted = counts.running - serving;
     const coming = counts.queued + counts.placed;
-    const notes = phrases(halted && "halted", old && `${count(old)} outdated`,
+    const notes = phrases(halted && "halted", canary && `canary of ${count(canary)}`, old && !canary && `${count(old)} outdated`,
       doubted && `${count(doubted)} not answering`, coming && `${count(coming)} on the way`);
     return versionLink(version, "item",
       row(name(title), el("span", `${count(up_to_date)} / ${count(replicas)}`)),
       bar(Math.max(replicas, counts.running + coming), [up_to_date, "running"], [old, "copy"], [coming, "fetching"], [doubted, "trouble"]),
       el(".row.dim", name(version), dim(notes)),
       ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
+      serving_version && serving_version !== version && !outgoing[serving_version] && el(".row.dim", name(`serving ${serving_version}`)),
+      (previous_version || min_ready_s > 0) &&
+        el(".row.dim", name(previous_version ? `previous ${previous_version}` : ""), dim(min_ready_s ? `ready after ${min_ready_s} s` : "")),
       reason && el("span.warning", reason.message));
   };
   return orElse(items.map(item), "None. Make one with weightline scale.");

@@ -1,8 +1,10 @@
 """The deployment controller: keeps each deployment at its count, and rolls it from release to release.
 
-`desired` applies requests, `census` sorts the replicas, `stuck` finds those that will not end, `rollout` is
-the state machine and states its invariants, `room` keeps the room that it frees, `failures` judges a release
-by how its servers end, `trial` clears it of a machine's faults, and `controller` says when each runs.
+`desired` applies requests, and `plan` says how many replicas of which release should run. `census` sorts the
+replicas, with the help of `ages` and `stuck`. `rollout` is the state machine, and states its invariants.
+`outgoing` chooses the old replicas that go, and `room` keeps the GPUs that they free. `failures` paces and
+halts a release whose servers end, `explaining` words the reason, `restoring` deals with a setting that came
+from a backup, and `controller` says when each runs.
 """
 
 from weightline.policy.scheduler.deployments.context import Context

@@ -3,9 +3,9 @@
 from collections import Counter
 from enum import IntEnum
 
-from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.scheduler.health import Health
-from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.deployments.ages import Ages
+from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.plan import Plan
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
@@ -13,7 +13,7 @@ from weightline.records.starts import PIN_RUNTIME, UNKILLABLE, Start, State
 
 REPLACE_AFTER_S = 15.0
 PROVEN_AFTER_S = 3.0
-"""A new replica must stay up this long before an old one is stopped on the strength of it."""
+"""Whatever `min_ready_s` says, no old replica is stopped on the strength of one that is younger."""
 
 
 class Condition(IntEnum):
@@ -45,71 +45,79 @@ def serves_an_outside_server(start: Start, machine: Machine) -> bool:
 class Census:
     """Each live replica is in exactly one of `current`, `old`, `absent`, `stranded` and `stopping`."""
 
-    def __init__(
-        self,
-        deployment: Deployment,
-        running_since: dict[str, float],
-        cache: SchedulerCache,
-        liveness: Liveness,
-        health: Health,
-    ) -> None:
+    def __init__(self, context: Context, ages: Ages, deployment: Deployment, plan: Plan) -> None:
+        self.plan = plan
         self.current: list[Start] = []
-        """Of the target release, on a machine where it can stay."""
+        """Of the new release, on a machine where it can stay."""
         self.old: list[Start] = []
-        """To be replaced, because of its release or because it is evicted."""
+        """Of another release, or one that must go."""
         self.absent: list[Start] = []
         """It no longer counts, since it is stuck or its machine has long been silent."""
         self.stranded: list[Start] = []
         """Queued with no machine, or on one that has long been silent, because there is no other room."""
         self.stopping: list[Start] = []
-        self.running_since: dict[str, float] = {}
-        """On the cache's `working_s`, and no earlier than this scheduler's term."""
-        self._deployment, self._cache, self._health = deployment, cache, health
-        self._liveness = liveness
+        self._deployment, self._ages, self._starts = deployment, ages, context.starts
+        self._cache, self._health, self._liveness = context.cache, context.health, context.liveness
+        self._guessed = set(deployment.guessed)
         self._conditions: dict[str, Condition] = {}
-        for start in cache.state.starts_of_deployment[deployment.name].values():
-            if start.state is State.RUNNING:
-                self.running_since[start.name] = running_since.get(start.name, cache.working_s)
+        for start in self._cache.state.starts_of_deployment[deployment.name].values():
             self._conditions[start.name] = self._examine(start)
             if start.state is State.STOPPING:
                 self.stopping.append(start)
-            elif start.machine is None or liveness.silent_for(start.machine, REPLACE_AFTER_S):
+            elif start.machine is None or self._liveness.silent_for(start.machine, REPLACE_AFTER_S):
                 (self.stranded if start.state is State.QUEUED else self.absent).append(start)
             elif start.name in deployment.stuck:
                 self.absent.append(start)
             else:
-                (self.current if self.is_wanted(start) else self.old).append(start)
+                (self.current if self._is_wanted(start) else self.old).append(start)
+        if plan.is_partial and len(self.current) > plan.wanted:
+            # The good release takes the surplus over, so it goes only as that comes to serve.
+            by_worth = self.current_by_worth()
+            self.current, self.old = by_worth[: plan.wanted], self.old + by_worth[plan.wanted :]
+
+    def stop(self, start: Start, group: list[Start]) -> None:
+        group.remove(start)
+        if (stopping := self._starts.stop(start)).state is State.STOPPING:
+            self.stopping.append(stopping)
 
     def condition(self, start: Start) -> Condition:
         return self._conditions.get(start.name, Condition.QUEUED)
 
-    def age_s(self, start: Start) -> float:
-        now_s = self._cache.working_s
-        return now_s - self.running_since.get(start.name, now_s)
+    def _is_wanted(self, start: Start) -> bool:
+        is_new = start.name == self._deployment.retry if self.plan.is_retry else start.spec == self.plan.new
+        return (is_new or self.is_spared(start)) and not self.is_drained(start)
 
-    def is_wanted(self, start: Start) -> bool:
-        return (start.spec == self._deployment.target or self.is_spared(start)) and not self.is_evicted(start)
+    def may_return(self, start: Start) -> bool:
+        """Whether an absent replica would be of use if its machine came back."""
+        is_kept = self.plan.is_partial and not self.must_go(start)
+        return (self._is_wanted(start) or is_kept) and bool(
+            self._deployment.replicas or self.is_spared(start)
+        )
 
     def is_spared(self, start: Start) -> bool:
         """Whether the replica must be left running because the deployment's setting came from a backup.
 
         Such a setting may be out of date, so it must not scale down or roll back what serves today.
         """
-        return self._deployment.restored and start.state is not State.QUEUED
+        return (
+            self._deployment.restored and start.state is not State.QUEUED and start.name not in self._guessed
+        )
 
-    def is_evicted(self, start: Start) -> bool:
-        """Whether a trial or drain must replace it. In a drain, a queued start moves away and a pin stays."""
-        if self.is_doubted(start):
-            return True
+    def is_drained(self, start: Start) -> bool:
+        """Whether a drain must replace it. In a drain, a queued start moves away and a pin stays."""
         machine = self._cache.state.machines.get(start.machine or "")
         if machine is None or machine.duty is not Duty.DRAINING or start.state is State.QUEUED:
             return False
         return not serves_an_outside_server(start, machine)
 
-    def is_doubted(self, start: Start) -> bool:
-        """Whether it is of a release that may end at any time, and that a trial has yet to judge."""
-        deployment = self._deployment
-        return deployment.is_taken_over and start.spec == deployment.target and not self.is_spared(start)
+    def must_go(self, start: Start) -> bool:
+        """Whether this old replica is to be replaced even if the new release never serves."""
+        return (self.plan.is_partial and start.spec != self.plan.good) or self.is_drained(start)
+
+    def is_young(self, start: Start) -> bool:
+        """Whether it is of the new release and serves, but has yet to do so for `min_ready_s`."""
+        is_new = start.spec == self.plan.new and self.condition(start) is Condition.SERVING
+        return is_new and self.plan.ready_s > 0 and not self.plan.is_retry
 
     def is_awaited(self, start: Start) -> bool:
         """Whether its machine is not silent, but has yet to report to this scheduler."""
@@ -124,18 +132,50 @@ class Census:
         return sum(self.condition(start) is Condition.PROVEN for start in self.current)
 
     @property
+    def missing(self) -> int:
+        """How many more replicas of the new release the plan wants."""
+        return self.plan.wanted - len(self.current)
+
+    @property
     def serving_old(self) -> list[Start]:
-        """Not the replica of a trial, which runs where servers may not last, and must not be stopped."""
-        tried = self._deployment.trial and self._deployment.trial.replica
-        return [s for s in self.old if self.condition(s) <= Condition.SERVING and s.name != tried]
+        return [s for s in self.old if self.condition(s) <= Condition.SERVING and not self.is_young(s)]
 
     @property
     def staying_old(self) -> list[Start]:
-        """The old replicas that can serve for as long as the target release cannot."""
-        return [start for start in self.old if not self.is_evicted(start)]
+        """The old replicas that can serve for as long as the new release cannot."""
+        return [start for start in self.old if not self.must_go(start)]
 
     @property
-    def target_serves(self) -> bool:
+    def has_kept(self) -> bool:
+        """Whether the good release serves its share."""
+        return self._serving_good >= self.plan.kept
+
+    @property
+    def is_replaced(self) -> bool:
+        """Whether the replicas that are to stay meet the count by themselves."""
+        return self.proven + min(self._serving_good, self.plan.kept) >= self._deployment.replicas
+
+    @property
+    def _serving_good(self) -> int:
+        return sum(not self.must_go(start) for start in self.serving_old) if self.plan.is_partial else 0
+
+    @property
+    def is_under_way(self) -> bool:
+        """Whether replicas are starting or stopping, so that waiting will change something."""
+        starting = (Condition.SERVING, Condition.LOADING, Condition.QUEUED)
+        stand_ins = self.starting(self.old) if self.plan.is_partial else ()
+        return bool(self.leaving or stand_ins) or any(self.condition(s) in starting for s in self.current)
+
+    def headroom(self, after_drains: bool = False, stands_in: bool = False) -> int:
+        """How many replicas `max_surge` allows to be added. Outside a roll, draining ones do not count."""
+        leaving = [] if after_drains else self.leaving
+        rolling = stands_in or self.old or any(start.spec != self.plan.new for start in leaving)
+        return (
+            self._deployment.most_replicas - len(self.current) - len(self.old) - len(leaving) * bool(rolling)
+        )
+
+    @property
+    def new_serves(self) -> bool:
         """By the catalog's last word, where a machine has yet to report."""
         return any(
             start.state is State.RUNNING and start.reason is None and start.name not in self._health.troubles
@@ -185,5 +225,7 @@ class Census:
             return Condition.LOADING
         if start.name in self._health.troubles:
             return Condition.UNHEALTHY
-        proven = self.age_s(start) >= PROVEN_AFTER_S and start.name not in self._health.unchecked
+        proven = self._ages.ran_s(start) >= PROVEN_AFTER_S and start.name not in self._health.unchecked
+        if start.spec == self.plan.new and self._ages.served_s(start) < self.plan.ready_s:
+            proven = False
         return Condition.PROVEN if proven else Condition.SERVING

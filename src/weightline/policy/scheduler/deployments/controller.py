@@ -1,29 +1,27 @@
 """Applies commands on deployments, and gives each a pass of its state machine when it needs one."""
 
-from collections.abc import Container, Iterable
-
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.deployments import desired, trial
+from weightline.policy.scheduler.deployments import desired, restoring
+from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.census import REPLACE_AFTER_S
 from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.failures import without_halt
 from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Rollout
 from weightline.policy.scheduler.deployments.room import Room, lacks_room
 from weightline.policy.scheduler.deployments.stuck import Stuck
 from weightline.policy.scheduler.further_versions import refuse_unused
-from weightline.policy.scheduler.machines import is_only_enrolled
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
-from weightline.records.deployments import Deployment, RollLimits
-from weightline.records.machines import Enrolment, Machine
+from weightline.records.deployments import Deployment, Desired
+from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.reports import Holding, Phase
-from weightline.records.starts import LEFTOVER_CAUSES, Start, StartSpec, State
+from weightline.records.starts import LEFTOVER_CAUSES, Start, State
 from weightline.records.versions import Version
 
 
 class Deployments:
-    """All deployments of the cluster, each with the Rollout towards its present target."""
+    """All deployments of the cluster, each with the Rollout towards its present release."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -33,9 +31,9 @@ class Deployments:
         self._waiting: dict[str, None] = {}
         """Those that wait for room, in the order of their turns."""
         self._start_ended = False
-        self._openings = 0
+        self._openings = (0, 0)
         self._led_since_s = 0.0
-        self._stuck = Stuck(context.cache)
+        self._stuck, self._ages = Stuck(context.cache), Ages(context.cache)
         self._warming: dict[str, dict[str, list[str]]] = {}
         """For each version, the machines on which each deployment wants it ahead of its roll."""
         context.cache.listen(Start, self._start_changed)
@@ -54,17 +52,26 @@ class Deployments:
         self._waiting = {name: None for name, d in deployments.items() if lacks_room(d)}
         self._context.starts.claims.clear()
         for deployment in deployments.values():
-            Room(self._context, deployment).presume()
+            self._context.starts.claims.set(deployment.name, deployment.room_due)
 
     def set(self, command: SetDeployment) -> None:
         desired.check_etag(self._cache.state.deployments.get(command.name), command.name, command.if_match)
-        self._set(command.name, command.spec, command.replicas, command.limits)
+        self._set(
+            Desired(
+                command.name,
+                command.spec,
+                command.replicas,
+                command.limits,
+                self._cache.now,
+                canary=command.canary,
+            )
+        )
 
     def change(self, command: ChangeDeployment) -> None:
         name = command.name
         known = self._cache.state.deployments.get(name) if command.create else self._find(name)
         desired.check_etag(known, name, command.if_match)
-        self._set(name, *desired.merged(self._cache, name, known, command.changes))
+        self._set(desired.merged(self._cache, known, command))
 
     def delete(self, command: DeleteDeployment) -> list[Start]:
         desired.check_etag(self._find(command.name), command.name, command.if_match)
@@ -77,11 +84,9 @@ class Deployments:
         return stopped
 
     def shunned_by(self, start: Start) -> list[str]:
-        """A trial's replica would show nothing elsewhere, and no other should move to an unsound machine."""
+        """A queued replica does not move to a machine where its release has failed."""
         known = self._cache.state.deployments.get(start.deployment or "")
-        if known is None:
-            return []
-        return list(self._cache.state.machines if trial.is_on_trial(known, start) else known.unsound)
+        return [*known.failed_on, *known.unsound] if known and start.spec == known.spec else []
 
     def touch_machine(self, machine: str) -> None:
         for start in self._cache.state.starts_on[machine].values():
@@ -93,7 +98,11 @@ class Deployments:
 
     @property
     def _room_was_freed(self) -> bool:
-        return self._start_ended or self._openings != self._context.planner.openings
+        context = self._context
+        return self._start_ended or self._openings != (
+            context.planner.openings,
+            context.starts.claims.releases,
+        )
 
     def offer_room(self) -> None:
         """Gives freed GPUs to the deployments that lack replicas, before a later request can take them."""
@@ -104,7 +113,9 @@ class Deployments:
         state = self._cache.state
         due = (self._waiting if self._room_was_freed else {}) | self._due
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
-        unknown = self._not_yet_known(due)
+        is_early = self._cache.working_s - self._led_since_s < REPLACE_AFTER_S
+        unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
+        releases = self._context.starts.claims.releases
         # A deployment that has lost a replica has the first claim on that replica's GPUs.
         for name in sorted(due, key=lambda name: name in self._waiting):
             if len(state.starts) >= most_starts or name in unknown:
@@ -114,50 +125,25 @@ class Deployments:
         deferred += [name for name in due if name in self._rollouts and self._rollouts[name].unfinished]
         # What was just written needs no second look until something else changes or time passes.
         self._due = dict.fromkeys(deferred)
-        self._start_ended, self._openings = False, self._context.planner.openings
-
-    def _not_yet_known(self, names: Iterable[str]) -> Container[str]:
-        """The restored deployments that may have replicas which are still to be adopted.
-
-        They would replace the backup's replicas with the backup's release, and never stop those again.
-        """
-        cache, state = self._cache, self._cache.state
-        if cache.working_s - self._led_since_s >= REPLACE_AFTER_S:
-            return ()
-        deployments = filter(None, map(state.deployments.get, names))
-        restored = {each.name for each in deployments if each.unknown_since}
-        if restored and any(map(self._is_yet_to_register, state.enrolments.values())):
-            return restored
-        unadopted: list[str | None] = []
-        for machine in (each for each in state.machines.values() if not each.dead) if restored else ():
-            if (report := cache.report_of(machine)) is None:
-                return restored
-            unadopted += (held.deployment for held in report.holdings if self._is_unrecorded(held))
-        return restored.intersection(unadopted)
-
-    def _is_yet_to_register(self, enrolment: Enrolment) -> bool:
-        """As is a machine that enrolled after the backup."""
-        return is_only_enrolled(self._cache.state, enrolment.name)
-
-    def _is_unrecorded(self, held: Holding) -> bool:
-        if (start := self._cache.state.starts.get(held.start_id)) is None:
-            return held.phase in (Phase.STARTING, Phase.READY)
-        return held.phase is Phase.READY and start.state is State.PLACED
+        self._start_ended, self._openings = False, (self._context.planner.openings, releases)
 
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
-        before, deployment = len(replicas), self._without_retired_fallback(self._with_stuck(known))
-        if deployment.trial:
-            deployment = trial.conduct(
-                self._context, deployment, deployment.trial, self._rollout(deployment).running_since
-            )
-        rollout = self._rollout(deployment)
+        deployment = self._without_retired_fallback(self._with_stuck(known))
+        if deployment.halted and not deployment.why_halted:
+            deployment = replace(deployment, why_halted=deployment.reason)  # As 0.5.0 stored it.
+        if deployment.restored:
+            deployment = restoring.check_guesses(self._context, deployment)
+        before, rollout = set(replicas), self._rollout(deployment)
         deployment = replace(rollout.advance(deployment), unknown_since=0.0)
+        started = [each for each in replicas if each not in before]
+        if deployment.restored:
+            deployment = replace(deployment, guessed=(*deployment.guessed, *started))
         if deployment != known:
             self._cache.write(deployment)
-        for version in rollout.target.versions:
+        for version in rollout.spec.versions:
             self._warm(name, version, rollout.to_warm)
-        if len(replicas) > before or not rollout.waits_for_room:
+        if started or not rollout.waits_for_room:
             self._waiting.pop(name, None)
         if rollout.waits_for_room:
             self._waiting[name] = None
@@ -167,20 +153,20 @@ class Deployments:
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {name}")
         return self._cache.state.deployments[name]
 
-    def _set(self, name: str, spec: StartSpec, replicas: int, limits: RollLimits) -> None:
-        cache, starts = self._cache, self._context.starts
+    def _set(self, asked: Desired) -> None:
+        cache, starts, name, spec = self._cache, self._context.starts, asked.name, asked.spec
         known = cache.state.deployments.get(name)
         if known is None or known.spec != spec:
             spec = starts.resolve(spec)
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
-        deployment = desired.updated(cache, name, spec, replicas, limits)
+        deployment = desired.updated(cache, replace(asked, spec=spec))
         cache.write(deployment)
         if deployment.unknown_since:
             return  # A replica that the backup shows as loading may be serving by now.
         if known and known.spec != spec and not self._context.planner.could_ever_place(spec):
             cache.write(deployment := self._stop_unready(deployment))
-            if rollout := self._rollouts.get(name):
-                self._begin(deployment, rollout)
+        if known and known.spec != spec:
+            self._begin(deployment)
 
     def _stop_unready(self, deployment: Deployment) -> Deployment:
         """Stops replicas that do not serve yet, since the new release may as well load in their place.
@@ -199,6 +185,8 @@ class Deployments:
         ]
         unready = [start for start in loading if start.spec != deployment.spec]
         kept = [start for start in unready if start.spec == deployment.last_good]
+        if deployment.canary:
+            unready, kept = [start for start in unready if start not in kept], []
         kept = kept[: max(0, min(deployment.standing, deployment.most_replicas - 1) - running)]
         if len(kept) == len(unready) > 0 and isinstance(
             context.starts.find_spot(deployment.spec, deployment=deployment.name), Reason
@@ -223,8 +211,7 @@ class Deployments:
         return deployment
 
     def _failed(self, deployment: Deployment, start: Start) -> Deployment:
-        rollout = self._rollout(deployment)
-        return rollout.failures.record(deployment, start, rollout.running_since)
+        return self._rollout(deployment).failures.record(deployment, start)
 
     def _without_retired_fallback(self, deployment: Deployment) -> Deployment:
         """Ends a halt whose good release is retired and runs nowhere, since nothing else could serve."""
@@ -234,24 +221,21 @@ class Deployments:
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
             return deployment
-        return replace(trial.afresh(deployment), shows_halt=False, last_good=None, reason=None, rollback=None)
+        return replace(without_halt(deployment), last_good=None, reason=None)
 
     def _rollout(self, deployment: Deployment) -> Rollout:
         rollout = self._rollouts.get(deployment.name)
-        if rollout is None or rollout.target != deployment.target:
-            return self._begin(deployment, rollout)
-        return rollout
+        return rollout if rollout and rollout.spec == deployment.spec else self._begin(deployment)
 
-    def _begin(self, deployment: Deployment, last: Rollout | None) -> Rollout:
+    def _begin(self, deployment: Deployment) -> Rollout:
         self._drop(deployment.name)
-        rollout = Rollout(self._context, deployment, last.running_since if last else {})
-        self._rollouts[deployment.name] = rollout
+        rollout = self._rollouts[deployment.name] = Rollout(self._context, self._ages, deployment)
         return rollout
 
     def _drop(self, name: str) -> None:
         self._waiting.pop(name, None)
         if rollout := self._rollouts.pop(name, None):
-            for version in rollout.target.versions:
+            for version in rollout.spec.versions:
                 self._warm(name, version, [])
             self._context.planner.hold_back(name, None)
 
@@ -267,12 +251,13 @@ class Deployments:
 
     def _ended(self, start: Start) -> None:
         known = self._cache.state.deployments.get(start.deployment or "")
-        if known and start.state is State.STOPPED:
-            Room(self._context, known).note_stopped(start)
-        if known and start.state is State.FAILED and start.name not in known.stuck:
-            if start.machine and known.last_good not in (None, known.target):
-                # The roll may have freed this room, and needs it for another try or to go back.
-                self._context.starts.claims.give_back(known.name, start.machine)
+        if known is None or start.name in known.stuck:
+            return
+        # A roll may have freed a failed replica's room, and needs it for another try or to go back.
+        is_rolling = known.last_good not in (None, known.spec)
+        if start.state is State.STOPPED or (start.state is State.FAILED and is_rolling):
+            Room(self._context, known).note_freed(start)
+        if start.state is State.FAILED:
             deployment = self._failed(known, start)
             if deployment != known:
                 self._cache.write(deployment)

@@ -1,19 +1,23 @@
 """A deployment's desired state. The leader applies each request to the latest record, so none is lost."""
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.commands import ChangeDeployment
 from weightline.records.deployments import (
     CRASH_LOOP,
     DeletedDeployments,
     Deployment,
-    DeploymentChanges,
+    Desired,
+    Release,
     RollLimits,
 )
+from weightline.records.levels import LEVEL, require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
 DELETIONS_KEPT = 1_000
+RELEASES_KEPT = 10
 
 
 def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | None) -> None:
@@ -22,37 +26,72 @@ def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | 
         raise WeightlineError(Code.CONFLICT, f"the deployment {name} {problem}", "etag_mismatch")
 
 
-def merged(
-    cache: SchedulerCache, name: str, known: Deployment | None, changes: DeploymentChanges
-) -> tuple[StartSpec, int, RollLimits]:
+def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeployment) -> Desired:
     """The whole desired state after a partial update."""
     if known is None:
-        return changes.as_new(name)
+        return command.changes.as_new(command.name)
+    if command.move == "rollback":
+        if (previous := known.previous_release) is None:
+            message = f"the deployment {known.name} has no earlier release that has served"
+            raise WeightlineError(Code.CONFLICT, message, "no_previous_release")
+        return replace(known.desired, spec=previous, canary=None)
+    if command.move == "promote":
+        if known.canary is None:
+            message = f"the deployment {known.name} has no canary to promote"
+            raise WeightlineError(Code.CONFLICT, message, "no_canary")
+        return replace(known.desired, canary=None)
     saved = cache.state.versions.get(known.spec.version)
-    return changes.applied_to(known.spec, known.replicas, known.limits, saved.gpus if saved else None)
+    return command.changes.applied_to(known.desired, saved.gpus if saved else None)
 
 
-def updated(
-    cache: SchedulerCache, name: str, spec: StartSpec, replicas: int, limits: RollLimits
-) -> Deployment:
+def updated(cache: SchedulerCache, asked: Desired) -> Deployment:
     """The record for this desired state. Only a new release forgets failures and ends a halt."""
-    known = cache.state.deployments.get(name)
-    if known is None or known.spec != spec:
-        _refuse_if_retired(cache, spec)
-        fresh = Deployment(name, spec, replicas, limits, cache.now)
-        if known is None:
-            return fresh
-        fresh = replace(fresh, unknown_since=known.unknown_since)
-        standing = min(replicas, _standing(cache, known))
-        good = _good_release(cache, known)
-        previous = None if known.previous in (good, spec) else known.previous
-        return replace(fresh, last_good=good, previous=previous, standing=standing, stuck=known.stuck)
-    if replicas > known.replicas:
-        _refuse_if_retired(cache, known.target)
-    changed = (replicas, limits) != (known.replicas, known.limits)
-    updated_at = cache.now if changed else known.updated_at
-    known = replace(known, standing=min(replicas, known.standing), restored=False, adopted=False)
-    return replace(known, replicas=replicas, limits=limits, updated_at=updated_at)
+    if asked.canary or asked.limits.min_ready_s:
+        require_format(cache.format, LEVEL, "`canary` and `min_ready_s`")
+    known, asked = cache.state.deployments.get(asked.name), replace(asked, updated_at=cache.now)
+    if known is None or known.spec != asked.spec:
+        _refuse_if_retired(cache, asked.spec)
+        deployment = Deployment(**asdict(asked), released_at=cache.now)
+        deployment = _following(cache, known, deployment) if known else deployment
+    else:
+        if asked.replicas > known.replicas:
+            _refuse_if_retired(cache, known.target)
+        if replace(asked, updated_at=known.updated_at) == known.desired:
+            asked = known.desired
+        confirmed = replace(known, restored=False, adopted=False, guessed=(), stale=False)
+        deployment = replace(confirmed, **asdict(asked), standing=min(asked.replicas, known.standing))
+    if deployment.canary and not (known and (known.canary, known.spec) == (asked.canary, asked.spec)):
+        _check_canary(cache, deployment)
+    return deployment
+
+
+def _following(cache: SchedulerCache, known: Deployment, fresh: Deployment) -> Deployment:
+    """The record of a new release, with what it inherits from the one before."""
+    good = _good_release(cache, known)
+    earlier = [*known.history, Release(known.spec, known.released_at, good == known.spec)]
+    # The releases that a rollback may go to outlast any number that never served.
+    lasting = [index for index, each in enumerate(earlier) if each.served][-2:]
+    first = len(earlier) - RELEASES_KEPT
+    return replace(
+        fresh,
+        last_good=good,
+        previous=None if known.previous in (good, fresh.spec) else known.previous,
+        earlier=tuple(each for index, each in enumerate(earlier) if index >= first or index in lasting),
+        standing=min(fresh.replicas, _standing(cache, known)),
+        stuck=known.stuck,
+        unknown_since=known.unknown_since,
+    )
+
+
+def _check_canary(cache: SchedulerCache, deployment: Deployment) -> None:
+    good = deployment.last_good
+    if good is None or good == deployment.spec:
+        message = (
+            f"a canary runs beside an earlier release, and the deployment {deployment.name} has none "
+            "to keep; give it together with a new release, once the present one serves"
+        )
+        raise WeightlineError(Code.CONFLICT, message, "no_previous_release")
+    _refuse_if_retired(cache, good)
 
 
 def note_deletion(cache: SchedulerCache, name: str) -> None:

@@ -1,14 +1,16 @@
-"""Judges a release by how its replicas fail: when to pause, when to say so, and when to roll back."""
+"""Paces a release whose servers fail, halts it while the good one can serve instead, and lifts the halt."""
 
-from collections import deque
-from collections.abc import Iterable, Iterator
+from collections import Counter, deque
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.deployments import trial
+from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
 from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.plan import STEADY_AFTER_S
+from weightline.policy.scheduler.faulty import SERVER_FAULTS
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
@@ -17,13 +19,11 @@ HALT_AFTER_FAILURES = 3
 MAX_PAUSE_S = 60.0
 MAX_RESUMED_PAUSE_S = 10.0
 """A new scheduler cannot tell how much of a pause is over, so it begins it again, up to this length."""
-STEADY_AFTER_S = 600.0
-"""A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
 ROUNDS_TO_SAY_SO = 4
-TRIAL_FACTOR = 1.5
-TRIAL_MARGIN_S = 3.0
+DISPLACE_AFTER_S = 300.0
+"""How long a halt lasts before a retry may take a good replica's place. It doubles each time that fails."""
+MACHINES_REMEMBERED = 32
 
-_SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 _MACHINE_FAULTS = (Code.MACHINE_RESTARTED, Code.MACHINE_SILENT, Code.MACHINE_DEAD)
 
 
@@ -33,6 +33,9 @@ class BackOff:
 
     rounds: int = 0
     until_s: float = 0.0
+    failed_s: float = 0.0
+    reason: Reason | None = None
+    """The latest failure, while it still matters."""
     _same_round: frozenset[str] = frozenset()
 
     def failed(self, start: Start, others: Iterable[str], healthy: int, since_s: float) -> None:
@@ -46,217 +49,218 @@ def _pause_s(rounds: int) -> float:
     return min(MAX_PAUSE_S, 0.5 * 2.0 ** min(rounds, 10))
 
 
-def suspects(deployment: Deployment) -> Iterator[list[str]]:
-    """Machines to try last, so that it shows whether the fault is theirs or the release's.
-
-    Each list is for when the one before leaves no room, and lets in those with the fewest failures.
-    """
-    failed_on = deployment.failed_on
-    for allowed in sorted({1, *failed_on.values()}):
-        worse = [machine for machine, count in failed_on.items() if count > allowed]
-        if worse or (allowed == 1 and deployment.unsound):
-            yield [*deployment.unsound, *worse]
+def fewest_first(failed_on: Mapping[str, int], last: Collection[str], excused: int) -> Iterator[list[str]]:
+    """Lists of machines to avoid. Each is for when the one before leaves no room, and lets some more in."""
+    for allowed in sorted({excused, *(count for count in failed_on.values() if count > excused)}):
+        yield [*last, *(machine for machine, count in failed_on.items() if count > allowed)]
 
 
 class Failures:
-    """What one deployment's failures have shown since its target last changed."""
+    """What one deployment's failures have shown since its release last changed."""
 
-    def __init__(self, context: Context, deployment: Deployment) -> None:
+    def __init__(self, context: Context, ages: Ages, deployment: Deployment) -> None:
         cache = self._cache = context.cache
-        self._context = context
-        self.of_target, self.of_stand_ins = BackOff(deployment.rounds), BackOff()
-        if deployment.failures:
-            self.of_target.until_s = cache.working_s + min(MAX_RESUMED_PAUSE_S, _pause_s(deployment.rounds))
-        failing = (deployment.failures or deployment.crashes) and not deployment.halted
-        self.reason = deployment.reason if failing and not deployment.is_suspended else None
-        """The latest failure, while it still matters."""
-        self._crashed_s = cache.working_s
+        self._context, self._ages, self._spec = context, ages, deployment.spec
+        self.of_new = BackOff(deployment.rounds, failed_s=cache.working_s)
+        self.of_stand_ins = BackOff()
+        self.stand_ins_failed_on: Counter[str] = Counter()
+        if deployment.failures or deployment.halted:
+            self.of_new.until_s = cache.working_s + min(MAX_RESUMED_PAUSE_S, _pause_s(deployment.rounds))
+        if (deployment.failures or deployment.crashes) and not deployment.halted:
+            self.of_new.reason = deployment.reason
         self._rounds_s: deque[float] = deque(maxlen=ROUNDS_TO_SAY_SO)
         """When the latest rounds of failures began."""
+        self._displace_after_s, self._undisturbed_since_s = DISPLACE_AFTER_S, cache.working_s
 
-    def record(self, deployment: Deployment, start: Start, running_since: dict[str, float]) -> Deployment:
-        """The deployment after this replica of it has failed."""
-        cache, reason, now_s = self._cache, start.reason, self._cache.working_s
-        since_s = running_since.get(start.name, now_s)
-        if reason is None or now_s - since_s >= STEADY_AFTER_S or self._is_fault_of_machine(start, reason):
-            return deployment
-        if deployment.trial and trial.is_on_trial(deployment, start):
-            if reason.code not in (*_SERVER_FAULTS, Code.DISK_ERROR):
-                return trial.rolled_back(deployment)
-            return trial.machine_failed(self._context, deployment, deployment.trial, start)
-        others = cache.state.starts_of_deployment[deployment.name]
-        healthy_since = {
-            name: running_since[name]
-            for name, other in others.items()
-            if other.spec == start.spec
-            and now_s - running_since.get(name, now_s) >= PROVEN_AFTER_S
-            and name not in deployment.stuck
-        }
-        healthy = len(healthy_since)
-        # The time that it ran counts towards the pause, which only has to prevent a busy loop.
-        back_off = self.of_target if start.spec == deployment.target else self.of_stand_ins
-        back_off.failed(start, others, healthy, since_s)
-        if back_off is self.of_stand_ins:
-            return deployment
-        if back_off.rounds > deployment.rounds:
-            self._rounds_s.append(now_s)
-        deployment = replace(deployment, rounds=back_off.rounds)
-        if not self._shows_crash_loop:
-            self.reason = reason
-            if back_off.rounds >= ROUNDS_TO_SAY_SO and self._can_none_come_up(deployment, healthy_since):
-                message = f"its replicas keep failing: {reason.message}"
-                self.reason = Reason(reason.code, message, KEEPS_FAILING)
-        if reason.code not in _SERVER_FAULTS:
-            return deployment
-        if now_s - since_s < PROVEN_AFTER_S:
-            deployment = replace(deployment, failures=deployment.failures + 1)
-        else:
-            deployment, self._crashed_s = replace(deployment, crashes=deployment.crashes + 1), now_s
-        machine, failed_on = start.machine or "", deployment.failed_on
-        if machine in failed_on or len(failed_on) < trial.MACHINES_REMEMBERED:
-            deployment = replace(deployment, failed_on=failed_on | {machine: failed_on.get(machine, 0) + 1})
-        trial_s = self._length_of_trial(deployment, start, running_since)
-        deployment = self._with_length(deployment, start, trial_s, running_since)
-        return self._judge(deployment, start, reason, max(HALT_AFTER_FAILURES, healthy / 4), trial_s)
-
-    def _length_of_trial(
-        self, deployment: Deployment, start: Start, running_since: dict[str, float]
-    ) -> float:
-        """Long enough to outlast this server, and those that ended on its machine before."""
-        ran_s = trial.ran_s(self._context, start, running_since)
-        own_s, earlier_s = _trial_s(start, ran_s), deployment.trials_s.get(start.machine or "", 0.0)
-        # The first servers to end may have run long only because the trouble began late. So they count only
-        # if this one ran for a while but far less, and if the halt shows during the trial.
-        is_far_less = ran_s >= PROVEN_AFTER_S and TRIAL_FACTOR * own_s < earlier_s
-        recalls = deployment.rounds > 2 or (is_far_less and len(deployment.failed_on) > 1)
-        return max(own_s, earlier_s) if recalls and not deployment.halted else own_s
-
-    def _with_length(
-        self, deployment: Deployment, start: Start, trial_s: float, running_since: dict[str, float]
-    ) -> Deployment:
-        trials_s = dict(deployment.trials_s)
-        if trial_s and (start.machine or "") in deployment.failed_on:
-            trials_s[start.machine or ""] = trial_s
-        for other in self._live(deployment, start.spec) if len(deployment.failed_on) > 1 else ():
-            # A server that still runs may have outlasted those that ended on its machine.
-            if other.machine in trials_s and other.name not in (start.name, *deployment.stuck):
-                other_s = _trial_s(other, trial.ran_s(self._context, other, running_since))
-                trials_s[other.machine] = max(trials_s[other.machine], other_s)
-        return replace(deployment, trials_s=trials_s)
-
-    def forgive(self, deployment: Deployment, census: Census) -> Deployment:
-        """The deployment now that its target serves at full count."""
-        quiet = self._cache.working_s - self._crashed_s >= STEADY_AFTER_S
-        crashes = 0 if quiet else deployment.crashes
-        if not crashes:
-            self.of_target = BackOff()
-        if not (crashes and self._shows_crash_loop):
-            self.reason = None
-        previous = deployment.previous if deployment.last_good == deployment.target else deployment.last_good
-        if 2 * sum(census.age_s(start) >= STEADY_AFTER_S for start in census.current) > len(census.current):
-            previous = None
-        return replace(
-            trial.without_trial(deployment),
-            last_good=deployment.target,
-            previous=previous,
-            failures=0,
-            crashes=crashes,
-            rounds=self.of_target.rounds,
-            failed_on=deployment.failed_on if crashes else {},
-            trials_s=deployment.trials_s if crashes else {},
-            unsound=deployment.unsound if crashes else (),
-            standing=deployment.replicas,
-        )
-
-    def _can_none_come_up(self, deployment: Deployment, healthy_since: dict[str, float]) -> bool:
-        """Whether the latest rounds all failed. Replicas from before them do not show that one can start."""
-        failed_on = deployment.failed_on
-        starting = [s for s in self._live(deployment, deployment.target) if s.name not in healthy_since]
-        if 0 < len(failed_on) < HALT_AFTER_FAILURES and any(s.machine not in failed_on for s in starting):
-            # Only those machines may be at fault.
-            return False
-        if not healthy_since:
-            return True
-        return len(self._rounds_s) == ROUNDS_TO_SAY_SO and max(healthy_since.values()) < self._rounds_s[0]
+    def is_paused(self, spec: StartSpec) -> bool:
+        return self._cache.working_s < (self.of_new if spec == self._spec else self.of_stand_ins).until_s
 
     @property
-    def _shows_crash_loop(self) -> bool:
-        return self.reason is not None and self.reason.cause == CRASH_LOOP
+    def may_displace(self) -> bool:
+        return self._cache.working_s - self._undisturbed_since_s >= self._displace_after_s
+
+    def record(self, deployment: Deployment, start: Start) -> Deployment:
+        """The deployment after this replica of it has failed."""
+        reason, ran_s, now_s = start.reason, self._ages.ran_s(start), self._cache.working_s
+        is_steady = ran_s >= max(STEADY_AFTER_S, deployment.limits.min_ready_s or 0.0)
+        if reason is None or is_steady or self._is_fault_of_machine(start, reason):
+            return deployment
+        others = self._cache.state.starts_of_deployment[deployment.name]
+        running = (s for s in others.values() if s.spec == start.spec and s.state is State.RUNNING)
+        ages_s = {each.name: self._ages.ran_s(each) for each in running}
+        healthy_s = {n: s for n, s in ages_s.items() if s >= PROVEN_AFTER_S and n not in deployment.stuck}
+        if start.spec != deployment.spec:
+            if start.spec == deployment.last_good:
+                # The time that it ran counts towards the pause, which only has to prevent a busy loop.
+                self.of_stand_ins.failed(start, others, len(healthy_s), now_s - ran_s)
+                return self._stand_in_failed(deployment, start, reason)
+            return deployment
+        if not deployment.halted:
+            self.of_new.failed(start, others, len(healthy_s), now_s - ran_s)
+            self._note(deployment, reason, healthy_s)
+        elif start.name == deployment.retry:
+            self.of_new.failed(start, (), 0, now_s)
+            if self.may_displace:
+                self._displace_after_s, self._undisturbed_since_s = 2 * self._displace_after_s, now_s
+        deployment = replace(deployment, rounds=self.of_new.rounds)
+        if reason.code not in SERVER_FAULTS:
+            return deployment
+        deployment = self._counted(deployment, start, ran_s)
+        return deployment if deployment.halted else self._judge(deployment, start, reason, len(healthy_s))
+
+    def lift_halt(self, deployment: Deployment) -> Deployment:
+        """The deployment once its retry has served. What failed before is put down to the machines."""
+        sound = self._cache.state.starts[deployment.retry or ""].machine
+        unsound = [
+            name for name in dict.fromkeys((*deployment.unsound, *deployment.failed_on)) if name != sound
+        ]
+        self.of_new = BackOff()
+        return replace(without_halt(deployment), unsound=tuple(unsound[-MACHINES_REMEMBERED:]))
+
+    def forgive(self, deployment: Deployment, census: Census) -> Deployment:
+        """The deployment now that it runs as planned, at full count."""
+        now_s, plan = self._cache.working_s, census.plan
+        self.of_stand_ins.reason = None
+        if now_s - self.of_stand_ins.failed_s >= STEADY_AFTER_S:
+            self.of_stand_ins, self.stand_ins_failed_on = BackOff(), Counter()
+        if deployment.halted or census.proven < plan.wanted:
+            return deployment
+        if not deployment.crashes or now_s - self.of_new.failed_s >= STEADY_AFTER_S:
+            self.of_new = BackOff()
+            deployment = replace(deployment, crashes=0, failed_on={}, lived_s=None)
+        elif not self._shows_crash_loop:
+            self.of_new.reason = None
+        deployment = replace(deployment, failures=0, rounds=self.of_new.rounds, standing=deployment.replicas)
+        if plan.is_partial or (deployment.restored and deployment.canary):
+            return deployment
+        if 2 * sum(self._ages.ran_s(start) >= STEADY_AFTER_S for start in census.current) > plan.wanted:
+            return replace(deployment, last_good=deployment.spec, previous=None, unsound=())
+        return replace(deployment, last_good=deployment.spec, previous=deployment.fallback)
 
     def _is_fault_of_machine(self, start: Start, reason: Reason) -> bool:
-        """Whether to blame the machine and not the release.
-
-        A server that ends across a restart of its agent was most likely ended with that agent.
-        """
+        """A server that ends across a restart of its agent was most likely ended with that agent."""
         machine = self._cache.state.machines.get(start.machine or "")
         restarted = machine is None or machine.incarnation != start.incarnation
         return reason.code in _MACHINE_FAULTS or (start.placed_at is not None and restarted)
 
+    def _counted(self, deployment: Deployment, start: Start, ran_s: float) -> Deployment:
+        machine, failed_on = start.machine or "", deployment.failed_on
+        if machine in failed_on or len(failed_on) < MACHINES_REMEMBERED:
+            failed_on = failed_on | {machine: failed_on.get(machine, 0) + 1}
+        deployment = replace(deployment, failed_on=failed_on, lived_s=max(deployment.lived_s or 0.0, ran_s))
+        if ran_s < PROVEN_AFTER_S:
+            return replace(deployment, failures=deployment.failures + 1)
+        self.of_new.failed_s = self._cache.working_s
+        return replace(deployment, crashes=deployment.crashes + 1)
+
+    # Saying so
+
+    @property
+    def _shows_crash_loop(self) -> bool:
+        return self.of_new.reason is not None and self.of_new.reason.cause == CRASH_LOOP
+
+    def _note(self, deployment: Deployment, reason: Reason, healthy_s: dict[str, float]) -> None:
+        if self.of_new.rounds > deployment.rounds:
+            self._rounds_s.append(self._cache.working_s)
+        if not self._shows_crash_loop:
+            if self.of_new.rounds >= ROUNDS_TO_SAY_SO and self._can_none_come_up(deployment, healthy_s):
+                reason = Reason(reason.code, f"its replicas keep failing: {reason.message}", KEEPS_FAILING)
+            self.of_new.reason = reason
+
+    def _can_none_come_up(self, deployment: Deployment, healthy_s: dict[str, float]) -> bool:
+        """Whether the latest rounds all failed. Replicas from before them do not show that one can start."""
+        failed_on = deployment.failed_on
+        starting = [s for s in self._live(deployment, deployment.spec) if s.name not in healthy_s]
+        if 0 < len(failed_on) < HALT_AFTER_FAILURES and any(s.machine not in failed_on for s in starting):
+            # Only those machines may be at fault.
+            return False
+        if not healthy_s:
+            return True
+        youngest_since_s = self._cache.working_s - min(healthy_s.values())
+        return len(self._rounds_s) == ROUNDS_TO_SAY_SO and youngest_since_s < self._rounds_s[0]
+
+    # Falling back
+
+    def _judge(self, deployment: Deployment, start: Start, reason: Reason, healthy: int) -> Deployment:
+        limit = max(HALT_AFTER_FAILURES, healthy / 4) + self._excused(deployment)
+        total = deployment.failures + deployment.crashes
+        # One event can end every server at once. It is a loop only if their replacements end too.
+        repeats = self.of_new.rounds > 1 and total >= limit
+        # Replacements that end at once, as under traffic, continue the loop that the first crash began.
+        looping = repeats and deployment.crashes > 0
+        if looping and start.running_at is not None:
+            message = f"its servers keep ending soon after they are ready: {reason.message}"
+            self.of_new.reason = Reason(reason.code, message, CRASH_LOOP)
+        rolling = deployment.last_good != deployment.spec
+        good = deployment.fallback
+        bad = looping or (rolling and (deployment.failures >= limit or repeats))
+        if not bad or good is None or not self._can_go_back(deployment, good):
+            return deployment
+        now_s, rounds = self._cache.working_s, max(self.of_new.rounds, ROUNDS_TO_SAY_SO)
+        self.of_new, self._undisturbed_since_s = BackOff(rounds, now_s + _pause_s(rounds)), now_s
+        message = (
+            f"rolled back to {good.version} until a retry serves, "
+            f"as {total} replicas of {deployment.spec.version} failed: {reason.message}"
+        )
+        return replace(
+            _gone_back(deployment, good),
+            halted=True,
+            why_halted=Reason(Code.BAD_RELEASE, message),
+            rounds=rounds,
+        )
+
     def _excused(self, deployment: Deployment) -> int:
-        """How many failures to put down to machines, since the release runs or is being tried elsewhere."""
-        state, failed_on = self._cache.state, deployment.failed_on
-        if not any(
-            start.machine not in failed_on and start.reason is None
-            for start in self._live(deployment, deployment.target)
+        """How many failures to put down to machines, since the release runs or can be tried elsewhere."""
+        machines, failed_on = self._cache.state.machines, deployment.failed_on
+        tried = {*failed_on, *deployment.unsound}
+        live = self._live(deployment, deployment.spec)
+        if not any(start.machine not in tried and start.reason is None for start in live) and isinstance(
+            self._context.starts.find_spot(deployment.spec, tried, deployment.name), Reason
         ):
             return 0
         in_use = [
             count
             for name, count in failed_on.items()
-            if not (name in state.machines and state.machines[name].set_aside_until)
+            if name not in deployment.unsound and not (name in machines and machines[name].set_aside_until)
         ]
         # Failures on several machines are the release's, but one broken machine must not tip the balance.
         blamed = sum(in_use) - max(in_use) + 1 if len(in_use) >= HALT_AFTER_FAILURES else 0
         return sum(failed_on.values()) - blamed
 
+    def _stand_in_failed(self, deployment: Deployment, start: Start, reason: Reason) -> Deployment:
+        """A good release that had yet to run for ten minutes may turn out bad as well."""
+        back_off, earlier, halt = self.of_stand_ins, deployment.previous, deployment.why_halted
+        back_off.failed_s, back_off.reason = self._cache.working_s, reason
+        if reason.code not in SERVER_FAULTS:
+            return deployment
+        self.stand_ins_failed_on[start.machine or ""] += 1
+        is_bad = back_off.rounds > 1 and self.stand_ins_failed_on.total() >= HALT_AFTER_FAILURES
+        if not (is_bad and halt and earlier and self._can_go_back(deployment, earlier)):
+            return deployment
+        self.of_stand_ins, self.stand_ins_failed_on = BackOff(), Counter()
+        message = f"{halt.message}; then to {earlier.version}, as {start.spec.version} kept failing too"
+        releases = tuple(replace(r, served=r.served and r.spec != start.spec) for r in deployment.earlier)
+        return replace(
+            _gone_back(deployment, earlier), why_halted=Reason(halt.code, message), earlier=releases
+        )
+
     def _live(self, deployment: Deployment, spec: StartSpec) -> list[Start]:
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         return [start for start in replicas if start.spec == spec and start.state is not State.STOPPING]
 
-    def _can_go_back(self, deployment: Deployment, fallback: StartSpec) -> bool:
+    def _can_go_back(self, deployment: Deployment, good: StartSpec) -> bool:
         """A release that can no longer be placed is worth going back to only while some of it runs."""
-        if self._cache.retirement(fallback):
+        if deployment.restored or self._cache.retirement(good):
             return False
-        return self._context.planner.could_ever_place(fallback) is None or bool(
-            self._live(deployment, fallback)
-        )
-
-    def _judge(
-        self, deployment: Deployment, start: Start, reason: Reason, limit: float, trial_s: float
-    ) -> Deployment:
-        rolling = deployment.last_good != deployment.target
-        total = deployment.failures + deployment.crashes
-        limit += self._excused(deployment)
-        # One event can end every server at once. It is a loop only if their replacements end too.
-        repeats = self.of_target.rounds > 1 and total >= limit
-        # Replacements that end at once, as under traffic, continue the loop that the first crash began.
-        looping = repeats and deployment.crashes > 0
-        if looping and start.running_at is not None:
-            message = f"its servers keep ending soon after they are ready: {reason.message}"
-            self.reason = Reason(reason.code, message, CRASH_LOOP)
-        bad = looping or (rolling and (deployment.failures >= limit or repeats))
-        fallback = deployment.fallback
-        if not bad or fallback is None or not self._can_go_back(deployment, fallback):
-            return deployment
-        message = (
-            f"rolled back to {fallback.version}, as {total} replicas of {deployment.spec.version} failed: "
-            f"{reason.message}"
-        )
-        if not deployment.halted:
-            deployment = replace(deployment, rollback=Reason(Code.BAD_RELEASE, message))
-        if start.machine is None:
-            return trial.rolled_back(deployment)
-        machine = start.machine
-        if trial_s and len(deployment.failed_on) > 1:
-            # Any one machine can show that the release is bad, so the quickest is tried first.
-            # It must be much quicker, since this machine is sure to have room.
-            quicker = [(s, name) for name, s in deployment.trials_s.items() if s < trial_s / 2]
-            quicker = [each for each in quicker if each[1] in deployment.failed_on]
-            trial_s, machine = min(quicker, default=(trial_s, machine))
-        return trial.begun(deployment, machine, trial_s)
+        return self._context.planner.could_ever_place(good) is None or bool(self._live(deployment, good))
 
 
-def _trial_s(failed: Start, ran_s: float) -> float:
-    """How long the good release must run to have outlasted that server."""
-    longest_s = STEADY_AFTER_S - TRIAL_MARGIN_S
-    return 0.0 if failed.running_at is None else min(TRIAL_FACTOR * ran_s + TRIAL_MARGIN_S, longest_s)
+def _gone_back(deployment: Deployment, good: StartSpec) -> Deployment:
+    previous = None if deployment.previous == good else deployment.previous
+    return replace(deployment, last_good=good, previous=previous, has_served=False)
+
+
+def without_halt(deployment: Deployment) -> Deployment:
+    return replace(
+        deployment, halted=False, why_halted=None, retry=None, failures=0, crashes=0, rounds=0, failed_on={}
+    )

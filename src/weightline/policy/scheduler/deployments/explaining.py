@@ -1,0 +1,72 @@
+"""Words a deployment's `reason`."""
+
+from weightline.policy.scheduler.deployments.census import Census
+from weightline.policy.scheduler.deployments.context import Context
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, UNPLACEABLE, Deployment
+from weightline.records.reasons import Code, Reason
+
+
+def reason_for(
+    context: Context, deployment: Deployment, census: Census, refusal: Reason | None, failure: Reason | None
+) -> Reason | None:
+    """`refusal` says why a replica could not be started, and `failure` how one last ended."""
+    if retired := context.cache.retirement(deployment.target):
+        message = retired.message
+        if retired.code is Code.VERSION_RETIRED:
+            message += ", so no replica can be started; roll to another version"
+        return Reason(retired.code, message, refusal.cause if refusal else None)
+    present = _of_restore(deployment, census, _trouble(context, deployment, census, refusal, failure))
+    halt = deployment.why_halted if deployment.halted else None
+    if halt is None or present is None:
+        return halt or present
+    return Reason(
+        halt.code, f"{halt.message}; and now: {present.message}", present.cause or str(present.code)
+    )
+
+
+def _of_restore(deployment: Deployment, census: Census, trouble: Reason | None) -> Reason | None:
+    if deployment.stale:
+        message = (
+            "the catalog was restored, and replicas run another release than the backup's, "
+            "so none is started or stopped until this deployment is set again"
+        )
+        return Reason(Code.CONFLICT, message)
+    if trouble is None and deployment.restored and len(census.current) > deployment.replicas:
+        message = "the catalog was restored, so no replica is stopped until this deployment is set again"
+        return Reason(Code.CONFLICT, message)
+    return trouble
+
+
+def _trouble(
+    context: Context, deployment: Deployment, census: Census, refusal: Reason | None, failure: Reason | None
+) -> Reason | None:
+    health, plan = context.health, census.plan
+    if not deployment.replicas:
+        return None
+    replaceable = any(map(census.must_go, census.old)) if plan.is_retry else bool(census.old)
+    if plan.is_partial and census.available < deployment.replicas - deployment.limits.max_unavailable:
+        replaceable = False
+    if refusal and (refusal.cause == UNPLACEABLE or not replaceable):
+        return refusal
+    blocked = refusal is not None and not census.is_under_way
+    if failure and (failure.cause in (KEEPS_FAILING, CRASH_LOOP) or not blocked):
+        return failure
+    replicas = (*census.current, *census.old, *(() if census.is_replaced else census.absent))
+    if troubled := [start for start in replicas if start.name in health.troubles]:
+        first = health.troubles[troubled[0].name]
+        message = f"{len(troubled)} of its replicas do not count as serving: {first.message}"
+        no_room = f"; and there is no room for more: {refusal.message}" if refusal else ""
+        return Reason(first.code, message + no_room, first.cause)
+    if refusal and blocked:
+        message = (
+            f"no room for a replacement beside the old replicas ({refusal.message}); "
+            "raise max_unavailable so that enough of them can be stopped first"
+        )
+        return Reason(refusal.code, message, refusal.cause)
+    if outdated := sum(start.name in health.outdated for start in census.current):
+        message = (
+            f"{outdated} of its replicas began before their runtime was last edited; "
+            "stop them one at a time to have them replaced"
+        )
+        return Reason(Code.CONFLICT, message, "runtime_changed")
+    return None

@@ -1,0 +1,47 @@
+"""How many replicas of which release a deployment should run now."""
+
+from dataclasses import dataclass
+
+from weightline.records.deployments import Deployment
+from weightline.records.starts import StartSpec
+
+STEADY_AFTER_S = 600.0
+"""A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
+OUTLAST_FACTOR = 1.5
+OUTLAST_MARGIN_S = 3.0
+
+
+@dataclass(frozen=True)
+class Plan:
+    """A roll wants the whole count of the new release, a canary some, and a halt one beside the count."""
+
+    new: StartSpec
+    wanted: int
+    good: StartSpec | None = None
+    """The release that stands in while the new one cannot serve."""
+    kept: int = 0
+    """How many replicas run the good release, however well the new one does."""
+    is_partial: bool = False
+    """The good release is to stay, so its replicas are not on their way out."""
+    is_retry: bool = False
+    ready_s: float = 0.0
+    """How long a new replica must serve before it is relied on."""
+
+
+def plan_for(deployment: Deployment, can_retry: bool, may_displace: bool) -> Plan:
+    """`may_displace`: the retry of a halted release may take the place of a good replica."""
+    count, good, ready_s = deployment.replicas, deployment.last_good, deployment.limits.min_ready_s or 0.0
+    if deployment.restored or good is None or good == deployment.spec:
+        return Plan(deployment.target, count)
+    if deployment.halted:
+        wanted = min(count, int(can_retry))
+        kept = count - wanted if may_displace and deployment.limits.max_unavailable else count
+        return Plan(deployment.spec, wanted, good, kept, True, True, max(ready_s, _outlast_s(deployment)))
+    wanted = min(count, deployment.canary or count)
+    return Plan(deployment.spec, wanted, good, count - wanted, deployment.canary is not None, False, ready_s)
+
+
+def _outlast_s(deployment: Deployment) -> float:
+    """How long a retry must serve to have done better than the servers that ended."""
+    lived_s = STEADY_AFTER_S if deployment.lived_s is None else deployment.lived_s
+    return min(OUTLAST_FACTOR * lived_s + OUTLAST_MARGIN_S, STEADY_AFTER_S)

@@ -1,0 +1,301 @@
+"""While a release's servers fail, the good release keeps the count. The halt clears once a retry serves."""
+
+import json
+from itertools import chain, pairwise, repeat
+from pathlib import Path
+
+import pytest
+from msgspec import convert, to_builtins
+
+from tests.simulation.small_rolls import simulate_small_roll
+from tests.support.deployments import (
+    LOAD_S,
+    change,
+    chat,
+    deployed,
+    end_servers,
+    rolled,
+    run_until,
+    versions,
+)
+from tests.support.scheduling import Fleet, holding
+from weightline.records import commands
+from weightline.records.deployments import Deployment
+from weightline.records.machines import Duty
+from weightline.records.reasons import Code
+from weightline.records.reports import Phase
+from weightline.records.starts import Start, State
+
+STORED = json.loads(Path(__file__).with_name("deployments_of_0.6.0.json").read_text())
+
+
+def halted(machines: int, replicas: int, gpus: int = 1, **limits: float) -> Fleet:
+    """Servers of a:2 exit at once."""
+    fleet = deployed(machines, replicas, gpus, drain_s=0, **limits)
+    fleet.breaks = lambda start: start.spec.version == "a:2"
+    change(fleet, version="a:2")
+    run_until(fleet, lambda: chat(fleet).halted and versions(fleet) == replicas * ["a:1"], 30)
+    return fleet
+
+
+def crashed(machines: int, replicas: int) -> tuple[Fleet, list[str]]:
+    """Servers of a:2 end after 30 s, and the good release has just come to serve."""
+    fleet, names = rolled(machines, replicas, gpus=1)
+    end_servers(fleet, {}, of_release_s=30)
+    run_until(fleet, lambda: chat(fleet).halted and versions(fleet) == replicas * ["a:1"])
+    return fleet, names
+
+
+def mend(fleet: Fleet) -> None:
+    fleet.breaks = lambda _: False
+
+
+# Machines at fault
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("life_s", [5, 50])
+@pytest.mark.parametrize(("replicas", "broken"), [(1, 2), (2, 2), (3, 3), (4, 3)])
+def test_machines_that_end_ready_servers_are_left_and_no_halt_shows(replicas, broken, life_s, fails_over):
+    fleet, machines = rolled(replicas + broken + 1, replicas, gpus=1)
+    end_servers(fleet, dict.fromkeys(machines[:broken], life_s))
+
+    def check():
+        assert not chat(fleet).needs_operator and not fleet.running("a:1")
+
+    for _ in range(8):
+        fleet.run(life_s + LOAD_S + 15, check)
+        if fails_over:
+            fleet.fail_over()
+    assert versions(fleet) == replicas * ["a:2"]
+    assert {start.machine for start in fleet.running()}.isdisjoint(machines[:broken])
+    assert (chat(fleet).last_good, chat(fleet).reason) == (chat(fleet).spec, None)
+
+
+@pytest.mark.parametrize("spare", [0, 1])
+@pytest.mark.parametrize("lives_s", [[40, 40, 5], [40, 40, -5], [40, 5, 5]])
+def test_a_machine_that_ends_one_server_late_and_the_next_soon_undoes_no_roll(lives_s, spare):
+    fleet, machines = rolled(1 + spare, 1, gpus=2)
+    limits_s: dict[str, float] = {}
+    turns = chain(lives_s, repeat(1e9))
+
+    def breaks(start: Start) -> bool:
+        if start.machine == machines[0] and start.name not in limits_s:
+            limits_s[start.name] = LOAD_S + next(turns)
+        return fleet.age_s(start) > limits_s.get(start.name, 1e9)
+
+    fleet.breaks, halts = breaks, []
+    fleet.run(300, lambda: halts.append(chat(fleet).halted))
+    assert (any(halts), halts[-1], versions(fleet)) == (not spare, False, ["a:2"])
+
+
+def test_a_roll_that_halted_on_broken_machines_finishes_on_sound_ones_and_does_not_halt_again():
+    fleet = deployed(9, 6, max_surge=3, drain_s=0)
+    broken = {name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name]}
+    fleet.breaks = lambda start: start.machine in broken
+    change(fleet, version="a:2")
+    run_until(fleet, lambda: chat(fleet).halted)
+    fleet.join("sound")
+    run_until(fleet, lambda: not chat(fleet).halted, 30)
+    halts = []
+    fleet.run(300, lambda: halts.append(chat(fleet).halted))
+    assert (any(halts), versions(fleet)) == (False, 6 * ["a:2"])
+
+
+def test_a_release_that_has_left_bad_machines_is_the_one_to_go_back_to():
+    fleet, machines = rolled(5, 2, gpus=2)
+    end_servers(fleet, dict.fromkeys(machines[:2], 6))
+    fleet.run(120)
+    assert (len(fleet.running("a:2")), chat(fleet).reason) == (2, None)
+    assert set(fleet.scheduler._deployments.shunned_by(fleet.running()[0])) == set(machines[:2])
+    fleet.breaks = lambda start: start.spec.version == "a:3"
+    change(fleet, version="a:3")
+    fleet.run(60)
+    assert (chat(fleet).halted, len(fleet.running("a:2"))) == (True, 2)
+
+
+# The release at fault
+
+
+@pytest.mark.parametrize("broken", range(3))
+def test_one_broken_machine_does_not_bring_a_bad_release_back(broken):
+    fleet, machines = rolled(6, 3, gpus=1)
+    end_servers(fleet, {machines[broken]: 20}, of_release_s=20)
+    run_until(fleet, lambda: chat(fleet).halted)
+    fleet.run(150)
+
+    def check():
+        assert chat(fleet).halted and len(fleet.running("a:1")) == 3 and len(fleet.running("a:2")) <= 1
+
+    fleet.run(600, check)
+
+
+@pytest.mark.parametrize("surge", [1, 2])
+def test_a_bad_releases_other_replicas_are_replaced_before_they_end(surge):
+    fleet, _ = rolled(8, 6, gpus=2, max_surge=surge)
+    while not chat(fleet).halted:
+        fleet.run(150)
+        youngest = sorted(fleet.running(), key=fleet.age_s)[:3]
+        fleet.breaks = lambda start, ended=youngest: start.name in {each.name for each in ended}
+        fleet.run(1)
+    run_until(fleet, lambda: versions(fleet) == 6 * ["a:1"], 4 * (LOAD_S + 4))
+    assert chat(fleet).halted and chat(fleet).reason.code is Code.BAD_RELEASE
+
+
+def test_one_long_life_before_the_trouble_does_not_delay_the_halt_on_a_lone_machine():
+    fleet, _ = rolled(1, 1, gpus=2)
+    fleet.run(300)
+    end_servers(fleet, {}, of_release_s=5)
+    fleet.run(5 + 3 * (LOAD_S + 5))
+    assert chat(fleet).halted
+
+
+@pytest.mark.parametrize("event", ["silence", "death", "cordon", "zero", "retire", "retire good", "failover"])
+def test_only_a_retry_that_serves_lifts_a_halt(event):
+    fleet, machines = crashed(9, 2)
+
+    def check():
+        assert chat(fleet).halted
+
+    if event in ("silence", "death"):
+        fleet.silence(*machines[:2])
+        fleet.run(5 if event == "silence" else 400, check)
+        for machine in machines[:2] if event == "silence" else ():
+            fleet.restore(machine)
+    elif event == "cordon":
+        fleet.submit(commands.SetDuty(tuple(machines[:2]), Duty.CORDONED))
+    elif event == "zero":
+        change(fleet, replicas=0)
+        change(fleet, replicas=2)
+    elif event == "failover":
+        fleet.fail_over()
+    else:
+        version = "a:2" if event == "retire" else "a:1"
+        assert fleet.submit(commands.RetireVersion(version, force=version == "a:1")).refusal is None
+    fleet.run(200, check)
+    assert len(fleet.running("a:1")) == 2
+
+
+def test_time_in_which_nobody_heard_from_the_retry_is_no_proof():
+    fleet, _ = crashed(6, 2)
+    run_until(fleet, lambda: fleet.running("a:2"))
+    (retry,) = fleet.running("a:2")
+    mend(fleet)
+    fleet.run(25)
+    fleet.silence(retry.machine)
+    fleet.run(14)
+    fleet.restore(retry.machine)
+    fleet.run(25)
+    assert chat(fleet).halted
+
+
+@pytest.mark.parametrize("seed", [1618, 1813])
+def test_a_release_that_ends_under_traffic_after_long_lives_is_halted(seed):
+    assert simulate_small_roll(seed)["halts"]
+
+
+# Retries
+
+
+def test_retries_come_one_at_a_time_ever_more_seldom_and_on_the_machines_with_the_fewest_failures():
+    fleet = halted(8, 3)
+    good, known = {start.name for start in fleet.running()}, set(fleet.ended)
+
+    def check():
+        assert {start.name for start in fleet.running()} == good and len(fleet.catalog.starts) <= 4
+
+    fleet.run(400, check)
+    retries = [start for name, start in fleet.ended.items() if name not in known]
+    gaps = [round(later.created_at - earlier.created_at) for earlier, later in pairwise(retries)]
+    assert gaps == sorted(gaps) and gaps[0] >= 16 and gaps[-1] <= 61 and len(retries) >= 7
+    failures = chat(fleet).failed_on.values()
+    assert len(failures) == 5 and max(failures) - min(failures) <= 1
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_the_halt_clears_and_the_roll_finishes_once_a_retry_serves(fails_over):
+    fleet = halted(6, 4)
+    fleet.run(200)
+    mend(fleet)
+    if fails_over:
+        fleet.fail_over()
+    run_until(fleet, lambda: not chat(fleet).halted, 70)
+    (retry,) = fleet.running("a:2")
+    fleet.run(30)
+    assert (versions(fleet), chat(fleet).reason) == (4 * ["a:2"], None)
+    assert fleet.latest(retry).state is State.RUNNING
+
+
+@pytest.mark.parametrize(("machines", "surge"), [(3, 1), (8, 0)])
+def test_a_retry_with_no_spare_place_takes_one_within_max_unavailable_but_seldom(machines, surge):
+    fleet = halted(machines, 3, max_surge=surge, max_unavailable=1)
+    counts = []
+    fleet.run(1_000, lambda: counts.append(len(fleet.running("a:1"))))
+    dips = sum(later < earlier for earlier, later in pairwise(counts))
+    assert (dips, min(counts)) == (2, 2) and counts.count(2) < 20
+    mend(fleet)
+    run_until(fleet, lambda: versions(fleet) == 3 * ["a:2"], 1_300)
+
+
+def test_a_halt_says_when_no_retry_can_have_room():
+    fleet = halted(3, 2)
+    (other,) = fleet.start("other:1")
+    fleet.run(400)
+    assert other.state is not State.REFUSED and versions(fleet) == 2 * ["a:1"]
+    assert chat(fleet).reason.cause == "no_retry"
+
+
+@pytest.mark.parametrize("gpus", [3, 8])
+def test_a_retry_that_loads_does_not_hold_up_a_higher_count(gpus):
+    fleet = halted(1, 1, gpus)
+    mend(fleet)
+    fleet.loads = lambda start: start.spec.version == "a:2"
+    run_until(fleet, lambda: len(fleet.catalog.starts) == 2)
+    change(fleet, replicas=min(6, gpus))
+    fleet.run(2)
+    assert versions(fleet) == min(6, gpus) * ["a:1"]
+
+
+def test_a_halt_that_waits_for_room_says_so_and_gets_a_freed_gpu_before_a_later_start():
+    fleet = halted(4, 2)
+    others = fleet.start("other:1", 2)
+    change(fleet, replicas=3)
+    fleet.run(1)
+    assert chat(fleet).reason.cause == "no_capacity" and "free GPU" in chat(fleet).reason.message
+    fleet.submit(commands.StopStarts((others[0].name,)))
+    fleet.report(others[0].machine, holding(fleet.latest(others[0]), Phase.EXITED))
+    assert fleet.start("other:1")[0].state is State.REFUSED
+    fleet.run(1)
+    assert chat(fleet).reason == chat(fleet).why_halted
+
+
+# Records of earlier releases
+
+
+@pytest.mark.parametrize("is_mended", [False, True])
+@pytest.mark.parametrize("state", STORED)
+def test_a_deployment_that_0_6_0_stored_opens_and_goes_on(state, is_mended):
+    fleet, stored = deployed(6, 2), convert(STORED[state], Deployment)
+    assert (stored.halted, stored.previous_release.version) == (state.startswith("halted"), "a:1")
+    fleet.catalog.apply(stored)
+    fleet.fail_over()
+    fleet.breaks = lambda start: not is_mended and start.spec.version == "a:2" and fleet.age_s(start) > 30
+
+    def check():
+        """Nothing says how long its servers lasted, so the first retry must be steady."""
+        assert chat(fleet).halted or not stored.halted
+
+    fleet.run(600, check)
+    fleet.run(60)
+    assert (chat(fleet).halted, len(fleet.running("a:2" if is_mended else "a:1"))) == (not is_mended, 2)
+
+
+@pytest.mark.parametrize("more", ["", "rollback standing failed_on has_served"], ids=["0.5.0", "0.6.0"])
+def test_a_halt_outlasts_a_record_without_the_newer_fields(more):
+    fleet, _ = crashed(4, 2)
+    stored, why = to_builtins(chat(fleet)), chat(fleet).why_halted
+    known = f"name spec replicas limits updated_at last_good previous failures crashes halted reason {more}"
+    fleet.catalog.apply(convert({key: stored[key] for key in known.split() if key in stored}, Deployment))
+    fleet.fail_over()
+    fleet.run(200)
+    assert (chat(fleet).halted, chat(fleet).reason, len(fleet.running("a:1"))) == (True, why, 2)
