@@ -22,7 +22,7 @@ from tests.support.clusters import (
 )
 from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
 from weightline.agent.launcher import private_copy
-from weightline.agent.launcher.confinement import SERVER_HOME
+from weightline.agent.launcher.keeper_record import SERVER_HOME
 from weightline.agent.launcher.private_copy import PrivateCopy
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk

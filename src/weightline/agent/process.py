@@ -196,7 +196,7 @@ class Agent:
             case actions.CancelInspection():
                 self._storage.cancel_inspection(action.job)
             case actions.PrepareServer(start=start):
-                self._servers.prepare(start.name, soon=bool(self._state.store.listed(start.spec.version)))
+                self._servers.prepare(start, soon=bool(self._state.store.listed(start.spec.version)))
             case actions.RecordPin():
                 self._servers.record_pin(action.start)
             case actions.PrepareLaunch():

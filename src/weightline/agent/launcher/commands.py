@@ -5,6 +5,8 @@ import re
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
+from weightline.agent.launcher.system_paths import CONTAINER_CLIENTS
+
 _SHELL = re.compile(r"(r?ba|da|a|m?k|z|ya|po|t?c)?sh([\d.]*|\.\w+)")
 _PYTHON = re.compile(r"(python|pypy)[\d.]*[a-z]?")
 _SCRIPT_OPTION = r"-[A-Za-z]*c$"
@@ -16,7 +18,6 @@ _CODE_OPTIONS = (
     (r"ssh|watch", r""),
 )
 """Other programs that run their arguments as code, and how the word before that code, or with it, begins."""
-_CONTAINER_CLIENTS = ("docker", "podman", "nerdctl")
 _COPY = r"\{(?:model_dir|with\.[^}]+)\}"
 
 
@@ -93,7 +94,7 @@ def _python_code(words: Sequence[str], params: re.Pattern[str]) -> Sequence[str]
 
 def container_client(command: Sequence[str]) -> tuple[Sequence[str], int] | None:
     """If it runs a container: the client with its own options, and where the options of `run` begin."""
-    if os.path.basename(command[0]) not in _CONTAINER_CLIENTS or "run" not in command:
+    if os.path.basename(command[0]) not in CONTAINER_CLIENTS or "run" not in command:
         return None
     client = command[: (at := command.index("run"))]
     client = client[:-1] if client[-1] == "container" else client

@@ -10,6 +10,7 @@ from weightline.records.reasons import Code, Reason
 OUTPUT_BYTES = 64 * 1024
 """How much of the end of the output is searched."""
 KEEPER_KILLED = Reason(Code.SERVER_EXITED, "the server's keeper process was killed", "keeper_killed")
+TOLD_TO_STOP = Reason(Code.MACHINE_RESTARTED, "the server was told to stop", "stopped_on_machine")
 
 _LINE_CHARACTERS = 300
 _NEARBY_LINES = 400

@@ -1,4 +1,4 @@
-"""The keeper: it holds one start's pin, and runs its server. It needs no agent, and outlives any.
+"""The keeper: it runs one start's server, and holds its pin meanwhile. It needs no agent, and outlives any.
 
 At the launch it becomes two processes. The child is the server's parent, and the first process of its PID
 namespace, so it ends only when every descendant has. Its main thread never waits for a disk while the server
@@ -6,35 +6,41 @@ runs. The original process writes the log, so a slow disk holds up no signal and
 each server has its own.
 
 Descriptors: 0 is a pipe whose closing says "go"; 1 is a pipe that gets a byte after each new note; argv[1] is
-the memory file of `keeper_record`. SIGTERM to the server's parent stops the server.
+the memory file of `keeper_record`. SIGTERM to the server's parent stops the server, and SIGUSR1 says that the
+agent has added a note for it.
 """
 
 import _thread
 import errno
+import marshal
 import os
 import select
 import sys
 import time
 
 from weightline.agent import kernel
-from weightline.agent.launcher import confinement, launch_records
-from weightline.agent.launcher.hiding import Unhideable
+from weightline.agent.launcher import confinement, launch_records, mounting
+from weightline.agent.launcher.allow_list import Unhideable
+from weightline.agent.launcher.direct_reads import Hold
 from weightline.agent.launcher.keeper_record import (
     CANNOT_LAUNCH,
     DIR_VARIABLE,
     EXIT,
     LOG,
     OLDER_LOG,
+    PIN_BOOK,
+    Exposure,
     LaunchSpec,
     add_notes,
     read_record,
 )
-from weightline.agent.launcher.vetting import Vetting
+from weightline.agent.launcher.upkeep import Upkeeper
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     import signal
-    from collections.abc import Callable
+
+    from weightline.agent.launcher.private_copy import PrivateCopy
 else:
     # `signal` only wraps these in enums, which takes a fifth of a keeper's start.
     import _signal as signal
@@ -120,15 +126,18 @@ class _Parent:
         self._status: int | None = None
         self._kill_at: float | None = None
         self._failure = b""
+        self._private: PrivateCopy | None = None
+        self._hold: Hold | None = None
+        self._upkeeper: Upkeeper | None = None
 
     def run(self) -> None:
-        private = None
         if self._launch_spec.private_copy:
             # Most keepers do without it, and it imports the hash.
             from weightline.agent.launcher.private_copy import PrivateCopy
 
             try:
-                (private := PrivateCopy(*self._launch_spec.private_copy)).make()
+                self._private = PrivateCopy(*self._launch_spec.private_copy)
+                self._private.make()
             except OSError as error:
                 output = f"cannot copy its files to memory: {error.strerror}\n".encode(errors="replace")
                 write_error = error.strerror if error.errno == errno.EIO else None
@@ -138,20 +147,18 @@ class _Parent:
         self._signals, wakeup = os.pipe()
         os.set_blocking(wakeup, False)
         signal.set_wakeup_fd(wakeup, warn_on_full_buffer=False)
-        for number in (signal.SIGTERM, signal.SIGCHLD):
+        for number in (signal.SIGTERM, signal.SIGCHLD, signal.SIGUSR1):
             signal.signal(number, lambda *_: None)
-        if private:
-            # Its thread must stay among the mounts that the server's are copied from.
-            private.give_up_once_committed()
-        self._machine = os.open("/", os.O_PATH)
-        begun = _begin_mounts() if self._launch_spec.confinement else None
-        self._server = os.fork() or _become_server(self._launch_spec, stdout, stderr, failed, begun)
-        if self._launch_spec.confinement and isinstance(begun, Vetting) and begun.is_possible:
-            self._guard(confinement.vet, begun, *self._launch_spec.confinement[:2])
+        self._upkeep = kernel.memfd_create("upkeep")
+        trouble = self._prepare() if self._launch_spec.exposure else None
+        self._server = os.fork() or _become_server(
+            self._launch_spec, stdout, stderr, failed, self._upkeep, trouble
+        )
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         for descriptor in (stdout, stderr, failed):
             os.close(descriptor)
         self._pipes = [self._stdout, stderr_end, self._outcome]
+        self._heed_agent()
         while self._reap():
             if self._kill_at is not None and time.monotonic() >= self._kill_at:
                 self._signal_all(signal.SIGKILL)
@@ -161,15 +168,37 @@ class _Parent:
             self._wait()
         _tell(self._record, output=self._log.tail + self._failure)
 
+    def _prepare(self) -> OSError | None:
+        """Sets up what a confined server inherits. Returns the error if it cannot be confined."""
+        try:
+            if not self._private:
+                mounting.begin_mounts()
+            if self._launch_spec.holds_direct_reads:
+                self._hold = Hold(lambda: _tell(self._record, reads_wait=True))
+        except OSError as error:
+            return error
+        return None
+
+    def _heed_agent(self) -> None:
+        if self._hold and read_record(self._record)[1].unconfirmed is False:
+            self._hold.release()
+        if self._upkeeper:
+            self._upkeeper.wake()
+
     def _wait(self) -> None:
         log = self._log
         watched = [self._signals, *([log.receipts] if log.writer_alive else ())]
+        watched += [self._hold.listener] if self._hold else []
         timed = self._kill_at is not None or self._ready_by is not None or log.busy
         watched += () if log.full else self._pipes
         for pipe in select.select(watched, [], [], 0.05 if timed else None)[0]:
             if pipe == self._signals:
-                if signal.SIGTERM in os.read(pipe, 4096):
+                if signal.SIGTERM in (numbers := os.read(pipe, 4096)):
                     self._stop()
+                if signal.SIGUSR1 in numbers:
+                    self._heed_agent()
+            elif self._hold and pipe == self._hold.listener:
+                self._hold.take()
             elif pipe == log.receipts:
                 log.take_receipt()
                 if not log.writer_alive:
@@ -218,16 +247,21 @@ class _Parent:
             self._pipes.remove(pipe)
             has_begun = pipe == self._outcome and not data
             is_ready = has_begun and not self._launch_spec.ready_text
-            if has_begun and self._launch_spec.confinement:
-                self._guard(confinement.keep_hidden, self._machine, *self._launch_spec.confinement[:2])
+            if has_begun and (upkeep := os.pread(self._upkeep, os.fstat(self._upkeep).st_size, 0)):
+                self._look_after_root(upkeep)
         else:
             self._log.add(data)
             is_ready = pipe == self._stdout and self._completes_ready_text(data)
         if is_ready:
             self._ready_by = time.monotonic() + _LOG_WAIT_S
 
-    def _guard(self, work: "Callable[..., None]", *arguments: object) -> None:
+    def _look_after_root(self, upkeep: bytes) -> None:
         """Keeps the server confined or kills it. That may wait for a disk, so it takes a thread."""
+        if self._private:
+            self._private.give_up_once_committed()
+        upkeeper = self._upkeeper = Upkeeper(
+            marshal.loads(upkeep), self._private, self._record, lambda **notes: _tell(self._record, **notes)
+        )
 
         def give_up(error: Exception) -> None:
             self._failure = f"cannot keep the server confined, so it was killed: {error}\n".encode(
@@ -237,7 +271,7 @@ class _Parent:
 
         def keep() -> None:
             try:
-                work(*arguments)
+                upkeeper.run()
             except Exception as error:
                 give_up(error)
 
@@ -254,16 +288,8 @@ class _Parent:
         return self._unmatched is None
 
 
-def _begin_mounts() -> Vetting | OSError:
-    try:
-        confinement.begin_mounts()
-    except OSError as error:
-        return error
-    return Vetting()
-
-
 def _become_server(
-    launch_spec: LaunchSpec, stdout: int, stderr: int, failed: int, begun: Vetting | OSError | None
+    launch_spec: LaunchSpec, stdout: int, stderr: int, failed: int, upkeep: int, trouble: OSError | None
 ) -> int:
     """Never returns. `failed` gets a byte if the program could not be run, and otherwise just closes."""
     failure = _CANNOT_CONFINE
@@ -274,10 +300,11 @@ def _become_server(
         os.pwrite(stdin, launch_spec.stdin, 0)
         for number, descriptor in enumerate((stdin, stdout, stderr)):
             os.dup2(descriptor, number)
-        if isinstance(begun, OSError):
-            raise begun
-        if launch_spec.confinement:
-            confinement.confine(*launch_spec.confinement, begun)
+        if trouble:
+            raise trouble
+        if launch_spec.exposure:
+            exposure = Exposure(**launch_spec.exposure)
+            os.write(upkeep, marshal.dumps(confinement.confine(exposure, launch_spec.environment)))
         failure = f"cannot run {launch_spec.command[0]}"
         confinement.prctl(confinement.PR_SET_PDEATHSIG, signal.SIGKILL)
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGPIPE, signal.SIGXFSZ):
@@ -301,7 +328,7 @@ def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
         if launch_spec.needs_clean_up:
             launch_records.note_daemon(launch_spec.files, launch_spec.adoption)
         failure = _CANNOT_CONFINE
-        if launch_spec.confinement:
+        if launch_spec.exposure:
             confinement.begin_pid_namespace()
         failure = "cannot start a process"
         parent = os.fork()
@@ -356,15 +383,31 @@ def _mark_exit(launch_spec: LaunchSpec, status: int) -> bool:
     return True
 
 
+def _exposure_for_old_agent(launch_spec: LaunchSpec) -> "dict[str, object] | None":
+    """An agent of release 0.6.0 starts this release's keepers between an install and its restart."""
+    if not launch_spec.confinement:
+        return None
+    import json
+
+    store, hidden, binds, scratch_bytes = launch_spec.confinement
+    params = json.loads(launch_spec.adoption)["start"]["spec"].get("params", {})
+    given = [value for name, value in launch_spec.environment.items() if name not in ("HOME", "PATH")]
+    named = [*launch_spec.command, *given]
+    for value in sorted(filter(None, params.values()), key=len, reverse=True):
+        named = [text.replace(value, "{param}") if "/" in value or ".." in value else text for text in named]
+    fields = {"store": store, "own": hidden, "secrets": [], "binds": binds, "scratch_bytes": scratch_bytes}
+    return fields | {"named": named, "expose": [], "has_daemon": launch_spec.needs_clean_up}
+
+
 def main() -> None:
     record = int(sys.argv[1])
     os.set_inheritable(record, False)
     os.read(0, 1)
-    if isinstance(content := read_record(record)[0], LaunchSpec):
+    if isinstance(content := read_record(record)[0], LaunchSpec) or content == PIN_BOOK:
         launch_records.announce(os.environ[DIR_VARIABLE])
     match content:
         case bytes():
-            # The agent died before the launch. The next one takes the pin, and ends this process.
+            # It only keeps pins, as when the agent died before the launch. An agent ends this process.
             signal.pause()
         case LaunchSpec(command=[]):
             signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
@@ -372,7 +415,8 @@ def main() -> None:
             signal.sigwait([signal.SIGTERM])
             _tell(record, stopped=True, status=0)
         case LaunchSpec() as launch_spec:
-            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM, signal.SIGUSR1])
+            launch_spec.exposure = launch_spec.exposure or _exposure_for_old_agent(launch_spec)
             status = _run_server(launch_spec, record)
             # An exit that was asked for is no failure of the server, so it leaves no marker.
             notes = read_record(record)[1]

@@ -26,14 +26,14 @@ class Keeper:
     def __init__(self, pid: int, session: int, record: int, wakeups: int) -> None:
         self.session = session
         """A keeper leads a session, which its server's processes inherit."""
-        self.notes = Notes()
+        self.notes = Notes(requests={}, answers={}, pins={})
         self.parent: int | None = None
         """The process from which all the server's processes descend, once it is known."""
         self._handles = [kernel.pidfd_open(pid)]
         """The keeper's first process, and then the server's parent."""
         self._record = record
         self._wakeups = wakeups
-        self._stopping = False
+        self._stopping = self._has_asked = False
 
     @classmethod
     def find(cls, pid: int, record_number: str) -> "Keeper":
@@ -61,6 +61,16 @@ class Keeper:
     def tell_next_agent(self, **notes: bool | bytes) -> None:
         with suppress(OSError):
             add_notes(self._record, **notes)
+
+    def add_notes(self, **notes: object) -> None:
+        add_notes(self._record, **notes)
+
+    def ask(self, **notes: object) -> None:
+        """Adds notes that the keeper acts on. One that has yet to launch reads them then. Raises OSError."""
+        self.add_notes(**notes)
+        self._has_asked = True
+        if self.parent:
+            _send(self._handles[-1], signal.SIGUSR1)
 
     def stop(self) -> None:
         self._stopping = True
@@ -90,10 +100,13 @@ class Keeper:
                 break
         self.read()
 
+    async def ended(self) -> None:
+        await readable(self._handles[0])
+
     async def close(self) -> None:
         """Lets a keeper whose server has gone exit, and waits for that."""
         _send(self._handles[0], signal.SIGTERM)
-        await readable(self._handles[0])
+        await self.ended()
         for descriptor in (*self._handles, self._record, self._wakeups):
             os.close(descriptor)
 
@@ -106,6 +119,8 @@ class Keeper:
         except ProcessLookupError:
             return False
         self.parent = pid
+        if self._has_asked:
+            _send(self._handles[-1], signal.SIGUSR1)
         if self._stopping:
             self.stop()
         return True
@@ -159,9 +174,9 @@ class NewKeeper(Keeper):
         with open(f"/proc/self/fd/{self._record}", "r+b") as file:
             file.write(marshal.dumps(content))
 
-    def release(self, launch_spec: LaunchSpec | None) -> None:
-        """Launches the server, or with None lets the keeper exit. Raises OSError if it has done neither."""
-        self.record(vars(launch_spec) if launch_spec else None)
+    def release(self, content: LaunchSpec | bytes | None) -> None:
+        """Lets the keeper launch a server, keep a record, or with None exit. Raises OSError if it has not."""
+        self.record(vars(content) if isinstance(content, LaunchSpec) else content)
         os.close(self._go)
 
     async def close(self) -> None:

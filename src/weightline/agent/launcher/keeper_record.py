@@ -1,4 +1,4 @@
-"""The memory file that an agent and a keeper share. It holds a pin, or a launch spec and the keeper's notes.
+"""The memory file that an agent and a keeper share. It holds a pin, or a launch spec and the notes on it.
 
 Everything in it is stored with marshal. Keepers outlive upgrades, so its parts only ever gain fields.
 """
@@ -13,12 +13,39 @@ if TYPE_CHECKING:
     from typing import Any
 
     from weightline.agent.launcher.checksum import Entry
-    from weightline.agent.launcher.confinement import Bind
 
 LOG, OLDER_LOG, EXIT = ".log", ".older", ".exit="
 """Suffixes of a start's files. The exit marker is empty and so takes no block: the status ends its name."""
+PIN_BOOK = b"pins"
+"""The record of a keeper whose notes are a `PinBook`."""
 CANNOT_LAUNCH = 127
 DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
+SHARED_MEMORY = "/dev/shm"
+SERVER_HOME = f"{SHARED_MEMORY}/weightline"
+"""Where a server finds its folders on every machine."""
+SCRATCH, MODELS = f"{SERVER_HOME}/scratch", f"{SERVER_HOME}/models"
+
+Bind = tuple[tuple[str, ...], str, bool]
+"""A folder of the machine, where the server sees it, and whether the server may write to it.
+
+The folder is at the first of the paths that exists, since a staged copy may be committed at any moment.
+"""
+
+
+class Exposure(SimpleNamespace):
+    """What a server's root is made from."""
+
+    store: str
+    own: list[str]
+    """What else the nodes on this machine keep. It is covered wherever it lies in a folder that is shown."""
+    secrets: list[str]
+    """What others may replace at any time. No folder that holds one is shown whole."""
+    binds: list[Bind]
+    scratch_bytes: int
+    named: list[str]
+    """The runtime's own words, in which no start has had a say."""
+    expose: list[str]
+    has_daemon: bool
 
 
 class LaunchSpec(SimpleNamespace):
@@ -27,11 +54,15 @@ class LaunchSpec(SimpleNamespace):
     adoption: bytes
     """For the next agent."""
     command: list[str]
-    """Empty for a pin with no server."""
+    """An agent of release 0.6.0 leaves it empty for a pin with no server."""
     environment: dict[str, str]
     stdin: bytes
-    confinement: "tuple[str, list[str], list[Bind], int] | None"
-    """The arguments of `confinement.confine`."""
+    exposure: "dict[str, Any] | None" = None
+    """The fields of its `Exposure`, unless it is not confined."""
+    confinement: "tuple[str, list[str], list[Bind], int] | None" = None
+    """What an agent of release 0.6.0 gives instead: the store, hidden paths, binds and scratch limit."""
+    holds_direct_reads: bool = False
+    """Until the note `unconfirmed` is False."""
     ready_text: bytes
     stop_grace_s: float
     files: str
@@ -46,20 +77,28 @@ class LaunchSpec(SimpleNamespace):
 
 
 class Notes(SimpleNamespace):
-    """What a keeper has said of its server so far. A keeper of release 0.3.0 says nothing."""
+    """What a keeper has said of its server so far, and what agents have."""
 
     parent: int | None = None
     """The process id of the server's parent, as the agent sees it."""
     ready: bool = False
     """The server has printed its `ready_text`, or has begun to run if it has none."""
     has_served: bool = False
-    """An agent has found the server ready. Agents write only this note and the next three."""
+    """An agent has found the server ready. Agents write only this note and the next four."""
     unconfirmed: bool | None = None
     """The disk beneath its copies has yet to be read. An agent of 0.6.0 did not say."""
     unhealthy: bool = False
     """Its latest health check failed."""
     stop_reason: bytes | None = None
     """Why an agent stopped it, if that fails its start."""
+    requests: dict[str, tuple[int, str, bool]]
+    """By a copy's name under MODELS: a serial number, its folder, and whether it is to be there."""
+    answers: dict[str, tuple[int, str | None]]
+    """By the same name: the last request that is done with, and why it failed if it did."""
+    reads_wait: bool = False
+    """A direct read of the server's has been held."""
+    pins: "dict[str, tuple[bytes, bool, bool] | None]"
+    """The entries of a pin book, by start. Agents write these too."""
     stopped: bool = False
     """The keeper was told to stop the server, by an agent or by the machine's shutdown."""
     status: int | None = None
@@ -69,7 +108,7 @@ class Notes(SimpleNamespace):
     killed: bool = False
     """One of the keeper's own processes was killed."""
     write_error: str | None = None
-    """The copy failed to reach the disk, so the server never started. An older keeper may have killed it."""
+    """The copy failed to reach the disk, so the server never started."""
 
 
 def add_notes(descriptor: int, **notes: object) -> None:
@@ -89,4 +128,10 @@ def read_record(descriptor: int) -> tuple[LaunchSpec | bytes | None, Notes]:
     except EOFError:
         first, *notes = parts or [None]
     record = LaunchSpec(**first) if isinstance(first, dict) else first
-    return record, Notes(**{name: value for note in notes for name, value in note.items()})
+    merged: dict[str, Any] = {"requests": {}, "answers": {}, "pins": {}}
+    for name, value in (each for note in notes for each in note.items()):
+        if isinstance(value, dict):
+            merged.setdefault(name, {}).update(value)
+        else:
+            merged[name] = value
+    return record, Notes(**merged)

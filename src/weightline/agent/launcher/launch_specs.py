@@ -12,11 +12,18 @@ from msgspec import json
 from msgspec.structs import replace
 
 from weightline.agent.launcher.checksum import Entry
-from weightline.agent.launcher.confinement import SCRATCH, SERVER_HOME, Bind
 from weightline.agent.launcher.gpus import order_variable
-from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec
+from weightline.agent.launcher.keeper_record import (
+    DIR_VARIABLE,
+    SCRATCH,
+    SERVER_HOME,
+    Bind,
+    Exposure,
+    LaunchSpec,
+)
+from weightline.agent.launcher.mount_table import within
 from weightline.agent.launcher.processes import START_VARIABLE
-from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, PIN_ONLY, WITH, Runtime, fill
+from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, WITH, Runtime, fill
 from weightline.common.config import JOIN_TOKEN_NAME, AgentConfig, OriginAccess
 from weightline.common.light_python import light_python
 from weightline.records.base import Data
@@ -59,10 +66,7 @@ class CleanUp(Data):
 
 
 class Launched(Data):
-    """What an agent needs to look after a server, whichever agent launched it.
-
-    The defaults describe a server that release 0.3.0 launched.
-    """
+    """What an agent needs to look after a server, whichever agent launched it."""
 
     start: Start
     port: int | None
@@ -73,17 +77,16 @@ class Launched(Data):
     unhealthy_timeout_s: float = 30.0
     stop_grace_s: float = MIN_GRACE_S
     runtime_digest: str | None = None
-    devices: tuple[str, ...] | None = None
+    devices: tuple[str, ...] = ()
     """Its CUDA_VISIBLE_DEVICES."""
     cache_dir: str | None = None
     clean_up: CleanUp | None = None
     by_bus: bool = False
     """The agent told it to number GPUs as nvidia-smi does."""
-
-    @property
-    def keeps_notes(self) -> bool:
-        """A keeper of release 0.3.0 leaves marker files instead."""
-        return self.runtime_digest is not None
+    follows_notes: bool = False
+    """Its keeper acts on an agent's notes, unlike that of an unconfined server or of release 0.6.0."""
+    holds_reads: bool = False
+    """It cannot read past the page cache before the agent has confirmed its copies."""
 
 
 class Allotment(NamedTuple):
@@ -101,6 +104,8 @@ class Allotment(NamedTuple):
     staged: str | None = None
     """Where the main version lies until it is committed, if its write-back has not ended."""
     by_bus: bool = False
+    may_hold_reads: bool = False
+    """Its copies are unconfirmed, and this machine can hold direct reads."""
 
 
 class LaunchSpecBuilder:
@@ -112,7 +117,7 @@ class LaunchSpecBuilder:
         credentials = Path(config.credentials).resolve()
         self.caches = Path(config.cache_dir or credentials.parent / "caches").resolve()
         if not self.caches.is_relative_to(root):
-            # Made now, since a folder that appears after a launch is not hidden from that server.
+            # Made now, so that it is covered from the launch on where a runtime exposes the folder around it.
             with suppress(OSError):
                 self.caches.mkdir(mode=0o700, parents=True, exist_ok=True)
         elif config.cache_dir:
@@ -120,16 +125,23 @@ class LaunchSpecBuilder:
         # A folder that also holds the store may hold anything else, such as the servers' programs.
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
         join_token = config_file and config_file.with_name(JOIN_TOKEN_NAME)
-        private = (config.origin.token_file, config_file, join_token, config.runtimes_file, key)
-        cloud_keys = _cloud_key_files(config.origin)
-        self._hidden = [os.path.abspath(path) for path in (*private, *cloud_keys, *config.hide) if path]
-        # These begin empty and lie among much else, so the slash leaves the folders around them as they are.
-        neighbours = (os.path.normpath(credentials.parent.parent / name) for name in _NEIGHBOURS)
-        self._hidden += [f"{folder}/" for folder in (self.caches, *neighbours)]
+        neighbours = [credentials.parent.parent / name for name in _NEIGHBOURS]
+        own = (config_file, join_token, config.runtimes_file, key, self.caches, *neighbours)
+        # A local cluster hides the folder with all its nodes' disks, and what it keeps beside that.
+        labs = {os.path.dirname(path) for path in config.hide if within(str(root), os.path.realpath(path))}
+        own += (*(path for path in config.hide if os.path.dirname(path) in labs),)
+        self._own = [os.path.abspath(path) for path in own if path]
+        secrets = (config.origin.token_file, *_cloud_key_files(config.origin), *config.hide)
+        self._secrets = sorted({os.path.abspath(path) for path in secrets if path} - {*self._own})
         self._checksum = light_python("weightline.agent.launcher.checksum", "blake3")
 
     def draft(
-        self, start: Start, name: str, runtime: Runtime, manifest: Manifest, given: Allotment
+        self,
+        start: Start,
+        name: str,
+        runtime: Runtime,
+        manifest: Manifest,
+        given: Allotment,
     ) -> tuple[Launched, LaunchSpec]:
         # The built-in servers only read, so they also run where the kernel allows no namespaces.
         confined = name not in BUILT_IN
@@ -171,19 +183,31 @@ class LaunchSpecBuilder:
             given.devices,
             given.cache_dir,
             by_bus=given.by_bus,
+            follows_notes=confined,
+            holds_reads=given.may_hold_reads and confined and not runtime.daemon and runtime.direct_io is None,
         )
         if daemon := runtime.daemon:
             stop, check = (
                 [fill(word, values) for word in words or ()] for words in (daemon.stop, daemon.check)
             )
             launched = replace(launched, clean_up=CleanUp(stop, check, environment))
-        confinement = str(self._root), [*self._hidden, *runtime.hide], binds, runtime.scratch_bytes
+        exposure = Exposure(
+            store=str(self._root),
+            own=self._own,
+            secrets=[*self._secrets, *runtime.hide],
+            binds=binds,
+            scratch_bytes=runtime.scratch_bytes,
+            named=runtime.own_words,
+            expose=[*runtime.expose],
+            has_daemon=daemon is not None,
+        )
         launch_spec = LaunchSpec(
             adoption=json.encode(launched),
             command=[fill(word, values) for word in runtime.command],
             environment=environment | {DIR_VARIABLE: str(self._root)},
             stdin=b"",
-            confinement=confinement if confined else None,
+            exposure=vars(exposure) if confined else None,
+            holds_direct_reads=launched.holds_reads,
             ready_text=(runtime.ready.stdout or "").encode(),
             stop_grace_s=runtime.stop_grace_s,
             files=given.log_files,
@@ -197,8 +221,6 @@ class LaunchSpecBuilder:
             # It hashes every byte that it reads, so it needs no private copy.
             launch_spec.command = [*self._checksum, *filter(None, [given.staged])]
             launch_spec.stdin = marshal.dumps(_entries(manifest))
-        elif name == PIN_ONLY:
-            launch_spec.command = []
         return launched, launch_spec
 
     def _values(

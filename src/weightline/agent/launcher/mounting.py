@@ -1,6 +1,5 @@
-"""The mount calls that confinement needs, and the table of mounts. Keepers run it, so it imports little."""
+"""The mount calls that confinement needs. Keepers run it, so it imports little."""
 
-import _thread
 import ctypes
 import os
 
@@ -9,26 +8,13 @@ from weightline.agent.kernel import check, libc
 RDONLY, NOSUID, NODEV, NOEXEC, REMOUNT = 1, 2, 4, 8, 32
 BIND, REC, PRIVATE, SLAVE, SHARED = 1 << 12, 1 << 14, 1 << 18, 1 << 19, 1 << 20
 _MNT_DETACH = 2
-CLONE_NEWNS = 0x20000
-_ESCAPES = {"\\040": " ", "\\011": "\t", "\\012": "\n", "\\054": ",", "\\134": "\\"}
+_CLONE_NEWNS = 0x20000
 
 
-class Mount:
-    """One line of /proc/self/mountinfo."""
-
-    def __init__(self, line: str) -> None:
-        before, _, after = line.partition(" - ")
-        self.id, self.parent, self.device, root, point = before.split(" ")[:5]
-        self.kind, self.source, options = after.split(" ")[:3]
-        self.root = _unescape(root)
-        """What it shows, as a path within its file system."""
-        self.point = _unescape(point)
-        self.options = dict(_unescape(option).partition("=")[::2] for option in options.split(","))
-
-
-def mounts(process: int | str = "self") -> list[Mount]:
-    with open(f"/proc/{process}/mountinfo", "rb") as file:
-        return [Mount(line) for line in os.fsdecode(file.read()).split("\n")[:-1]]
+def begin_mounts() -> None:
+    """Gives this thread, and the processes that it starts, mounts that do not reach the machine."""
+    check("unshare", libc.unshare(_CLONE_NEWNS))
+    mount(None, "/", None, REC | SLAVE)
 
 
 def mount(source: str | None, target: str, kind: str | None, flags: int, options: str | None = None) -> None:
@@ -37,56 +23,23 @@ def mount(source: str | None, target: str, kind: str | None, flags: int, options
 
 
 def make_read_only(path: str) -> None:
+    """Changes this one mount, and not those that follow it in other namespaces."""
     inherited = os.statvfs(path).f_flag & (NOSUID | NODEV | NOEXEC)
     mount(None, path, None, REMOUNT | BIND | RDONLY | inherited)
+
+
+def unmount(path: str) -> None:
+    """Raises EBUSY while a file on it is open or mapped, here or in a namespace that follows this one."""
+    check(f"unmount {path}", libc.umount2(os.fsencode(path), 0))
 
 
 def detach(path: str) -> None:
     check(f"unmount {path}", libc.umount2(os.fsencode(path), _MNT_DETACH))
 
 
-def remove_entry(path: str) -> None:
-    """Takes away a mount and the read-only file beneath it in one step, if it can.
-
-    Linux does that for a file which is deleted in other mounts, so a thread makes some.
-    """
-
-    def remove() -> None:
-        try:
-            check("unshare", libc.unshare(CLONE_NEWNS))
-            mount(None, "/", None, REC | PRIVATE)
-            detach(path)
-            mount(None, os.path.dirname(path), None, REMOUNT | BIND | NOSUID | NODEV)
-            os.unlink(path)
-        except OSError:
-            return
-        finally:
-            done.release()
-
-    (done := _thread.allocate_lock()).acquire()
-    try:
-        _thread.start_new_thread(remove, ())
-    except RuntimeError:
-        return
-    done.acquire()
-
-
-def bind_entries(below: int, folder: str, left_out: "set[str]") -> None:
-    """Shows the entries of the open folder `below` in the new mount at `folder`, except these paths."""
-    for entry in os.scandir(below):
-        if (path := f"{folder}/{entry.name}") in left_out:
-            continue
-        try:
-            if entry.is_symlink():
-                os.symlink(os.readlink(entry.name, dir_fd=below), path)
-                continue
-            (os.mkdir if entry.is_dir() else os.mknod)(path, 0o700 * entry.is_dir())
-            mount(f"/proc/self/fd/{below}/{entry.name}", path, None, BIND | REC)
-        except (FileNotFoundError, PermissionError):
-            continue  # Its owner has just deleted it, or the server could not have used it either.
-
-
-def _unescape(text: str) -> str:
-    for escape, character in _ESCAPES.items() if "\\" in text else ():
-        text = text.replace(escape, character)
-    return text
+def change_root(folder: str) -> None:
+    """Makes a mount the root of this namespace, and lets go of all the mounts outside it."""
+    os.chdir(folder)
+    check("pivot_root", libc.pivot_root(b".", b"."))
+    detach(".")
+    os.chdir("/")

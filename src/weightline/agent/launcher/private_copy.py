@@ -11,7 +11,7 @@ import os
 import time
 
 from weightline.agent import kernel
-from weightline.agent.launcher import confinement, mounting
+from weightline.agent.launcher import mounting
 from weightline.common.chunks import digest_of, hash_chunks
 
 TYPE_CHECKING = False
@@ -28,24 +28,28 @@ _FREE_EVERY_S = 2.0
 
 
 class PrivateCopy:
-    """Mounted in a new mount namespace of this process, from which the server's namespace inherits it."""
+    """Mounted in a new mount namespace of this process, from which the server's root is made."""
 
     def __init__(self, staged: str, committed: str, files: "list[Entry]") -> None:
-        self._staged, self._committed, self._files = staged, committed, files
+        self._staged, self.committed, self._files = staged, committed, files
+        self._covered: list[Entry] | None = None
+        """The private files that the disk's are mounted on, once they all are."""
         self._folder = self._memory = -1
         """The staged folder, read-only, and the tmpfs on top of it. Both follow the folder's rename."""
 
     def make(self) -> None:
         """Raises OSError, with EIO if the bytes were wrong. A copy that is already committed needs none."""
-        confinement.begin_shared_mounts()
-        if os.path.isdir(self._committed) and not os.path.islink(self._committed):
+        mounting.begin_mounts()
+        if os.path.isdir(self.committed) and not os.path.islink(self.committed):
             return
         place = f"/proc/self/fd/{self._open()}"
         mounting.mount(place, place, None, mounting.BIND)
         self._folder = self._open()
         mounting.mount(None, disk := f"/proc/self/fd/{self._folder}", None, mounting.PRIVATE)
         mounting.make_read_only(disk)
-        confinement.mount_huge_memory(disk)
+        # It has no limit. Huge pages fill several times as fast, where the kernel has them.
+        huge = ",huge=within_size" if os.path.isdir("/sys/kernel/mm/transparent_hugepage") else ""
+        mounting.mount("private", disk, "tmpfs", mounting.NOSUID | mounting.NODEV, f"size=0{huge}")
         self._memory = self._open()
         mounting.mount(None, memory := f"/proc/self/fd/{self._memory}", None, mounting.SHARED)
         # A file system that has shut down fails even a look at a folder, so those are copied too.
@@ -62,6 +66,18 @@ class PrivateCopy:
             except RuntimeError:
                 return  # The memory is freed when the server ends.
 
+    def withdraw(self) -> None:
+        """Leaves the folder as the disk has it, for whoever mounts it next. Raises EBUSY until it can."""
+        if self._folder < 0:
+            return
+        if self._covered is None:
+            raise OSError(errno.EBUSY, "its write-back has not ended")
+        while self._covered:
+            mounting.unmount(path := self._in_memory(self._covered[-1]))
+            os.unlink(path)
+            self._covered.pop()
+        mounting.detach(self.committed)
+
     def _give_up(self) -> None:
         """The folder stays, since the server may have it open."""
         while not self._is_committed():
@@ -69,6 +85,7 @@ class PrivateCopy:
         private = [os.open(self._in_memory(entry), os.O_RDWR) for entry in self._files]
         for entry in self._files:
             mounting.mount(self._on_disk(entry), self._in_memory(entry), None, mounting.BIND)
+        self._covered = self._files.copy()
         while private:
             time.sleep(_FREE_EVERY_S)
             private = [descriptor for descriptor in private if not _free(descriptor)]
@@ -78,11 +95,11 @@ class PrivateCopy:
         try:
             return os.open(self._staged, os.O_RDONLY | os.O_DIRECTORY)
         except OSError:
-            return os.open(self._committed, os.O_RDONLY | os.O_DIRECTORY)
+            return os.open(self.committed, os.O_RDONLY | os.O_DIRECTORY)
 
     def _is_committed(self) -> bool:
         try:
-            return os.path.samestat(os.lstat(self._committed), os.fstat(self._memory))
+            return os.path.samestat(os.lstat(self.committed), os.fstat(self._memory))
         except OSError:
             return False
 

@@ -10,9 +10,9 @@ from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-from weightline.agent.launcher.hiding import place_of
 from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec, read_record
 from weightline.agent.launcher.launch_records import DAEMON, announced
+from weightline.agent.launcher.mount_table import place_of
 from weightline.common.threads import in_thread
 from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import layout
@@ -22,7 +22,7 @@ START_VARIABLE = "WEIGHTLINE_START_ID"
 RECORD_VARIABLE = "WEIGHTLINE_CHARTER_FD"
 """Tells a keeper the descriptor of its record."""
 OWNER_VARIABLE = "WEIGHTLINE_AGENT_HOME"
-"""The `owner_of` the agent that started a keeper. Keepers of release 0.5.0 lack it."""
+"""The `owner_of` the agent that started a keeper. Keepers before release 0.6.0 lack it."""
 _DYING_S = 2.0
 """A keeper that is being killed loses its environment before its lock."""
 
@@ -34,6 +34,8 @@ class Survivors(NamedTuple):
     """By session: a process of each keeper, and the number of its memory file."""
     starts: dict[str, str]
     """Every start with a process that still has its environment, and its CUDA_VISIBLE_DEVICES."""
+    outdated: list[int]
+    """The processes of keepers from before release 0.6.0."""
 
 
 def owner_of(credentials: str) -> str:
@@ -47,13 +49,15 @@ def owner_of(credentials: str) -> str:
 
 
 def survivors(root: Path, owner: str | None = None) -> Survivors:
-    found = Survivors({}, {})
+    found = Survivors({}, {}, [])
     for pid in pids():
         if not (environment := _environment(pid, root)) or _is_neighbours(pid, root, owner):
             continue
         if START_VARIABLE in environment:
             found.starts[environment[START_VARIABLE]] = environment.get("CUDA_VISIBLE_DEVICES", "")
         elif RECORD_VARIABLE in environment:
+            if OWNER_VARIABLE not in environment:
+                found.outdated.append(pid)
             with suppress(ProcessLookupError):
                 if (session := os.getsid(pid)) == pid or session not in found.keepers:
                     found.keepers[session] = pid, environment[RECORD_VARIABLE]
@@ -61,14 +65,25 @@ def survivors(root: Path, owner: str | None = None) -> Survivors:
 
 
 def has_servers(root: Path) -> bool:
-    """Whether any start still runs from this store. A start of the `pin` runtime has only its keeper."""
+    """Whether any start still runs from this store. One of the `pin` runtime is only an entry in a book."""
     found = survivors(root)
     for pid, number in found.keepers.values():
         with suppress(OSError), open(f"/proc/{pid}/fd/{number}", "rb") as file:
-            if isinstance(read_record(file.fileno())[0], LaunchSpec):
+            content, notes = read_record(file.fileno())
+            if isinstance(content, LaunchSpec) or any(entry and entry[1] for entry in notes.pins.values()):
                 return True
     daemons = (root / layout.LOGS).glob(f"*{DAEMON}")
     return bool(found.starts or announced(str(root), set()) or any(daemons))
+
+
+def refuse_outdated(root: Path, found: Survivors) -> None:
+    if found.outdated:
+        raise WeightlineError(
+            Code.BAD_CONFIG,
+            f"a server that a release before 0.6.0 launched still runs from {root}, under process "
+            f"{found.outdated[0]}, and this agent cannot look after it; run release 0.6.0 here until "
+            "`weightline drain` has emptied the machine, or end that process",
+        )
 
 
 def refuse_unseen(root: Path, adopted: set[int]) -> None:

@@ -12,6 +12,8 @@ from msgspec import Meta, field, json
 from msgspec.structs import replace
 
 from weightline.agent.launcher.commands import code_in, container_client, mount_read_only
+from weightline.agent.launcher.keeper_record import SERVER_HOME
+from weightline.agent.launcher.mount_table import within
 from weightline.common.config import Config, FilePath, Size, load
 from weightline.common.threads import poll
 from weightline.policy.agent.events import Loading
@@ -21,7 +23,8 @@ from weightline.records.units import parse_seconds
 log = logging.getLogger(__name__)
 
 CHECKSUM = "checksum"
-PIN_ONLY = "pin"
+PIN_ONLY, PIN_DIRECT = "pin", "pin-direct"
+SERVERLESS = (PIN_ONLY, PIN_DIRECT)
 PLACEHOLDERS = (
     "model_dir",
     "scratch_dir",
@@ -81,10 +84,11 @@ class Runtime(Config, kw_only=True):
     unhealthy_timeout: float | str = 30.0
     stop_grace: float | str = MIN_GRACE_S
     scratch_bytes: Size = 8 * 1024**3
+    expose: tuple[FilePath, ...] = ()
     hide: tuple[FilePath, ...] = ()
     daemon: Daemon | None = None
     direct_io: bool | None = None
-    """Whether its servers read past the page cache. Without it, they may."""
+    """Whether its servers read past the page cache. Without it they may, and such reads are held at first."""
 
     def __post_init__(self) -> None:
         if isinstance(self.command, str):
@@ -97,6 +101,11 @@ class Runtime(Config, kw_only=True):
             raise ValueError(f"the agent itself sets {{{min(taken)}}}, so it cannot be a param")
         if misplaced := self.env.keys() & {"ready_timeout", "unhealthy_timeout", "stop_grace", "direct_io"}:
             raise ValueError(f"`{min(misplaced)}` is a key of the runtime; move it above the `env` table")
+        for path in self.expose:
+            if within(SERVER_HOME, os.path.normpath(path)):
+                raise ValueError(
+                    f"`expose` cannot take {path} whole; name what is needed in it, or end with /*"
+                )
         for command in self._commands():
             if self.params.keys() & _PLACEHOLDER.findall(str(command[0])):
                 raise ValueError("the program cannot be a param, or any client could choose what runs")
@@ -146,13 +155,23 @@ class Runtime(Config, kw_only=True):
         return Loading.CACHED if self.daemon or self is BUILT_IN[PIN_ONLY] else Loading.EARLY
 
     @property
+    def own_words(self) -> list[str]:
+        """Its command and `env` with the defaults of its params, since what a start gives exposes nothing."""
+        words = [*map(str, self.command), *map(str, self.env.values())]
+        return [fill(word, self.params) for word in words] + [
+            word for word in words if fill(word, self.params) != word
+        ]
+
+    @property
     def uses_port(self) -> bool:
         return "port" in self.placeholders
 
     @property
     def digest(self) -> str:
         """A hash of whatever would make a server run differently. Time limits are left out."""
-        definition = json.encode((self.command, self.params, self.env), order="sorted")
+        definition = json.encode(
+            (self.command, self.params, self.env, *filter(None, [self.expose])), order="sorted"
+        )
         return hashlib.sha256(definition).hexdigest()[:12]
 
     def _commands(self) -> Iterator[tuple[Word, ...]]:
@@ -200,6 +219,7 @@ class _RuntimesFile(Config, kw_only=True):
 BUILT_IN = {
     CHECKSUM: Runtime(command=(CHECKSUM,), ready=Readiness(stdout="ready")),
     PIN_ONLY: Runtime(command=(PIN_ONLY,), direct_io=False),
+    PIN_DIRECT: Runtime(command=(PIN_DIRECT,), direct_io=True),
 }
 
 

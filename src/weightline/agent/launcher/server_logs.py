@@ -16,8 +16,6 @@ MAX_LOG_BYTES = 16 * 1024 * 1024
 MAX_ENDED_LOGS = 256
 _SMALLEST_LOG_BYTES = 2 * BLOCK_BYTES
 """A block for each of its two files."""
-_READY = ".ready"
-"""A keeper of release 0.3.0 marks readiness with such a file."""
 
 
 class _Remains(NamedTuple):
@@ -35,6 +33,8 @@ class ServerLogs:
         self._folder = folder
         self._budget_bytes = budget_bytes
         self._live = live
+        self.silent: set[str] = set()
+        """The running starts that have no server, and so no log."""
         self.stale_files: list[str] = []
         """Given up, and perhaps not yet deleted. A new keeper deletes them before it writes."""
         found = self._paths_by_start()
@@ -53,7 +53,7 @@ class ServerLogs:
         return f"{self._folder}/{start_id}"
 
     def knows(self, start_id: str) -> bool:
-        return start_id in self._live or start_id in self._ended
+        return start_id in self._live or start_id in self._ended or start_id in self.silent
 
     def admit(self, start_id: str) -> int:
         """How much a new server's log may hold. Most of the free log space is left for later servers."""
@@ -77,13 +77,6 @@ class ServerLogs:
 
     async def read(self, start_id: str, max_bytes: int) -> str:
         return await in_thread("logs", self._tail, start_id, max_bytes)
-
-    async def marked_ready(self, start_id: str) -> bool:
-        return await in_thread("logs", os.path.exists, self.files(start_id) + _READY)
-
-    async def marked_exit(self, start_id: str) -> Reason | None:
-        """The server's exit status, or None unless its keeper saw the last of its processes end."""
-        return await in_thread("logs", lambda: self._marked_exit(start_id, self._paths_by_start()[start_id]))
 
     def _marked_exit(self, start_id: str, paths: list[str]) -> Reason | None:
         for path in paths:

@@ -13,18 +13,21 @@ from msgspec import DecodeError, json
 
 from weightline.agent.launcher import ports, processes
 from weightline.agent.launcher.caches import Caches
-from weightline.agent.launcher.exit_reasons import KEEPER_KILLED
+from weightline.agent.launcher.direct_reads import can_hold
+from weightline.agent.launcher.exit_reasons import KEEPER_KILLED, TOLD_TO_STOP
 from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.launcher.keeper_handle import Keeper, NewKeeper
-from weightline.agent.launcher.keeper_record import LaunchSpec
+from weightline.agent.launcher.keeper_record import MODELS, PIN_BOOK, LaunchSpec
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
-from weightline.agent.launcher.runtimes import Runtime, RuntimesWatcher
+from weightline.agent.launcher.pin_book import Entry, PinBook
+from weightline.agent.launcher.runtimes import SERVERLESS, Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
 from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
+from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Start
@@ -75,17 +78,26 @@ class Servers:
         self._preparations: dict[str, _Preparation] = {}
         self._supervisors: dict[str, Supervisor] = {}
         self._devices: dict[str, tuple[str, ...]] = {}
-        """The GPUs of every start that has a process."""
-        self._pins_before: list[tuple[Start, Keeper]] = []
+        """The GPUs of every start that runs and has any."""
+        self._book = PinBook(self._new_keeper, tasks)
+        self._serverless: dict[str, ExitStack] = {}
+        """What each running start holds that is only an entry in the book."""
+        self._pins_before: dict[str, tuple[Start, Keeper]] = {}
+        """Those that earlier agents left with a keeper of their own."""
+        self._can_hold_reads = can_hold()
+        self._books_before: list[Keeper] = []
         self._found: list[tuple[Keeper, Launched]] = []
         self._owner = processes.owner_of(config.credentials)
         self._survivors = processes.survivors(root, self._owner)
+        processes.refuse_outdated(root, self._survivors)
         seen = set()
         for session, (pid, record_number) in self._survivors.keepers.items():
             with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
                 self._inherit(Keeper.find(pid, record_number))
                 seen.add(session)
         processes.refuse_unseen(root, seen)
+        for keeper in self._books_before:
+            self._book.inherit(keeper)
         kept = [launched for _, launched in self._found]
         self._orphans = _noted_daemons(root / layout.LOGS, {launched.start.name for launched in kept})
         """Starts whose keeper has gone, and for which a daemon may still run something."""
@@ -101,6 +113,10 @@ class Servers:
         self._tasks.create_task(self._host.track())
         self._tasks.create_task(self._watcher.watch())
         found = [(keeper, launched, self._hold_again(launched)) for keeper, launched in self._found]
+        entries = self._book.entries.values()
+        serverless = [(json.decode(each.content, type=Launched), each.unconfirmed) for each in entries if each.runs]
+        for launched, _ in serverless:
+            self._run_serverless(launched.start.name, self._hold_again(launched))
         ending = {each.start.name: self._end_orphan(each, self._hold_again(each)) for each in self._orphans}
         strays = self._survivors.starts.keys() - {launched.start.name for _, launched in self._found}
         ending |= {start_id: self._kill_strays(start_id) for start_id in strays - ending.keys()}
@@ -119,22 +135,31 @@ class Servers:
             adopted.append(events.Adoption(launched.start, *facts))
         trouble = daemon_not_stopped("its keeper has gone")
         adopted += [events.Adoption(each.start, None, inf, trouble=trouble) for each in self._orphans]
-        pins = tuple(start for start, _ in self._pins_before)
-        self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, pins))
+        adopted += [events.Adoption(each.start, *self._facts(each), None, owed) for each, owed in serverless]
+        pins = {name: start for name, (start, _) in self._pins_before.items()}
+        for name, entry in self._book.entries.items():
+            pins |= {} if entry.runs else {name: json.decode(entry.content, type=Start)}
+        self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, tuple(pins.values())))
+        for launched, _ in serverless:
+            self._emit(events.ServerReady(launched.start.name))
         self._has_booted = True
         self._tasks.create_task(self._review_caches(trim=True))
 
-    def prepare(self, start_id: str, soon: bool) -> None:
+    def prepare(self, start: Start, soon: bool) -> None:
         """Starts the keeper now, so that its own start-up overlaps the fetch or the re-read."""
-        if len(self._spares) < MAX_SPARE_KEEPERS:
+        if self._may_have_spare(start):
             delay_s = 0 if soon else random.uniform(*PREPARE_AFTER_S)
-            self._spares[start_id] = asyncio.get_running_loop().call_later(delay_s, self._prepare, start_id)
+            self._spares[start.name] = asyncio.get_running_loop().call_later(delay_s, self._prepare, start.name)
 
     def record_pin(self, start: Start) -> None:
-        """Records a pin in the keeper's memory, which needs no sync and cannot reappear with an old disk."""
+        """Records a pin in a keeper's memory: its own if it is among the few that are started ahead."""
         with suppress(OSError):  # The start then fails if this agent dies before the launch.
-            keeper = self._spares[start.name] = self._take_spare(start.name) or self._new_keeper()
-            keeper.record(json.encode(start))
+            self._void_pin(start.name)
+            if (keeper := self._take_spare(start.name)) or self._may_have_spare(start):
+                keeper = self._spares[start.name] = keeper or self._new_keeper()
+                keeper.record(json.encode(start))
+            else:
+                self._book.put(start.name, Entry(json.encode(start)))
 
     def prepare_launch(self, start: Start) -> None:
         preparation = self._preparations[start.name] = _Preparation()
@@ -144,40 +169,68 @@ class Servers:
         if preparation := self._preparations.pop(start_id, None):
             preparation.task.cancel()
             preparation.held.close()
-        self._void_earlier_pin(start_id)
+        self._void_pin(start_id)
         if keeper := self._take_spare(start_id):
             self._dismiss(keeper)
 
     def launch(self, start: Start, manifest: Manifest, is_staged: bool, unconfirmed: bool = False) -> None:
         """Launches a prepared start at once, since its copies have only just been checked.
 
-        `is_staged` says that the main version's write-back has not ended.
+        `is_staged` says that the main version's write-back has not ended. If the copies are `unconfirmed`, the
+        server's direct reads wait for `release_reads`, where its runtime and this kernel allow for that.
         """
         try:
-            launched = self._launch(start, manifest, is_staged, self._preparations.pop(start.name))
+            launched = self._launch(start, manifest, is_staged, unconfirmed)
         except (WeightlineError, OSError) as error:
             self.discard(start.name)
             if self.logs.knows(start.name):
                 self._tasks.create_task(self.logs.retire(start.name))
             self._emit(events.ServerExited(start.name, _cannot_launch(error)))
         else:
-            self._supervisors[start.name].note_unconfirmed(unconfirmed)
-            self._emit(events.ServerLaunched(start.name, *self._facts(launched)))
+            self._emit(events.ServerLaunched(start.name, *self._facts(launched), launched.holds_reads))
+            if start.name in self._serverless:
+                self._emit(events.ServerReady(start.name))
 
     def release_reads(self, start_id: str) -> None:
+        """Says that the disk beneath the start's copies has been read, and is right."""
         if supervisor := self._supervisors.get(start_id):
             supervisor.note_unconfirmed(False)
+        elif (entry := self._book.entries.get(start_id)) and entry.unconfirmed:
+            with suppress(OSError):  # The next agent then reads the disk once more.
+                self._book.put(start_id, entry._replace(unconfirmed=False))
 
     def stop(self, start_id: str, reason: Reason | None = None) -> None:
         if supervisor := self._supervisors.get(start_id):
             supervisor.stop(reason)
+        elif held := self._serverless.pop(start_id, None):
+            held.close()
+            self._emit(events.ServerExited(start_id, reason or TOLD_TO_STOP))
+
+    async def attach(self, start_id: str, version: str) -> str:
+        """Mounts a pinned copy into a server, and returns where that sees it. Raises WeightlineError.
+
+        A repeat does no harm, as after an agent's restart.
+        """
+        if not (supervisor := self._supervisors.get(start_id)):
+            raise WeightlineError(Code.SERVER_EXITED, "it has no running server")
+        await supervisor.set_mounted(name := copy_folder(version), self._folder_of(version), True)
+        return f"{MODELS}/{name}"
+
+    async def detach(self, start_id: str, version: str) -> None:
+        """Takes any copy from a server, and returns once no process of it has a file there open or mapped."""
+        if supervisor := self._supervisors.get(start_id):
+            await supervisor.set_mounted(copy_folder(version), self._folder_of(version), False)
 
     def _inherit(self, keeper: Keeper) -> None:
         match keeper.read():
             case LaunchSpec() as launch_spec:
                 self._found.append((keeper, json.decode(launch_spec.adoption, type=Launched)))
+            case bytes(content) if content == PIN_BOOK:
+                self._books_before.append(keeper)
             case bytes(pin):
-                self._pins_before.append((json.decode(pin, type=Start), keeper))
+                start = json.decode(pin, type=Start)
+                self._void_pin(start.name)
+                self._pins_before[start.name] = start, keeper
             case None:
                 self._tasks.create_task(keeper.close())
 
@@ -186,8 +239,7 @@ class Servers:
         if launched.port:
             with suppress(OSError):
                 held.callback(ports.Port(launched.port).release)
-        devices = launched.devices or tuple(map(str, launched.start.gpus))
-        self._hold_devices(launched.start.name, self.gpus.as_busy(devices, launched.by_bus), held)
+        self._hold_devices(launched.start.name, self.gpus.as_busy(launched.devices, launched.by_bus), held)
         if launched.cache_dir:
             self._hold_cache(launched.cache_dir, held)
         return held
@@ -214,12 +266,25 @@ class Servers:
             self._hold_devices(start_id, self.gpus.as_busy(devices, by_bus=False), held)
             await processes.kill_strays(self._root, start_id)
 
-    def _void_earlier_pin(self, start_id: str) -> None:
-        for start, keeper in self._pins_before.copy():
-            if start.name == start_id:
-                keeper.void()
-                self._pins_before.remove((start, keeper))
-                self._tasks.create_task(keeper.close())
+    def _void_pin(self, start_id: str) -> None:
+        """Wherever it is recorded, other than with this agent's keeper for that start."""
+        self._book.drop(start_id)
+        self._void_earlier_keeper(start_id)
+
+    def _void_earlier_keeper(self, start_id: str) -> None:
+        if found := self._pins_before.pop(start_id, None):
+            found[1].void()
+            self._tasks.create_task(found[1].close())
+
+    def _may_have_spare(self, start: Start) -> bool:
+        has_server = (start.spec.runtime or self._config.default_runtime) not in SERVERLESS
+        return has_server and len(self._spares) < MAX_SPARE_KEEPERS
+
+    def _run_serverless(self, start_id: str, held: ExitStack) -> None:
+        self._serverless[start_id] = held
+        self.logs.silent.add(start_id)
+        held.callback(self.logs.silent.discard, start_id)
+        held.callback(self._book.drop, start_id)
 
     def _prepare(self, start_id: str) -> None:
         del self._spares[start_id]
@@ -252,7 +317,10 @@ class Servers:
         return name, runtime
 
     def _copies_of(self, start: Start) -> dict[str, str]:
-        return {version: f"{self._root}/{layout.copy_path(version)}" for version in start.spec.versions}
+        return {version: self._folder_of(version) for version in start.spec.versions}
+
+    def _folder_of(self, version: str) -> str:
+        return f"{self._root}/{layout.copy_path(version)}"
 
     async def _prepare_launch(self, start: Start, preparation: _Preparation) -> None:
         failure = None
@@ -270,7 +338,8 @@ class Servers:
             failure = _cannot_launch(error)
         self._emit(events.LaunchPrepared(start.name, failure))
 
-    def _launch(self, start: Start, manifest: Manifest, is_staged: bool, prepared: _Preparation) -> Launched:
+    def _launch(self, start: Start, manifest: Manifest, is_staged: bool, unconfirmed: bool) -> Launched:
+        prepared = self._preparations.pop(start.name)
         with prepared.held as held:
             name, runtime = self._runtime_of(start)
             staged = f"{self._root}/{layout.staged_path(start.spec.version)}" if is_staged else None
@@ -284,7 +353,7 @@ class Servers:
             )
             if port := runtime.uses_port and ports.Port.choose():
                 held.callback(port.release)
-            log_bytes = self.logs.admit(start.name)
+            log_bytes = 0 if name in SERVERLESS else self.logs.admit(start.name)
             logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
             number = port.number if port else None
             given = Allotment(
@@ -296,14 +365,22 @@ class Servers:
                 *logs,
                 staged,
                 self.gpus.by_bus,
+                unconfirmed and self._can_hold_reads,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
-            keeper = self._take_spare(start.name) or self._new_keeper()
-            self._spares[start.name] = keeper
-            self._void_earlier_pin(start.name)
-            keeper.release(launch_spec)
-            del self._spares[start.name]
-            self._supervise(self._supervisor(keeper, launched), keeper, launched, held.pop_all())
+            if name in SERVERLESS:
+                self._void_earlier_keeper(start.name)
+                self._book.put(start.name, Entry(json.encode(launched), True, unconfirmed))
+                self._run_serverless(start.name, held.pop_all())
+            else:
+                keeper = self._spares[start.name] = self._take_spare(start.name) or self._new_keeper()
+                # The pin is always recorded somewhere, and never outlasts the launch.
+                keeper.record(json.encode(start))
+                self._void_pin(start.name)
+                keeper.release(launch_spec)
+                del self._spares[start.name]
+                (supervisor := self._supervisor(keeper, launched)).note_unconfirmed(unconfirmed)
+                self._supervise(supervisor, keeper, launched, held.pop_all())
         log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
         return launched
 
@@ -332,8 +409,9 @@ class Servers:
         return {device for devices in self._devices.values() for device in devices}
 
     def _hold_devices(self, start_id: str, devices: tuple[str, ...], held: ExitStack) -> None:
-        self._devices[start_id] = devices
-        held.callback(self._devices.pop, start_id)
+        if devices:
+            self._devices[start_id] = devices
+            held.callback(self._devices.pop, start_id)
 
     def _hold_cache(self, folder: str, held: ExitStack) -> None:
         self._caches.hold(folder)

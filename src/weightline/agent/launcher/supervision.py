@@ -14,6 +14,7 @@ from msgspec import json
 from weightline.agent.launcher import processes
 from weightline.agent.launcher.exit_reasons import (
     KEEPER_KILLED,
+    TOLD_TO_STOP,
     describe_exit,
     exit_reason,
     write_back_failed,
@@ -26,7 +27,7 @@ from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
-from weightline.records.reasons import Code, Reason
+from weightline.records.reasons import Code, Reason, WeightlineError
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +64,8 @@ class Supervisor:
         self._has_listened = self._unhealthy = keeper.notes.unhealthy
         self._said_ready = asyncio.Event()
         self._ending = asyncio.Event()
+        self._news = asyncio.Event()
+        self._has_ended = self._said_reads_wait = False
         self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
         self._stop_reason = json.decode(noted, type=Reason) if (noted := keeper.notes.stop_reason) else None
 
@@ -84,7 +87,11 @@ class Supervisor:
             self._trouble = failure and _unhealthy(failure)
 
     def note_unconfirmed(self, unconfirmed: bool) -> None:
-        self._keeper.tell_next_agent(unconfirmed=unconfirmed)
+        if self._launched.holds_reads and not unconfirmed:
+            with suppress(OSError):
+                self._keeper.ask(unconfirmed=False)
+        else:
+            self._keeper.tell_next_agent(unconfirmed=unconfirmed)
 
     def stop(self, reason: Reason | None = None) -> None:
         """A `reason` fails the start, even if this agent does not live to say so."""
@@ -94,8 +101,35 @@ class Supervisor:
         self._ending.set()
         self._keeper.stop()
 
+    async def set_mounted(self, name: str, folder: str, wanted: bool) -> None:
+        """Returns once the server has this copy, or no process of it has. Raises WeightlineError."""
+        if not self._launched.follows_notes or self._launched.clean_up:
+            message = "its server was launched in a way that lets it take no further copy; replace it"
+            raise WeightlineError(Code.BAD_REQUEST, message, "cannot_attach")
+        if not self._has_ended:
+            self._keeper.read()
+            serial = self._keeper.notes.requests.get(name, (0,))[0] + 1
+            self._keeper.ask(requests={name: (serial, folder, wanted)})
+        while not self._has_ended:
+            answered, failure = self._keeper.notes.answers.get(name, (0, None))
+            if answered >= serial:
+                if answered > serial and self._keeper.notes.requests[name][2] != wanted:
+                    failure = "a later request has undone it"
+                if failure:
+                    verb = "mount" if wanted else "unmount"
+                    raise WeightlineError(
+                        Code.DISK_ERROR, f"cannot {verb} {folder} for the server: {failure}"
+                    )
+                return
+            self._news.clear()
+            await self._news.wait()
+        if wanted:
+            raise WeightlineError(Code.SERVER_EXITED, "its server has ended")
+
     async def run(self) -> Reason:
         """Returns how the server ended, once nothing of it is left."""
+        if self._launched.follows_notes and (self._keeper.notes.requests or self._keeper.notes.unconfirmed is False):
+            self._keeper.ask()  # An earlier agent may have died between a note and its signal.
         if self._stop_reason:
             self._emit(events.ServerTrouble(self._id, self._stop_reason, fatal=True))
         async with asyncio.TaskGroup() as tasks:
@@ -104,16 +138,22 @@ class Supervisor:
             await self._keeper.follow(self._read_notes)
             self._ending.set()
             watching.cancel()
-            reason = await self._exit_reason()
+            reason = self._exit_reason()
             if reason is KEEPER_KILLED:
                 await processes.kill_strays(self._root, self._id, self._keeper.own_session())
             explaining.cancel()
+        self._has_ended = True
+        self._news.set()
         if self._launched.clean_up:
             await clean_up(self._launched.clean_up, self._logs.files(self._id), self._report)
         return reason
 
     def _read_notes(self) -> None:
         notes = self._keeper.notes
+        self._news.set()
+        if notes.reads_wait and notes.unconfirmed is not False and not self._said_reads_wait:
+            self._said_reads_wait = True
+            self._emit(events.ReadsWaiting(self._id))
         if notes.ready:
             self._said_ready.set()
         if notes.status is not None or notes.killed:
@@ -151,36 +191,26 @@ class Supervisor:
         if launched.ready_on_stdout or not self._probe:
             while not await self._has_said_ready(patience_s):
                 what = "printed its ready line" if launched.ready_on_stdout else "begun to run"
-                # A marker of release 0.3.0 may have been lost with the disk, so its absence proves nothing.
-                if launched.keeps_notes:
-                    self._report(Reason(Code.NOT_READY, f"the server has not {what} yet", "loading"))
+                self._report(Reason(Code.NOT_READY, f"the server has not {what} yet", "loading"))
         while failure := await self._check():
             waited_s = time.monotonic() - began
             if waited_s >= patience_s:
                 cause = "loading" if failure.absent else "probe_failed"
                 self._report(Reason(Code.NOT_READY, failure.message, cause))
-            if waited_s > launched.ready_timeout_s + EXPLAIN_AFTER_S:
-                # Only a server that release 0.3.0 found ready gets this far.
-                self._emit(events.ServerTrouble(self._id, self._trouble, fatal=True))
             await asyncio.sleep(min(READY_POLL_S, max(0.005, waited_s / 20)))
 
     async def _has_said_ready(self, timeout_s: float) -> bool:
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                if self._launched.keeps_notes:
-                    return await self._said_ready.wait()
-                while not await self._logs.marked_ready(self._id):
-                    await asyncio.sleep(0.2)
-                return True
+                return await self._said_ready.wait()
         return False
 
     async def _check(self) -> Failure | None:
         launched = self._launched
         while self._probe:
-            # What a daemon runs is no descendant, and release 0.3.0 did not record whether one is involved.
-            verifiable = launched.keeps_notes and not launched.clean_up
+            # What a daemon runs is no descendant.
             try:
-                failure = await self._probe.check(self._keeper.session if verifiable else None)
+                failure = await self._probe.check(None if launched.clean_up else self._keeper.session)
             except OSError as error:
                 log.warning("cannot probe %s: %s", self._id, error)
                 await asyncio.sleep(HEALTH_PERIOD_S)
@@ -232,21 +262,18 @@ class Supervisor:
                 message = f"{ended}; some of its processes have not ended yet"
                 self._report(Reason(Code.SERVER_EXITED, message, "processes_remain"))
 
-    async def _exit_reason(self) -> Reason:
+    def _exit_reason(self) -> Reason:
         notes = self._keeper.notes
-        if self._launched.keeps_notes:
-            if notes.write_error:
-                return write_back_failed(notes.write_error)
-            if notes.killed or notes.status is None:
-                return KEEPER_KILLED
-            if notes.stopped:
-                # If this agent asked for the stop, the state machine has a reason of its own.
-                return Reason(Code.MACHINE_RESTARTED, "the server was told to stop", "stopped_on_machine")
-            return exit_reason(notes.status, notes.output.decode(errors="replace"))
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_DISK_WAIT_S):
-                return await self._logs.marked_exit(self._id) or KEEPER_KILLED
-        return KEEPER_KILLED
+        if notes.write_error:
+            return write_back_failed(notes.write_error)
+        if notes.killed or notes.status is None:
+            return KEEPER_KILLED
+        # If this agent asked for the stop, the state machine has a reason of its own.
+        return (
+            TOLD_TO_STOP
+            if notes.stopped
+            else exit_reason(notes.status, notes.output.decode(errors="replace"))
+        )
 
 
 async def clean_up(commands: CleanUp, files: str, report: Callable[[Reason], None]) -> None:

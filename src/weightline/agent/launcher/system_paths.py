@@ -1,0 +1,39 @@
+"""What every server sees of the machine, where the machine has it. A `*` stands for any part of one name."""
+
+SYSTEM = (
+    # Programs and libraries.
+    "/usr /bin /sbin /lib* /nix/store /gnu/store /snap /sys /run/current-system /run/opengl-driver "
+    "/etc/alternatives /etc/ld.so.* /etc/ld-musl-* /etc/python* /etc/java* /etc/perl /etc/fonts "
+    "/etc/terminfo /etc/profile /etc/profile.d /etc/bash.bashrc /etc/bashrc /etc/mime.types /etc/magic "
+    # Facts of the machine.
+    "/etc/os-release /etc/lsb-release /etc/debian_version /etc/machine-id /etc/mtab /etc/localtime "
+    "/etc/timezone /etc/locale.alias "
+    # Users.
+    "/etc/passwd /etc/group /etc/nsswitch.conf /etc/login.defs /etc/shells /etc/pam.d /etc/security "
+    "/run/nscd /run/systemd/userdb /var/lib/sss/mc /var/lib/sss/pipes/nss "
+    # Names.
+    "/etc/hosts /etc/hostname /etc/host.conf /etc/resolv.conf /etc/gai.conf /etc/services /etc/protocols "
+    "/run/systemd/resolve /run/avahi-daemon "
+    # Certificates, but no private keys.
+    "/etc/ssl/certs /etc/ssl/cert.pem /etc/ssl/ca-bundle.pem /etc/ssl/*.cnf /etc/ca-certificates "
+    "/etc/pki/ca-trust /etc/pki/tls/certs /etc/pki/tls/cert.pem /etc/pki/tls/*.cnf /etc/crypto-policies "
+    "/var/lib/ca-certificates "
+    # Plain devices.
+    "/dev/null /dev/zero /dev/full /dev/random /dev/urandom /dev/tty /dev/log /dev/fuse /dev/hugepages "
+    "/dev/sgx* "
+    # Accelerators, their networks and their drivers' files.
+    "/dev/nvidia* /dev/dri /dev/kfd /dev/dxg /dev/accel* /dev/neuron* /dev/tenstorrent /dev/davinci* "
+    "/dev/vfio /dev/infiniband /dev/gdrdrv /dev/cxi* /dev/knem /dev/xpmem /dev/shm/cuda.shm.* "
+    "/run/nvidia* /tmp/nvidia-mps /etc/nvidia* /etc/nccl.conf /etc/cufile.json /etc/libibverbs.d /etc/rdma "
+    "/etc/OpenCL /etc/vulkan /etc/glvnd /opt/rocm* /opt/amdgpu /opt/amazon /opt/aws/neuron "
+    # What `pip install --user` installs.
+    "~/.local/lib"
+)
+
+DAEMON_CLIENTS = (
+    "/run/docker.sock /run/containerd /run/podman /run/containers /run/dbus /run/systemd /run/cdi "
+    "/run/user/*/docker.sock /run/user/*/podman /etc/docker /etc/containers /etc/nerdctl /etc/cni /etc/cdi "
+    "/etc/subuid /etc/subgid /var/lib/containers /var/lib/nerdctl ~/.docker ~/.config/containers"
+)
+"""Seen only by a command that leaves its server to a daemon."""
+CONTAINER_CLIENTS = ("docker", "podman", "nerdctl")

@@ -1,0 +1,219 @@
+"""A server's root: an empty file system, and mounts of what its allow list shows.
+
+It is put together at STAGE, in the mounts of the server's parent, which keeps the machine's tree as well. The
+server's own mounts follow those. So the parent can add a copy later, or take one away, by mounting at STAGE.
+"""
+
+import os
+import stat
+
+from weightline.agent.launcher import mounting
+from weightline.agent.launcher.allow_list import AllowList
+from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
+from weightline.agent.launcher.mount_table import COVER, within
+from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, RDONLY, REC, SHARED, mount
+
+STAGE = "/proc/sys"
+"""Every machine has this folder, it lies on no disk, and nothing in it is ever shown."""
+_ASIDE = "/proc/sys/proc/sys"
+"""Where a copy is made read-only before the server gets it. No mount here reaches the server."""
+_OWN_MEMORY = "/proc"
+"""The file system of the private folders. It is out of sight once /proc is mounted."""
+_BYTES_PER_FILE = 16 * 1024
+"""A server's tmpfs may hold one file for each this many bytes of its size.
+
+Each file costs the kernel about 1 kB that tmpfs does not count.
+"""
+_FEWEST_FILES = 256
+_DEVICE_LINKS = {"/dev/ptmx": "pts/ptmx", "/dev/fd": "/proc/self/fd"} | {
+    f"/dev/{name}": f"/proc/self/fd/{number}" for number, name in enumerate(("stdin", "stdout", "stderr"))
+}
+
+Upkeep = tuple[list[str], list[str], dict[str, str]]
+"""What is covered, the single files that are shown, and where each copy is mounted besides under MODELS."""
+
+
+class Builder:
+    """Puts one root together. Its methods raise OSError."""
+
+    def __init__(self, exposure: Exposure, environment: dict[str, str]) -> None:
+        self._exposure = exposure
+        self._allowed = allowed = AllowList(exposure, environment)
+        self._store = allowed.real(exposure.store)
+        usual = "/tmp", "/var/tmp", environment.get("TMPDIR", ""), environment.get("HOME", "")
+        folders = {allowed.real(path) for path in usual if path.startswith("/")}
+        self._private = {
+            path
+            for path in folders
+            if not (allowed.shows(path) or allowed.hides(path) or within(SERVER_HOME, path))
+            and not (within(path, SERVER_HOME) or within(path, "/proc"))
+        }
+        self._made = {""}
+        self.sealed = ["/"]
+        """The mounts that are writable at STAGE, and must not be for the server."""
+
+    def build(self) -> Upkeep:
+        allowed = self._allowed
+        shared_memory = os.statvfs(SHARED_MEMORY)
+        mount("root", STAGE, "tmpfs", NOSUID | NODEV, "mode=755,size=4k")
+        self._mount_memory(_OWN_MEMORY, self._exposure.scratch_bytes)
+        self._mount_memory(SHARED_MEMORY, shared_memory.f_blocks * shared_memory.f_frsize)
+        self._mount_empty(SERVER_HOME, "home")
+        self._make_folder(MODELS)
+        mount("devpts", self._make_folder("/dev/pts"), "devpts", NOSUID | NOEXEC, "newinstance,ptmxmode=666")
+        covers = {*allowed.covers, self._store}
+        links = allowed.links | _DEVICE_LINKS
+        # A folder sorts before all that lies in it.
+        for path in sorted({*self._private, SCRATCH, *allowed.narrowed, *allowed.shown, *links, *covers}):
+            if path in covers:
+                self._cover(path)
+            elif path in links:
+                self._make_folder(os.path.dirname(path))
+                os.symlink(links[path], STAGE + path)
+            elif path in allowed.shown:
+                self._show(path, allowed.shown[path])
+            elif path in allowed.narrowed and path not in self._private:
+                self._mount_empty(path, "narrowed")
+            else:
+                self._give_private(path)
+        twins = {}
+        for paths, target, writable in self._exposure.binds:
+            if within(target, self._exposure.store):
+                target = twins[paths[-1]] = self._store + target.removeprefix(self._exposure.store)
+            self._bind(paths, target, writable)
+        mount(None, STAGE, None, REC | SHARED)
+        mount("proc", self._make_folder("/proc"), "proc", NOSUID | NODEV | NOEXEC)
+        mount(None, f"{STAGE}/proc", None, mounting.PRIVATE)
+        files = [path for path, is_folder in allowed.shown.items() if not is_folder]
+        return allowed.covers, files, twins
+
+    def _make_folder(self, path: str) -> str:
+        if path.rstrip("/") not in self._made:
+            self._make_folder(os.path.dirname(path))
+            if not self._allowed.shows(path) or self._allowed.hides(path):
+                os.mkdir(STAGE + path, 0o755)
+            self._made.add(path)
+        return STAGE + path
+
+    def _mount_memory(self, path: str, size: int) -> None:
+        files = max(_FEWEST_FILES, size // _BYTES_PER_FILE) if size else 0
+        mount("private", self._make_folder(path), "tmpfs", NOSUID | NODEV, f"size={size},nr_inodes={files}")
+
+    def _mount_empty(self, path: str, source: str) -> None:
+        mount(source, self._make_folder(path), "tmpfs", NOSUID | NODEV, "mode=755,size=4k")
+        self.sealed.append(path)
+
+    def _give_private(self, path: str) -> None:
+        """They are all parts of one file system, so one limit holds for them together."""
+        os.mkdir(part := f"{STAGE}{_OWN_MEMORY}/{len(self._made)}{path.replace('/', '-')[:100]}")
+        os.chmod(part, 0o1777)
+        mount(part, self._make_folder(path), None, BIND)
+
+    def _cover(self, path: str) -> None:
+        if os.path.isdir(path):
+            self._made |= {path} if self._allowed.shows(path) else set()
+            self._mount_empty(path, COVER)
+        elif os.path.exists(path):
+            _cover_again(path)
+
+    def _show(self, path: str, is_folder: bool) -> None:
+        target = self._make_folder(os.path.dirname(path)).rstrip("/") + "/" + os.path.basename(path)
+        os.mkdir(target, 0o755) if is_folder else os.mknod(target)
+        self._made.add(path)
+        try:
+            mount(path, target, None, BIND | REC)
+        except (FileNotFoundError, PermissionError):
+            # Its owner has just deleted it, or the server could not have used it either.
+            (os.rmdir if is_folder else os.unlink)(target)
+
+    def _bind(self, paths: tuple[str, ...], target: str, writable: bool) -> None:
+        source = _open_folder(paths)
+        # The files of a staged copy are mounts themselves.
+        mount(f"/proc/self/fd/{source}", self._make_folder(target), None, BIND | REC * (len(paths) > 1))
+        os.close(source)
+        if not writable:
+            mounting.make_read_only(STAGE + target)
+
+
+def attach(name: str, folder: str) -> None:
+    """Shows a copy to the running server under MODELS, read-only from its first instant. Raises OSError."""
+    if os.path.isdir(target := f"{STAGE}{MODELS}/{name}"):
+        return
+    mount(folder, _ASIDE, None, BIND)
+    try:
+        mounting.make_read_only(_ASIDE)
+        os.mkdir(target)
+        try:
+            mount(_ASIDE, target, None, BIND)
+        except OSError:
+            os.rmdir(target)
+            raise
+    finally:
+        mounting.detach(_ASIDE)
+
+
+def detach(name: str, twin: str | None) -> None:
+    """Raises EBUSY while a process of the server has any of the copy's files open or mapped."""
+    for place in (STAGE + path for path in (f"{MODELS}/{name}", twin) if path):
+        if os.path.isdir(place):
+            mounting.unmount(place)
+            os.rmdir(place)
+
+
+def cover_again(covers: list[str]) -> None:
+    """A cover stays with the file that it was put on, and not with its name. Raises OSError."""
+    for path in covers:
+        if (identity := _identity(STAGE + path)) and identity == _identity(path):
+            _cover_again(path)
+
+
+def show_again(files: list[str]) -> None:
+    """So does a mount of a single file, such as /etc/resolv.conf, which the machine may replace or delete."""
+    for path in files:
+        if (identity := _identity(path)) != (before := _identity(STAGE + path)):
+            try:
+                _show_again(path, before is not None, identity is not None)
+            except OSError:
+                continue  # The next look tries again.
+
+
+def _cover_again(path: str) -> None:
+    try:
+        if os.path.isdir(STAGE + path):
+            mount(COVER, STAGE + path, "tmpfs", NOSUID | NODEV | RDONLY, "mode=755,size=4k")
+        else:
+            mount(os.devnull, STAGE + path, None, BIND)
+    except (FileNotFoundError, NotADirectoryError):
+        return  # It has just been replaced once more, which the next look finds.
+
+
+def _show_again(path: str, was_there: bool, is_there: bool) -> None:
+    """Only ever a single file, and by no link: neither the machine nor the server may lead it elsewhere."""
+    if os.path.realpath(target := STAGE + path) != target:
+        return
+    if was_there:
+        mounting.detach(target)
+        os.unlink(target)
+    if is_there and os.path.realpath(path) == path and not os.path.isdir(path):
+        os.mknod(target)
+        try:
+            mount(path, target, None, BIND)
+        except OSError:
+            os.unlink(target)
+
+
+def _identity(path: str) -> tuple[int, int] | None:
+    try:
+        status = os.lstat(path)
+    except OSError:
+        return None
+    return None if stat.S_ISLNK(status.st_mode) else (status.st_dev, status.st_ino)
+
+
+def _open_folder(paths: tuple[str, ...]) -> int:
+    try:
+        return os.open(paths[0], os.O_PATH | os.O_DIRECTORY)
+    except OSError as error:
+        if paths[1:]:
+            return _open_folder(paths[1:])
+        raise OSError(error.errno, f"{paths[0]}: {error.strerror}") from None
