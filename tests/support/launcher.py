@@ -19,7 +19,7 @@ from weightline.policy.agent import events, layout
 from weightline.records.manifests import Manifest
 from weightline.records.starts import Start, StartSpec, State
 
-PATIENCE_S = 60.0
+PATIENCE_S = 8.0
 T = TypeVar("T")
 
 

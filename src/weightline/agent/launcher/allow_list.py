@@ -73,7 +73,7 @@ class AllowList:
 
     def _hide(self, paths: list[str]) -> dict[str, str]:
         """Returns every name on which one of these depends, with the path that it was given by."""
-        found = {}
+        found: dict[str, str] = {}
         for path in sorted(map(os.path.normpath, paths)):
             if self.hides(path):
                 continue  # It needs no look, which would hang if it is a dead mount.

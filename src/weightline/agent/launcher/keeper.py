@@ -17,6 +17,7 @@ import os
 import select
 import sys
 import time
+import warnings  # noqa: F401  (`execvpe` imports it, by when the root has no library)
 
 from weightline.agent import kernel
 from weightline.agent.launcher import confinement, launch_records, mounting
@@ -313,7 +314,7 @@ def _become_server(
         os.execvpe(launch_spec.command[0], launch_spec.command, launch_spec.environment)
     except Unhideable as error:
         os.write(2, f"{error}\n".encode(errors="replace"))
-    except (OSError, ValueError) as error:
+    except Exception as error:
         os.write(2, f"{failure}: {getattr(error, 'strerror', error)}\n".encode(errors="replace"))
     finally:
         os.write(failed, b"!")

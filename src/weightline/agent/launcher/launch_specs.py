@@ -184,7 +184,10 @@ class LaunchSpecBuilder:
             given.cache_dir,
             by_bus=given.by_bus,
             follows_notes=confined,
-            holds_reads=given.may_hold_reads and confined and not runtime.daemon and runtime.direct_io is None,
+            holds_reads=given.may_hold_reads
+            and confined
+            and not runtime.daemon
+            and runtime.direct_io is None,
         )
         if daemon := runtime.daemon:
             stop, check = (

@@ -114,7 +114,9 @@ class Servers:
         self._tasks.create_task(self._watcher.watch())
         found = [(keeper, launched, self._hold_again(launched)) for keeper, launched in self._found]
         entries = self._book.entries.values()
-        serverless = [(json.decode(each.content, type=Launched), each.unconfirmed) for each in entries if each.runs]
+        serverless = [
+            (json.decode(each.content, type=Launched), each.unconfirmed) for each in entries if each.runs
+        ]
         for launched, _ in serverless:
             self._run_serverless(launched.start.name, self._hold_again(launched))
         ending = {each.start.name: self._end_orphan(each, self._hold_again(each)) for each in self._orphans}
@@ -149,7 +151,9 @@ class Servers:
         """Starts the keeper now, so that its own start-up overlaps the fetch or the re-read."""
         if self._may_have_spare(start):
             delay_s = 0 if soon else random.uniform(*PREPARE_AFTER_S)
-            self._spares[start.name] = asyncio.get_running_loop().call_later(delay_s, self._prepare, start.name)
+            self._spares[start.name] = asyncio.get_running_loop().call_later(
+                delay_s, self._prepare, start.name
+            )
 
     def record_pin(self, start: Start) -> None:
         """Records a pin in a keeper's memory: its own if it is among the few that are started ahead."""
@@ -176,8 +180,8 @@ class Servers:
     def launch(self, start: Start, manifest: Manifest, is_staged: bool, unconfirmed: bool = False) -> None:
         """Launches a prepared start at once, since its copies have only just been checked.
 
-        `is_staged` says that the main version's write-back has not ended. If the copies are `unconfirmed`, the
-        server's direct reads wait for `release_reads`, where its runtime and this kernel allow for that.
+        `is_staged` says that the main version's write-back has not ended. If the copies are `unconfirmed`,
+        direct reads wait for `release_reads`, where the runtime and this kernel allow for that.
         """
         try:
             launched = self._launch(start, manifest, is_staged, unconfirmed)

@@ -128,7 +128,9 @@ class Supervisor:
 
     async def run(self) -> Reason:
         """Returns how the server ended, once nothing of it is left."""
-        if self._launched.follows_notes and (self._keeper.notes.requests or self._keeper.notes.unconfirmed is False):
+        if self._launched.follows_notes and (
+            self._keeper.notes.requests or self._keeper.notes.unconfirmed is False
+        ):
             self._keeper.ask()  # An earlier agent may have died between a note and its signal.
         if self._stop_reason:
             self._emit(events.ServerTrouble(self._id, self._stop_reason, fatal=True))
