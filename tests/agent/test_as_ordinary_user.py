@@ -8,15 +8,15 @@ from pathlib import Path
 
 import pytest
 
-from tests.agent.test_hiding import NOBODY, needs_root
+from tests.support.confined import NOBODY, needs_root
 
 PROJECT = Path(__file__).resolve().parents[2]
 # The interpreter or the project may lie in a private folder. In these mounts, that shows nothing else.
 ENTER = """
 import os, sys
 from pathlib import Path
-from weightline.agent.launcher import confinement, mounting
-confinement.begin_mounts()
+from weightline.agent.launcher import mounting
+mounting.begin_mounts()
 needed = {path: os.open(path, os.O_PATH) for path in {Path.cwd(), Path(sys.base_prefix).resolve()}}
 os.umask(0o022)
 for path, opened in sorted(needed.items()):
@@ -35,7 +35,10 @@ os.execv(sys.executable, [sys.executable, "-m", "pytest", "-q", "-p", "no:cachep
 
 @needs_root
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize("name", ["hiding", "launcher", "what_servers_leave", "real_disk"])
+@pytest.mark.parametrize(
+    "name",
+    ["allow_list", "secrets", "attaching", "direct_reads", "launcher", "what_servers_leave", "real_disk"],
+)
 def test_they_pass_for_an_ordinary_user(name):
     # Git gives no earlier release from a repository that is somebody else's.
     arguments = f"tests/agent/test_{name}.py", "-k", "not last_release"

@@ -3,33 +3,12 @@
 import os
 import shutil
 import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
 import pytest
 
-NOBODY = 65534
-# A fresh process, as a keeper is: one with threads, which gRPC starts even in a fork, gets no user namespace.
-ENTER = """
-import os, sys
-from weightline.agent.launcher import confinement
-home, user, script = sys.argv[1:]
-if user:
-    os.setgid(int(user))
-    os.setuid(int(user))
-    confinement.prctl(4, 1)  # PR_SET_DUMPABLE: as if it had been started as that user.
-confinement.begin_pid_namespace()
-if child := os.fork():
-    sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
-copy = f"{home}/store/copy"
-hidden = [f"{home}/credentials", f"{home}/etc/token"]
-binds = [((copy,), place, False) for place in (copy, "/dev/shm/weightline/copy")]
-confinement.confine(f"{home}/store", hidden, binds, 1_000_000)
-os.environ.update(SCRATCH=confinement.SCRATCH, SHARED=f"/dev/shm/{os.path.basename(home)}")
-os.chdir(home)
-os.execv("/bin/sh", ["sh", "-c", script])
-"""
+from tests.support.confined import NOBODY, server_command
 
 FORBIDDEN = [
     "echo x >> store/copy/weights",
@@ -55,6 +34,10 @@ FORBIDDEN = [
     "cat store/logs/s2.log",
     "cat moved/weights",
     f"test -e /proc/{os.getpid()}",
+    "ls /proc/1/root/etc/shadow",
+    "mkdir /new",
+    "mkdir /dev/shm/weightline/models/new",
+    "mv /dev/shm/weightline /dev/shm/aside",
 ]
 ALLOWED = [
     "cat store/copy/weights",
@@ -86,7 +69,16 @@ def run_confined(request):
             os.chown(path, NOBODY, NOBODY)
 
         def run(script: str) -> int:
-            command = [sys.executable, "-c", ENTER, name, str(request.param or ""), script]
+            copy, places = f"{name}/store/copy", (f"{name}/store/copy", "/dev/shm/weightline/copy")
+            command = server_command(
+                home,
+                request.param or os.geteuid(),
+                f"SCRATCH=/dev/shm/weightline/scratch SHARED={shared}; {script}",
+                own=[f"{name}/credentials", f"{name}/etc/token"],
+                secrets=[],
+                binds=[((copy,), place, False) for place in places],
+                expose=[name, str(shared)],
+            )
             result = subprocess.run(command, capture_output=True, text=True)
             assert "Traceback" not in result.stderr
             return result.returncode

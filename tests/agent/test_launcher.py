@@ -1,6 +1,7 @@
 """What a server is given and can see, and what its start is told, with real processes."""
 
 import asyncio
+import json
 import os
 import socket
 import subprocess
@@ -12,9 +13,10 @@ from pathlib import Path
 import psutil
 import pytest
 
+from tests.support.confined import shell
 from tests.support.launcher import kill_servers, launcher, marked, until
 from weightline.agent import kernel
-from weightline.agent.launcher import runtimes, supervision
+from weightline.agent.launcher import keeper_handle, runtimes, supervision
 from weightline.agent.launcher.gpus import parse_gpus
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerReady
 from weightline.records.reasons import Code, WeightlineError
@@ -33,19 +35,16 @@ print("ready")
 time.sleep(600)
 """
 OLD_AGENT = """
-import asyncio, os, pathlib, sys, tomllib
+import asyncio, json, os, pathlib, sys, tomllib
 from tests.support.launcher import launcher
+from weightline.agent.launcher import keeper_handle
+keeper_handle._KEEPER = json.loads(os.environ["KEEPER"]) or keeper_handle._KEEPER
 async def main(home):
     async with launcher(home, tomllib.loads((home / "runtimes.toml").read_text())["runtimes"]) as old:
         print(*[await old.run(name, gpus=(gpu,)) for gpu, name in enumerate(sys.argv[2:])], flush=True)
         os._exit(0)
 asyncio.run(main(pathlib.Path(sys.argv[1])))
 """
-
-
-def shell(script: str, *arguments: object, **settings: object) -> dict[str, object]:
-    command = ["sh", "-c", f"{script}; echo ready; exec sleep 600", *map(str, arguments)]
-    return {"command": command, "ready": {"stdout": "ready"}, **settings}
 
 
 def web(folder: Path, host: str = "{host}", **settings: object) -> dict[str, object]:
@@ -111,7 +110,9 @@ async def test_a_server_cannot_read_a_key_that_no_variable_names(home, monkeypat
     for key in keys:
         key.write_text("secret")
     origin = {"url": "gs://bucket", "options": {"service_account_path": str(keys[1])}}
-    async with launcher(home, {"nosy": shell('cat "$0" "$1"', *keys)}, origin=origin) as agent:
+    async with launcher(
+        home, {"nosy": shell('cat "$0" "$1" 2>/dev/null', *keys, expose=[str(home)])}, origin=origin
+    ) as agent:
         assert await agent.output(await agent.run("nosy")) == "ready\n"
 
 
@@ -119,12 +120,13 @@ async def test_a_server_cannot_read_the_origins_key_or_a_later_servers_cache(hom
     (home / "keys").mkdir()
     (home / "keys/bucket.json").write_text("secret")
     monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(home / "keys/bucket.json"))
-    nosy = shell(f"until [ -e {home}/go ]; do sleep 0.01; done; cd {home}; grep -rs secret keys caches")
+    (home / "sync").mkdir()
+    nosy = shell(f"until [ -e {home}/sync/go ]; do sleep 0.01; done; cd {home}; grep -rs secret keys caches")
     async with launcher(home, {"nosy": nosy, "r": shell('echo secret > "$0/x"', "{cache_dir}")}) as agent:
         start = agent.launch("nosy")
         await until(lambda: agent.trouble(start))
         await agent.run("r")
-        (home / "go").touch()
+        (home / "sync/go").touch()
         await agent.next(start, ServerReady)
         assert await agent.output(start) == "ready\n"
 
@@ -378,18 +380,17 @@ async def test_a_start_keeps_the_digest_of_the_definition_that_it_runs(home):
         assert agent.events[0].adopted[0].runtime_digest == first.runtime_digest != second.runtime_digest
 
 
-async def test_servers_that_the_last_release_launched_are_adopted(home):
-    # The second is the last form of the test harness that imports that release's modules.
-    for commit, path in (("2a279bf", "src"), ("496bcc2", "tests/support/launcher.py")):
-        archive = subprocess.run(["git", "archive", commit, path], cwd=REPOSITORY, capture_output=True)
-        subprocess.run(["tar", "-x"], input=archive.stdout, cwd=home, check=True)
-    (home / "store/scratch").mkdir(parents=True)
+@pytest.mark.parametrize("keeper", [None, keeper_handle._KEEPER], ids=["before the install", "after it"])
+async def test_servers_that_the_last_release_launched_are_adopted(home, keeper):
+    """Between an install and its restart, the old agent starts the new release's keepers."""
+    archive = subprocess.check_output(["git", "archive", "4b9c9a41", "src", "tests/support"], cwd=REPOSITORY)
+    subprocess.run(["tar", "-x"], input=archive, cwd=home, check=True)
     defined = {"web": web(home), "family": shell("env -i sleep 600 & true")}
     async with launcher(home, defined):
         pass
     old = subprocess.run(
         [sys.executable, "-c", OLD_AGENT, home, "web", "family", "family", "pin"],
-        env=os.environ | {"PYTHONPATH": str(home / "src")},
+        env=os.environ | {"PYTHONPATH": str(home / "src"), "KEEPER": json.dumps(keeper)},
         cwd=home,
         capture_output=True,
         text=True,
@@ -399,7 +400,6 @@ async def test_servers_that_the_last_release_launched_are_adopted(home):
     async with launcher(home, defined) as agent:
         adopted = {each.start.name: each for each in agent.events[0].adopted}
         for start in (serving, killed, orphaned, pin):
-            assert adopted[start].runtime_digest is None
             await agent.next(start, ServerReady)
         assert urllib.request.urlopen(f"http://{adopted[serving].endpoint}/health").status == 200
 
@@ -409,5 +409,8 @@ async def test_servers_that_the_last_release_launched_are_adopted(home):
         agent.server(orphaned).parent().kill()
         await agent.next(orphaned, ServerExited)
         assert is_gone(worker)
+        with pytest.raises(WeightlineError, match="no further copy"):
+            await agent.servers.attach(serving, "m:1")
+        agent.servers.release_reads(serving)
         await agent.stop(serving)
         await agent.stop(pin)

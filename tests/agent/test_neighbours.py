@@ -8,13 +8,14 @@ from pathlib import Path
 
 import pytest
 
-from tests.agent.test_hiding import home, needs_root
-from tests.agent.test_launcher import REPOSITORY
+from tests.support.confined import home, needs_root
 from tests.support.launcher import launcher, marked
 from weightline.agent.launcher import processes
 from weightline.agent.launcher.keeper_record import DIR_VARIABLE
+from weightline.records.reasons import WeightlineError
 
 __all__ = ["home"]
+REPOSITORY = Path(__file__).parents[2]
 
 AGENT = """
 import asyncio, sys
@@ -64,7 +65,7 @@ async def test_an_agent_neither_adopts_nor_kills_what_a_contained_one_runs(code,
 
 
 @needs_root
-@pytest.mark.parametrize("release", [None, "0c1bacd"])
+@pytest.mark.parametrize("release", [None, "4b9c9a41"])
 @pytest.mark.parametrize("store", ["the same", "made anew", "another disk"])
 async def test_an_agent_in_new_mounts_adopts_its_own_servers(code, home, store):
     mounts = f"mkdir {home}/store; mount --bind {home}/disk {home}/store" if "disk" in store else "true"
@@ -76,6 +77,17 @@ async def test_an_agent_in_new_mounts_adopts_its_own_servers(code, home, store):
             for start in starts:
                 await agent.stop(start)
                 assert not marked(processes.START_VARIABLE, start)
+
+
+@needs_root
+@pytest.mark.parametrize("release", ["0c1bacd"])
+async def test_an_agent_refuses_to_start_beside_a_keeper_of_an_unsupported_release(code, home):
+    with contained_agent(code, home, "true", False) as (start, _):
+        with pytest.raises(ExceptionGroup) as raised:
+            async with launcher(home, {}):
+                pass
+        assert raised.group_contains(WeightlineError, match="a release before 0.6.0")
+        assert len(marked(processes.START_VARIABLE, start)) == 2
 
 
 @needs_root

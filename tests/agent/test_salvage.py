@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from tests.agent.scene import MB, Scene
-from tests.agent.test_hiding import needs_root
+from tests.support.confined import needs_root
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import actions, events, layout
 from weightline.records.machines import Inventory

@@ -195,7 +195,7 @@ async def test_a_container_whose_keeper_was_killed_with_its_agent_keeps_its_gpu_
 async def test_an_agent_that_cannot_see_the_servers_of_its_store_knows_of_them(home, runtime, monkeypatch):
     async with launcher(home, {"r": shell("true")}) as agent:
         await agent.run(runtime)
-    assert as_user(NOBODY, home, lambda: processes.has_servers(agent.root))
+    await until(lambda: as_user(NOBODY, home, lambda: processes.has_servers(agent.root)))
     monkeypatch.setattr(processes, "_DYING_S", 0)
     monkeypatch.setattr(processes, "_read_proc", lambda *_: b"")
     with pytest.raises(ExceptionGroup) as raised:

@@ -112,10 +112,11 @@ SAFEGUARDS = {
         elsewhere={"controller/leader/term.py": {"must_hold and waiting.due_at < held_since": "False"}},
     ),
     "hidden-store": Sabotage(
-        "agent/launcher/hiding.py",
+        "agent/launcher/view.py",
         {
-            "[target for target in targets if _cover(": "[target for target in () if _cover(",
-            "return any(_within(str(path), name)": "return False and any(_within(str(path), name)",
+            "self._mount_empty(path, COVER)": "mount(path, self._make_folder(path), None, BIND | REC)",
+            "os.mkdir(STAGE + path, 0o755)": "os.makedirs(STAGE + path, exist_ok=True)",
+            "    for path in covers:\n": "    for path in ():\n",
         },
         ["cut"],
         {"saw_other_copy"},

@@ -104,4 +104,4 @@ def test_the_place_of_the_next_join_token_is_hidden_from_servers(tmp_path: Path)
     }
     agent = config.convert(table, config.AgentConfig, tmp_path)
     builder = LaunchSpecBuilder(agent, tmp_path / "store", tmp_path / "config.toml")
-    assert str(tmp_path / "join.token") in builder._hidden
+    assert str(tmp_path / "join.token") in builder._own

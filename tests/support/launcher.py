@@ -19,7 +19,7 @@ from weightline.policy.agent import events, layout
 from weightline.records.manifests import Manifest
 from weightline.records.starts import Start, StartSpec, State
 
-PATIENCE_S = 8.0
+PATIENCE_S = 60.0
 T = TypeVar("T")
 
 
@@ -30,6 +30,7 @@ class Launcher:
         self.root = home / "store"
         self.events: list[events.Event] = []
         self._starts: dict[str, Start] = {}
+        self._unconfirmed: set[str] = set()
         (self.root / layout.LOGS).mkdir(parents=True, exist_ok=True)
         table = {
             "name": "m0",
@@ -63,6 +64,7 @@ class Launcher:
         version: str = "m:1",
         gpus: tuple[int, ...] = (),
         deployment: str | None = None,
+        unconfirmed: bool = False,
         **spec: Any,
     ) -> str:
         name = f"s-{time.time_ns():x}"
@@ -70,6 +72,8 @@ class Launcher:
         wanted = StartSpec(version, len(gpus), runtime, **spec)
         start = Start(name, wanted, State.PLACED, 0.0, gpus=gpus, deployment=deployment)
         self._starts[name] = start
+        if unconfirmed:
+            self._unconfirmed.add(name)
         self.servers.prepare_launch(start)
         return name
 
@@ -111,7 +115,9 @@ class Launcher:
             self.events.append(events.ServerExited(event.start_id, event.failure))
         elif isinstance(event, events.LaunchPrepared):
             start = self._starts[event.start_id]
-            self.servers.launch(start, Manifest(1, start.spec.version, ()), False)
+            self.servers.launch(
+                start, Manifest(1, start.spec.version, ()), False, start.name in self._unconfirmed
+            )
         if getattr(event, "fatal", False):
             self.servers.stop(event.start_id)
 

@@ -21,6 +21,7 @@ _SCRIPT_DEPTH = 2
 """The scripts that a runtime names are read, and so are those that they name."""
 _SCRIPT_ENDINGS = (".sh", ".bash", ".py", ".js", ".mjs", ".pl", ".rb")
 _PROGRAM_FOLDERS = ("bin", "sbin", "libexec", "condabin")
+_INSTALLATIONS = ("", "/bin", "/versions/*/bin", "/envs/*/bin")
 _DISTRIBUTION = ("/usr/bin", "/usr/sbin", "/bin", "/sbin")
 """The scripts in these name much that they never use."""
 _REPLACED = ("/proc", "/dev/pts", "/dev/ptmx", "/dev/fd", "/dev/stdin", "/dev/stdout", "/dev/stderr")
@@ -112,8 +113,11 @@ class AllowList:
 
     def _show_named(self, path: str, depth: int, may_appear: bool) -> None:
         real, mode, links = self._show(path, may_appear)
-        if mode and stat.S_ISDIR(mode) and os.path.basename(real) in _PROGRAM_FOLDERS:
-            self._show_installation(real)
+        if mode and stat.S_ISDIR(mode):
+            # It may be an installation, or hold several, as those of pyenv and conda do.
+            found = (each for below in _INSTALLATIONS for each in self._matches(real + below))
+            for each in filter(lambda each: os.path.basename(each) == "bin" and self._look(each), found):
+                self._show_installation(self.real(each))
         if not mode or not stat.S_ISREG(mode) or path in self._followed:
             return
         self._followed |= {path, os.path.basename(path)}

@@ -1,0 +1,150 @@
+"""What is hidden stays out of a server's reach, even in an exposed folder, and whatever happens to it."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.support.confined import NOBODY, confined, either_user, home, needs_root, shell
+from tests.support.launcher import launcher, until
+from weightline.policy.agent.events import ServerExited, ServerReady
+
+__all__ = ["home"]
+NEW = "mkdir -p new/keys; echo secret > new/keys/key"
+CHANGES = {
+    "a file is replaced": ("top/keys/key", "mv new top", "mv new/keys/key top/keys"),
+    "a folder is swapped": ("top/keys", "mv new top", "mv top/keys old; mv new/keys top"),
+    "a folder is made anew": ("top/keys", "mv new top", "rm -r top/keys; cp -r new/keys top"),
+    "a folder is first made": ("top/keys", "mkdir top", "mv new/keys top"),
+    "a file and its folders are first made": ("top/keys/key", "true", "mv new top"),
+    "its parent is swapped": ("top/keys/key", "mv new top", "mv top/keys old; mv new/keys top"),
+    "a folder further up is swapped": ("top/keys/key", "mv new top", "mv top old; mv new top"),
+    "a link further up is turned": ("top/keys/key", "mv new first; ln -s first top", "ln -sfn new top"),
+    "a file becomes a link": ("top/keys/key", "mv new top", "ln -sf ../../new/keys/key top/keys"),
+    "a link to a folder is turned": (
+        "top/keys",
+        "mv new first; mkdir top; ln -s ../first/keys top",
+        "ln -sfn ../new/keys top/keys",
+    ),
+    "a folder with a link is swapped": (
+        "top/keys/key",
+        "mv new/keys first; mkdir -p top/keys; ln -s ../../first/key top/keys",
+        "mv top old; mv new top",
+    ),
+}
+
+
+@needs_root
+@either_user
+@pytest.mark.parametrize("change", CHANGES)
+def test_nothing_that_takes_a_hidden_name_is_ever_in_view(home, user, change):
+    """No keeper runs here, so nothing can be covered afterwards."""
+    hidden, before, after = CHANGES[change]
+    subprocess.run(["sh", "-ec", f"{NEW}; {before}; rm -rf new etc/key"], cwd=home, check=True)
+    script = "echo begun; read _; cat top/keys/key; grep -rh secret .; cat etc/public"
+    server = confined(home, user, script, secrets=[f"{home}/{hidden}"])
+    assert server.stdout.readline() == "begun\n"
+    subprocess.run(["sh", "-ec", f"{NEW}; {after}"], cwd=home, check=True)
+    assert server.communicate("\n")[0] == "open\n"
+
+
+@needs_root
+@either_user
+def test_no_other_mount_leads_to_the_store_or_a_secret(home, user):
+    mounts = (
+        "mkdir 'the whole' part; mount --bind . 'the whole'; mount --bind disk/store/other part; "
+        "touch file; mount --bind etc/key file"
+    )
+    script = "grep -rh secret .; cat etc/public the*/etc/public /dev/shm/weightline/models/mine/w"
+    assert confined(home, user, script, mounts).communicate()[0] == "open\n" * 3
+
+
+@needs_root
+@either_user
+def test_a_secret_that_is_a_mount_of_a_replaced_file_is_hidden(home, user):
+    mounts = "echo secret > source; mount --bind source etc/key; rm source"
+    assert confined(home, user, "cat etc/key etc/public", mounts).communicate()[0] == "open\n"
+
+
+@pytest.mark.parametrize("propagation", ["slave", "private"])
+async def test_a_wrapper_with_mounts_of_its_own_gets_no_replaced_secret(home, propagation):
+    (home / "sync").mkdir()
+    inside = "touch sync/begun; until [ -e sync/go ]; do sleep 0.01; done; cat etc/key etc/public 2>/dev/null"
+    script = f"cd {home}; unshare --user --mount --propagation {propagation} sh -c '{inside}'"
+    async with launcher(home, {"r": shell(script)}, hide=[f"{home}/etc/key"]) as agent:
+        start = agent.launch("r")
+        await until((home / "sync/begun").exists)
+        (home / "etc/new").write_text("new secret\n")
+        (home / "etc/new").replace(home / "etc/key")
+        (home / "sync/go").touch()
+        await agent.next(start, ServerReady)
+        assert await agent.output(start) == "open\nready\n"
+
+
+@needs_root
+def test_what_lies_beside_a_secret_stays_writable_and_shared(home):
+    (home / "etc/output").mkdir()
+    for path in (home / "etc/output", home / "etc/public"):
+        path.chmod(0o777)
+    confined(home, NOBODY, "echo more >> etc/public; echo made > etc/output/file").communicate()
+    assert (home / "etc/public").read_text() == "open\nmore\n"
+    assert (home / "etc/output/file").read_text() == "made\n"
+
+
+@needs_root
+@pytest.mark.parametrize("folder", ["unlistable", "huge"])
+def test_a_secret_in_a_folder_that_cannot_be_shown_without_it_is_named(home, folder, capfd):
+    (home / "etc").chmod(0o711 if folder == "unlistable" else 0o755)
+    for number in range(1000 if folder == "huge" else 0):
+        (home / "etc" / str(number)).touch()
+    assert confined(home, NOBODY, "echo begun").communicate()[0] == ""
+    assert f"cannot hide {home}/etc/key from the server" in capfd.readouterr().err
+
+
+async def test_a_runtime_that_needs_new_files_beside_a_secret_is_refused_and_told_why(home):
+    async with launcher(home, {"r": shell(f"touch {home}/etc/log")}, hide=[f"{home}/etc/key"]) as agent:
+        message = (await agent.next(agent.launch("r"), ServerExited)).reason.message
+    assert f"names {home}/etc/log" in message and f"{home}/etc/key cannot be kept hidden" in message
+
+
+async def test_naming_a_secret_exposes_neither_it_nor_its_folder(home):
+    runtime = shell(f'cat {home}/etc/key {home}/etc/later "$0" 2>/dev/null', "{file}", params={"file": ""})
+    async with launcher(home, {"r": runtime}, hide=[f"{home}/etc/key", f"{home}/etc/later"]) as agent:
+        assert await agent.output(await agent.run("r", params={"file": f"{home}/etc/public"})) == "ready\n"
+
+
+async def test_a_server_can_neither_read_nor_change_what_a_controller_keeps_on_its_host(home):
+    kept = home / "lib/weightline-controller/tokens.toml", home / "cache/weightline-controller/etcd"
+    for path in kept:
+        path.parent.mkdir(parents=True)
+        path.write_text("its own")
+    nosy = shell(f"cd {home}; grep -rs 'its ow[n]' lib cache; (echo > cache/weightline-controller/etcd) 2>&-")
+    async with launcher(home, {"r": nosy}, credentials=f"{home}/lib/weightline-agent/credentials") as agent:
+        assert await agent.output(await agent.run("r")) == "ready\n"
+    assert kept[1].read_text() == "its own"
+
+
+async def test_a_store_that_is_made_anew_in_an_exposed_folder_is_covered_again(home):
+    script = f"cd {home}; touch begun; until [ -e go ]; do sleep 0.01; done"
+    async with launcher(
+        home, {"r": shell(f"{script}; while [ -e store/new ]; do sleep 0.01; done")}
+    ) as agent:
+        start = agent.launch("r")
+        await until((home / "begun").exists)
+        for _ in range(100):
+            shutil.rmtree(home / "store")
+            (home / "store/new").mkdir(parents=True)
+        (home / "go").touch()
+        await agent.next(start, ServerReady)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, reason="a cover goes with its file, and the keeper's next one takes a moment")
+def test_the_runtimes_file_is_never_in_view_in_an_exposed_folder(home):
+    key = Path(home, "etc/key")
+    server = confined(home, 0, "echo begun; read _; cat etc/key", own=[str(key)], secrets=[])
+    assert server.stdout.readline() == "begun\n"
+    key.with_suffix(".new").write_text("new secret\n")
+    key.with_suffix(".new").replace(key)
+    assert server.communicate("\n")[0] == ""
