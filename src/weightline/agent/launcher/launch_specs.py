@@ -55,6 +55,7 @@ _NEIGHBOURS = ("weightline-controller", "weightline-origin", "../cache/weightlin
 
 The last has the etcd program, which a controller runs with all its keys in reach.
 """
+_CLUSTER_FILE = "cluster.json"
 
 
 class CleanUp(Data):
@@ -127,9 +128,10 @@ class LaunchSpecBuilder:
         join_token = config_file and config_file.with_name(JOIN_TOKEN_NAME)
         neighbours = [credentials.parent.parent / name for name in _NEIGHBOURS]
         own = (config_file, join_token, config.runtimes_file, key, self.caches, *neighbours)
-        # A local cluster hides the folder with all its nodes' disks, and what it keeps beside that.
-        labs = {os.path.dirname(path) for path in config.hide if within(str(root), os.path.realpath(path))}
-        own += (*(path for path in config.hide if os.path.dirname(path) in labs),)
+        # A local cluster hides its cluster file, and beside that what all its nodes keep.
+        labs = [os.path.dirname(path) for path in config.hide if os.path.basename(path) == _CLUSTER_FILE]
+        labs = [lab for lab in labs if within(os.path.abspath(credentials), os.path.realpath(lab))]
+        own += (*(path for path in config.hide if any(within(path, lab) for lab in labs)),)
         self._own = [os.path.abspath(path) for path in own if path]
         secrets = (config.origin.token_file, *_cloud_key_files(config.origin), *config.hide)
         self._secrets = sorted({os.path.abspath(path) for path in secrets if path} - {*self._own})
