@@ -25,7 +25,7 @@ async def test_logs_keep_to_their_budget_in_whole_blocks(tmp_path, budget_bytes)
             del live[name := rng.choice(list(live))]
             Path(f"{logs.files(name)}{EXIT}3").touch()
             await logs.retire(name)
-            assert "status 3" in (await logs.marked_exit(name)).message
+            assert "status 3" in logs._marked_exit(name, logs._paths_by_start()[name]).message
         elif live:
             live[name := rng.choice(list(live))].write(b"x" * rng.choice([10, 3000, 60_000]) + b"end")
             assert await logs.read(name, 3) == ("end" if allowed[name] else "")

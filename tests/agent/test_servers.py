@@ -68,6 +68,7 @@ RUNTIMES = {
     "vandal": {
         "command": [sys.executable, "-c", VANDAL, "{key}", "{token}"],
         "params": {"key": "", "token": ""},
+        "expose": [tempfile.gettempdir()],
         "ready": {"stdout": "ready"},
     },
     "caching": shell("echo kept > {cache_dir}/kernel; echo ready; exec sleep 600"),
@@ -85,6 +86,7 @@ RUNTIMES = {
             "{flag}",
         ],
         "params": {"flag": ""},
+        "expose": [tempfile.gettempdir()],
         "ready": {"stdout": "ready"},
     },
 }

@@ -90,7 +90,7 @@ class Builder:
     def _make_folder(self, path: str) -> str:
         if path.rstrip("/") not in self._made:
             self._make_folder(os.path.dirname(path))
-            if not self._allowed.shows(path) or self._allowed.hides(path):
+            if not self._allowed.shows(path) or self._allowed.hides(os.path.dirname(path)):
                 os.mkdir(STAGE + path, 0o755)
             self._made.add(path)
         return STAGE + path
@@ -111,7 +111,6 @@ class Builder:
 
     def _cover(self, path: str) -> None:
         if os.path.isdir(path):
-            self._made |= {path} if self._allowed.shows(path) else set()
             self._mount_empty(path, COVER)
         elif os.path.exists(path):
             _cover_again(path)
