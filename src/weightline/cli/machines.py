@@ -11,7 +11,7 @@ from weightline.cli.output import format_counts, print_json, print_table, printa
 from weightline.client import Client
 from weightline.client.calls import MachineAction
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import PIN_RUNTIME, State
+from weightline.records.starts import PIN_RUNTIMES, State
 from weightline.records.units import format_bytes
 from weightline.records.views import MachinesBody, MachineState, MachineView, Page
 
@@ -130,7 +130,7 @@ def _require_names(action: MachineAction, names: tuple[str, ...]) -> None:
 def _name_pins(client: Client, machine: str, default_runtime: str | None) -> None:
     """Names the pins that the drain waits for. It has told every other start outside a deployment to stop."""
     for start in client.starts(machine=machine, state=f"{State.PLACED},{State.RUNNING}"):
-        if start.deployment is None or (start.runtime or default_runtime) == PIN_RUNTIME:
+        if start.deployment is None or (start.runtime or default_runtime) in PIN_RUNTIMES:
             _say(
                 f"{machine} keeps the pin {start.id} on {start.version}, which only its owner can end: "
                 f"stop the server that uses it, then run `weightline stop {start.id}`"

@@ -25,6 +25,8 @@ class State(OpenEnum):
 
 PIN_RUNTIME = "pin"
 """The built-in runtime that only holds a copy, for a server that something else runs."""
+PIN_RUNTIMES = (PIN_RUNTIME, "pin-direct")
+"""With its twin for a server that reads past the page cache."""
 UNKILLABLE, DAEMON_NOT_STOPPED = "unkillable", "daemon_not_stopped"
 LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
 """The causes in a start's reason while its server has ended, and what is left of it holds the GPUs."""

@@ -18,13 +18,13 @@ from weightline.common.config import Config, FilePath, Size, load
 from weightline.common.threads import poll
 from weightline.policy.agent.events import Loading
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import PIN_RUNTIMES
 from weightline.records.units import parse_seconds
 
 log = logging.getLogger(__name__)
 
 CHECKSUM = "checksum"
-PIN_ONLY, PIN_DIRECT = "pin", "pin-direct"
-SERVERLESS = (PIN_ONLY, PIN_DIRECT)
+PIN_ONLY, PIN_DIRECT = PIN_RUNTIMES
 PLACEHOLDERS = (
     "model_dir",
     "scratch_dir",

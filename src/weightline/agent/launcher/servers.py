@@ -21,7 +21,7 @@ from weightline.agent.launcher.keeper_record import MODELS, PIN_BOOK, LaunchSpec
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
 from weightline.agent.launcher.pin_book import Entry, PinBook
-from weightline.agent.launcher.runtimes import SERVERLESS, Runtime, RuntimesWatcher
+from weightline.agent.launcher.runtimes import Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
 from weightline.common.config import AgentConfig
@@ -30,7 +30,7 @@ from weightline.policy.agent import events, layout
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.starts import Start
+from weightline.records.starts import PIN_RUNTIMES, Start
 
 log = logging.getLogger(__name__)
 
@@ -281,7 +281,7 @@ class Servers:
             self._tasks.create_task(found[1].close())
 
     def _may_have_spare(self, start: Start) -> bool:
-        has_server = (start.spec.runtime or self._config.default_runtime) not in SERVERLESS
+        has_server = (start.spec.runtime or self._config.default_runtime) not in PIN_RUNTIMES
         return has_server and len(self._spares) < MAX_SPARE_KEEPERS
 
     def _run_serverless(self, start_id: str, held: ExitStack) -> None:
@@ -357,7 +357,7 @@ class Servers:
             )
             if port := runtime.uses_port and ports.Port.choose():
                 held.callback(port.release)
-            log_bytes = 0 if name in SERVERLESS else self.logs.admit(start.name)
+            log_bytes = 0 if name in PIN_RUNTIMES else self.logs.admit(start.name)
             logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
             number = port.number if port else None
             given = Allotment(
@@ -372,7 +372,7 @@ class Servers:
                 unconfirmed and self._can_hold_reads,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
-            if name in SERVERLESS:
+            if name in PIN_RUNTIMES:
                 self._void_earlier_keeper(start.name)
                 self._book.put(start.name, Entry(json.encode(launched), True, unconfirmed))
                 self._run_serverless(start.name, held.pop_all())

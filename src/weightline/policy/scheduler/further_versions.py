@@ -4,9 +4,9 @@ from collections.abc import Collection
 
 from weightline.policy.state import CatalogState
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import PIN_RUNTIME, StartSpec
+from weightline.records.starts import PIN_RUNTIMES, StartSpec
 
-_TAKE_ANY_NAME = (PIN_RUNTIME, "checksum")
+_TAKE_ANY_NAME = (*PIN_RUNTIMES, "checksum")
 _CACHE = "cache"
 """It fills `{cache_dir}`."""
 
