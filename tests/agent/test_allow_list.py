@@ -87,7 +87,9 @@ async def test_an_absent_folder_of_a_search_path_exposes_nothing(home):
     assert "No such file" in await output_of(home, runtime, params={"file": f"{home}/etc/public"})
 
 
-@pytest.mark.parametrize("way", ["by path", "on PATH", "through a link", "activated", "by a shim", "copied"])
+@pytest.mark.parametrize(
+    "way", ["by path", "on PATH", "through a link", "activated", "by a shim", "at login", "copied"]
+)
 async def test_a_virtual_environment_works_with_its_editable_packages(home, monkeypatch, way):
     venv.create(environment := home / "pyenv/versions/one", symlinks=way != "copied")
     packages = Path(sysconfig.get_path("purelib", vars={"base": str(environment)}))
@@ -107,6 +109,10 @@ async def test_a_virtual_environment_works_with_its_editable_packages(home, monk
         write(home / "app/helper.sh", "true")
         text = f'#!/bin/sh\n. "$(dirname "$0")/helper.sh"\n. {environment}/bin/activate\nexec serve'
         command = [str(write(home / "app/run", text))]
+    elif way == "at login":
+        monkeypatch.setenv("HOME", f"{home}/me")
+        write(home / "me/.profile", f"[ -d ~/absent ] && exit\n. {environment}/bin/activate")
+        command = ["bash", "-lc", "exec serve"]
     elif way == "by a shim":
         write(home / "tool/libexec/run", '#!/bin/sh\nexec "$ROOT/versions/one/bin/$1"')
         text = f'#!/bin/sh\nexport ROOT="{home}/pyenv"\nexec "{home}/tool/libexec/run" "${{0##*/}}"'

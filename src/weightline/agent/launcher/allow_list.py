@@ -7,7 +7,7 @@ from weightline.agent.launcher import mount_table
 from weightline.agent.launcher.keeper_record import SERVER_HOME, Exposure
 from weightline.agent.launcher.mount_table import within
 from weightline.agent.launcher.named_paths import named_in
-from weightline.agent.launcher.system_paths import CONTAINER_CLIENTS, DAEMON_CLIENTS, SYSTEM
+from weightline.agent.launcher.system_paths import CONTAINER_CLIENTS, DAEMON_CLIENTS, LOGIN_SCRIPTS, SYSTEM
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -20,6 +20,9 @@ _SCRIPT_BYTES = 256 * 1024
 _SCRIPT_DEPTH = 2
 """The scripts that a runtime names are read, and so are those that they name."""
 _SCRIPT_ENDINGS = (".sh", ".bash", ".py", ".js", ".mjs", ".pl", ".rb")
+_START_UP_ENDINGS = ("profile", "bashrc", "_login", ".env")
+"""Scripts that lie among much else, and need nothing beside them."""
+_LOGIN_OPTIONS = {"--login", "-l", "-lc", "-cl", "-i", "-ic", "-ilc", "-lic", "-elc", "-lec"}
 _PROGRAM_FOLDERS = ("bin", "sbin", "libexec", "condabin")
 _INSTALLATIONS = ("", "/bin", "/versions/*/bin", "/envs/*/bin")
 _DISTRIBUTION = ("/usr/bin", "/usr/sbin", "/bin", "/sbin")
@@ -97,6 +100,10 @@ class AllowList:
             self._show_matches(pattern, may_appear=True)
         for text in exposure.named:
             self._follow(text, _SCRIPT_DEPTH)
+        if not _LOGIN_OPTIONS.isdisjoint(word for text in exposure.named for word in text.split()):
+            for pattern in LOGIN_SCRIPTS.split() if self._followed & {"bash", "sh"} else ():
+                for path in self._matches(pattern):
+                    self._show_named(path, 1, may_appear=False)
         if exposure.has_daemon or not self._followed.isdisjoint(CONTAINER_CLIENTS):
             for pattern in DAEMON_CLIENTS.split():
                 self._show_matches(pattern)
@@ -104,7 +111,8 @@ class AllowList:
     def _follow(self, text: str, depth: int, has_programs: bool = True) -> None:
         for name, is_listed in named_in(text, self._home):
             if name.startswith("/"):
-                self._show_named(name, depth, may_appear=not is_listed)
+                # Scripts further down are others' work, and try many paths that they do not need.
+                self._show_named(name, depth, may_appear=depth > 0 and not is_listed)
             elif has_programs and name not in self._followed:
                 self._followed.add(name)
                 found = (path for folder in self._search if os.access(path := f"{folder}/{name}", os.X_OK))
@@ -122,6 +130,8 @@ class AllowList:
             return
         self._followed |= {path, os.path.basename(path)}
         folder = os.path.dirname(real)
+        if real.endswith(_START_UP_ENDINGS) and depth:
+            self._follow(_without_comments(_script(real)), 0)
         if not (mode & 0o111 or real.endswith(_SCRIPT_ENDINGS) or os.path.basename(folder) == "bin"):
             return
         # A virtual environment's Python is a link to another installation's, and needs both.
@@ -160,7 +170,7 @@ class AllowList:
             self._show(name)
 
     def _show_matches(self, pattern: str, may_appear: bool = False) -> None:
-        for path in self._matches(self._home + pattern[1:] if pattern.startswith("~/") else pattern):
+        for path in self._matches(pattern):
             self._show(path, may_appear)
 
     def _show(self, path: str, may_appear: bool = False) -> tuple[str, int | None, dict[str, str]]:
@@ -223,6 +233,7 @@ class AllowList:
                     self._narrow(entry, stat.S_ISDIR(found), ways)
 
     def _matches(self, pattern: str) -> list[str]:
+        pattern = self._home + pattern[1:] if pattern.startswith("~/") else pattern
         before, star, after = pattern.partition("*")
         if not star:
             return [pattern]

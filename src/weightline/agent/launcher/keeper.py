@@ -32,6 +32,7 @@ from weightline.agent.launcher.keeper_record import (
     PIN_BOOK,
     Exposure,
     LaunchSpec,
+    Reader,
     add_notes,
     read_record,
 )
@@ -121,6 +122,7 @@ class _Parent:
     def __init__(self, launch_spec: LaunchSpec, record: int, log: _LogFeed) -> None:
         self._launch_spec = launch_spec
         self._record = record
+        self._reader = Reader(record)
         self._log = log
         self._unmatched: bytes | None = b"" if launch_spec.ready_text else None
         self._ready_by: float | None = None
@@ -181,7 +183,7 @@ class _Parent:
         return None
 
     def _heed_agent(self) -> None:
-        if self._hold and read_record(self._record)[1].unconfirmed is False:
+        if self._hold and self._reader.read()[1].unconfirmed is False:
             self._hold.release()
         if self._upkeeper:
             self._upkeeper.wake()

@@ -13,7 +13,14 @@ from pathlib import Path
 from typing import Any
 
 from weightline.agent import kernel
-from weightline.agent.launcher.keeper_record import DIR_VARIABLE, LaunchSpec, Notes, add_notes, read_record
+from weightline.agent.launcher.keeper_record import (
+    DIR_VARIABLE,
+    LaunchSpec,
+    Notes,
+    Reader,
+    add_notes,
+    read_record,
+)
 from weightline.agent.launcher.processes import OWNER_VARIABLE, RECORD_VARIABLE, session_of
 from weightline.common.light_python import light_python
 
@@ -32,6 +39,7 @@ class Keeper:
         self._handles = [kernel.pidfd_open(pid)]
         """The keeper's first process, and then the server's parent."""
         self._record = record
+        self._reader = Reader(record)
         self._wakeups = wakeups
         self._stopping = self._has_asked = False
 
@@ -49,7 +57,7 @@ class Keeper:
             raise
 
     def read(self) -> LaunchSpec | bytes | None:
-        record, self.notes = read_record(self._record)
+        record, self.notes = self._reader.read()
         return record
 
     def own_session(self) -> int | None:

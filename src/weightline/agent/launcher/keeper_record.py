@@ -115,23 +115,38 @@ def add_notes(descriptor: int, **notes: object) -> None:
     os.write(descriptor, marshal.dumps(notes))
 
 
-def read_record(descriptor: int) -> tuple[LaunchSpec | bytes | None, Notes]:
-    """Reads a keeper's record, which is plain bytes for a pin.
+class Reader:
+    """Follows a record, and reads each note on a launch only once, since a long-lived server gets many."""
 
-    Returns None if it is empty or half written.
-    """
-    content = io.BytesIO(os.pread(descriptor, os.fstat(descriptor).st_size, 0))
-    parts: list[Any] = []
-    try:
-        while True:
-            parts.append(marshal.load(content))
-    except EOFError:
-        first, *notes = parts or [None]
-    record = LaunchSpec(**first) if isinstance(first, dict) else first
-    merged: dict[str, Any] = {"requests": {}, "answers": {}, "pins": {}}
-    for name, value in (each for note in notes for each in note.items()):
-        if isinstance(value, dict):
-            merged.setdefault(name, {}).update(value)
-        else:
-            merged[name] = value
-    return record, Notes(**merged)
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._record: LaunchSpec | bytes | None = None
+        self._offset = 0
+        self._notes = Notes()
+
+    def read(self) -> tuple[LaunchSpec | bytes | None, Notes]:
+        """The record is plain bytes for a pin, and None if it is empty or half written."""
+        if not isinstance(self._record, LaunchSpec):  # Nothing else is sure to stay as it is.
+            self._record, self._offset, self._notes = None, 0, Notes(requests={}, answers={}, pins={})
+        begun_at, size = self._offset, os.fstat(self._descriptor).st_size
+        content = io.BytesIO(os.pread(self._descriptor, max(0, size - begun_at), begun_at))
+        try:
+            while True:
+                self._take(marshal.load(content))
+                self._offset = begun_at + content.tell()
+        except EOFError:
+            return self._record, self._notes
+
+    def _take(self, part: "Any") -> None:
+        if self._record is None:
+            self._record = LaunchSpec(**part) if isinstance(part, dict) else part
+            return
+        for name, value in part.items():
+            if isinstance(value, dict):
+                vars(self._notes).setdefault(name, {}).update(value)
+            else:
+                setattr(self._notes, name, value)
+
+
+def read_record(descriptor: int) -> tuple[LaunchSpec | bytes | None, Notes]:
+    return Reader(descriptor).read()

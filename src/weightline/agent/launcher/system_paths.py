@@ -6,7 +6,7 @@ SYSTEM = (
     "/etc/alternatives /etc/ld.so.* /etc/ld-musl-* /etc/python* /etc/java* /etc/perl /etc/fonts "
     "/etc/terminfo /etc/profile /etc/profile.d /etc/bash.bashrc /etc/bashrc /etc/mime.types /etc/magic "
     # Facts of the machine.
-    "/etc/os-release /etc/lsb-release /etc/debian_version /etc/machine-id /etc/mtab /etc/localtime "
+    "/etc/os-release /etc/lsb-release /etc/debian_version /etc/machine-id /etc/localtime "
     "/etc/timezone /etc/locale.alias "
     # Users.
     "/etc/passwd /etc/group /etc/nsswitch.conf /etc/login.defs /etc/shells /etc/pam.d /etc/security "
@@ -36,4 +36,6 @@ DAEMON_CLIENTS = (
     "/etc/subuid /etc/subgid /var/lib/containers /var/lib/nerdctl ~/.docker ~/.config/containers"
 )
 """Seen only by a command that leaves its server to a daemon."""
+LOGIN_SCRIPTS = "/etc/profile.d/*.sh ~/.bash_profile ~/.bash_login ~/.profile ~/.bashrc"
+"""Seen by a login shell, which is how conda and modules are often set up."""
 CONTAINER_CLIENTS = ("docker", "podman", "nerdctl")

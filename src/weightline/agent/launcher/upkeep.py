@@ -6,7 +6,7 @@ import select
 import time
 
 from weightline.agent.launcher import view
-from weightline.agent.launcher.keeper_record import read_record
+from weightline.agent.launcher.keeper_record import Reader
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -27,7 +27,7 @@ class Upkeeper:
     ) -> None:
         self._covers, self._files, self._twins = upkeep
         self._private = private
-        self._record = record
+        self._record = Reader(record)
         self._tell = tell
         self._asked, self._ask = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
@@ -59,7 +59,7 @@ class Upkeeper:
 
     def _answer(self) -> bool:
         """Carries out the open requests. Says whether one of them waits for the server."""
-        notes, is_waiting = read_record(self._record)[1], False
+        notes, is_waiting = self._record.read()[1], False
         for name, (serial, folder, wanted) in notes.requests.items():
             if notes.answers.get(name, (0,))[0] == serial:
                 continue

@@ -9,7 +9,7 @@ from weightline.policy.scheduler.deployments.plan import Plan
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import PIN_RUNTIME, UNKILLABLE, Start, State
+from weightline.records.starts import PIN_RUNTIMES, UNKILLABLE, Start, State
 
 REPLACE_AFTER_S = 15.0
 PROVEN_AFTER_S = 3.0
@@ -39,7 +39,7 @@ def is_out_of_reach(deployment: Deployment, start: Start, trouble: Reason | None
 
 def serves_an_outside_server(start: Start, machine: Machine) -> bool:
     """We cannot stop such a server, so only the start's owner knows when its copy may be evicted."""
-    return start.owner is not None or (start.spec.runtime or machine.spec.default_runtime) == PIN_RUNTIME
+    return start.owner is not None or (start.spec.runtime or machine.spec.default_runtime) in PIN_RUNTIMES
 
 
 class Census:
