@@ -119,7 +119,9 @@ class LightAgent:
                 for start in orders.starts
             )
             position = self._incarnation, next(self._sequence), orders.generation, orders.revision
-            self.link.send(Report(self._name, *position, holdings, work, used_bytes=self._used_bytes))
+            self.link.send(
+                Report(self._name, *position, holdings, work, used_bytes=self._used_bytes, remains=())
+            )
 
     def _work(self, version: str, done_bytes: int, rate: float) -> CopyWork:
         """As detailed as a real agent's: every stripe flows evenly from its planned source."""

@@ -1,4 +1,4 @@
-"""A directory that release 0.3.0 wrote is taken over under running servers, with nothing fetched again."""
+"""A directory that release 0.3.0 wrote is taken over with nothing fetched again."""
 
 import json
 import os
@@ -7,21 +7,18 @@ from pathlib import Path
 
 import pytest
 
-from tests.install.test_upgrade import release, server_ids
 from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.real_cluster import real_cluster
+from tests.support.releases import build, end_servers
 from weightline.agent.store.directory import Directory
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.lab.disks import used_bytes
 
-__all__ = ["release"]
-
 SHARED = {"weights": 3_000_000, "sub/licence": 2000}
 
 
-@pytest.mark.parametrize("release", ["0.3.0"], indirect=True)
-def test_copies_servers_and_an_unfinished_fetch_all_carry_over(release: Path) -> None:
-    with real_cluster(controllers=1, release=release) as cluster:
+def test_copies_and_an_unfinished_fetch_carry_over(tmp_path: Path) -> None:
+    with real_cluster(controllers=1, release=build("0.3.0", tmp_path)) as cluster:
         cluster.join("gpu1", gpus=8)
         cluster.await_ready("gpu1")
         store, sources = cluster.root / "gpu1/store", {}
@@ -41,7 +38,8 @@ def test_copies_servers_and_an_unfinished_fetch_all_carry_over(release: Path) ->
         with cluster.client() as client:
             eventually(lambda: [each.state for each in client.starts()].count("stopped") == 2)
         inodes = {path: path.stat().st_ino for path in served.rglob("*")}
-        servers, size = server_ids(cluster), used_bytes(store)
+        end_servers(cluster)
+        size = used_bytes(store)
         cluster.stop("gpu1")
         # As an interrupted fetch leaves it. With the origin stopped, these are the only bytes to be had.
         unfinished = (sources["cold:1"] / "c").read_bytes()
@@ -59,7 +57,6 @@ def test_copies_servers_and_an_unfinished_fetch_all_carry_over(release: Path) ->
         assert {path.stat().st_nlink for path in copies["onnx:1"].rglob("*") if path.is_file()} == {1}
         assert all(os.access(copy / "serve.sh", os.X_OK) for copy in copies.values())
         assert {path: path.stat().st_ino for path in served.rglob("*")} == inodes
-        assert servers and servers < server_ids(cluster)
         with cluster.client() as client:
             assert client.get_machine("gpu1").fetched_bytes == 0
 

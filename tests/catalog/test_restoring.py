@@ -97,7 +97,11 @@ async def test_an_agent_gets_the_manifest_of_a_version_that_is_saved_after_its_s
         channel.send(Hello("process", 0, 0, SPEC))
         orders = await next_of(heard, Orders)
         held = Holding("s-1", 1, StartSpec("late:1", 1), (0,), Phase.READY)
-        channel.send(Report("m", orders.machine.incarnation, 1, orders.generation, orders.revision, (held,)))
+        channel.send(
+            Report(
+                "m", orders.machine.incarnation, 1, orders.generation, orders.revision, (held,), remains=()
+            )
+        )
         assert (await next_of(heard, Orders)).starts
         await asyncio.to_thread(publish, cluster, "late:1", warm=0)
         sent = await asyncio.wait_for(next_of(heard, Manifests), PATIENCE_S)

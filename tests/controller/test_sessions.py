@@ -52,11 +52,11 @@ async def test_an_agent_speaks_neither_for_another_machine_nor_for_another_incar
         for name, incarnation in [("m0", own), ("m0", LATER), ("stranger", own + 1), ("stranger", own - 1)]:
             channel.send(
                 Inventory(name, incarnation, LATER, ("false:1",), "/w"),
-                Report(name, incarnation, LATER, generation, 0, fetched_bytes=666),
+                Report(name, incarnation, LATER, generation, 0, fetched_bytes=666, remains=()),
             )
         channel.send(
             Inventory("stranger", own, 1, ("true:1",), "/w"),
-            Report("stranger", own, 2, generation, 0, fetched_bytes=1),
+            Report("stranger", own, 2, generation, 0, fetched_bytes=1, remains=()),
         )
         copies = await asyncio.to_thread(eventually, lambda: list(client.copies()))
         assert [(copy.machine, copy.version) for copy in copies] == [("stranger", "true:1")]
@@ -70,7 +70,7 @@ async def test_a_new_process_is_not_shown_with_the_disk_use_of_the_last(up):
         with closing(channel):
             channel.send(Hello("first", 0, 0, SPEC))
             welcome = await next_of(heard, Welcome)
-            channel.send(Report("m", welcome.incarnation, 1, welcome.generation, 0, used_bytes=9))
+            channel.send(Report("m", welcome.incarnation, 1, welcome.generation, 0, used_bytes=9, remains=()))
             await asyncio.to_thread(eventually, lambda: client.status().used_bytes == 9)
         while True:
             channel, heard = await call(cluster, "m")
@@ -125,7 +125,15 @@ async def test_a_server_whose_start_has_ended_is_ordered_to_stop_and_is_not_adop
         orders = await next_of(heard, Orders)
         held = Holding(start.id, start.attempt, StartSpec("m:1", 1), (0,), Phase.READY)
         channel.send(
-            Report("returned", orders.machine.incarnation, 1, orders.generation, orders.revision, (held,))
+            Report(
+                "returned",
+                orders.machine.incarnation,
+                1,
+                orders.generation,
+                orders.revision,
+                (held,),
+                remains=(),
+            )
         )
         orders = await next_of(heard, Orders)
         assert (orders.machine.lost, orders.starts) == ((start.id,), ())

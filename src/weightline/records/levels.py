@@ -12,6 +12,11 @@ LEAST_LEVEL = 2
 """That of the oldest release that may run beside this one. A catalog of a lower format is raised to it."""
 
 
+def too_old(node: str) -> str:
+    """0.4.0 to 0.6.0 all state level 2, so the earlier ones are known by what they leave out."""
+    return f"{node} is of a release before 0.6.0, which cannot run beside this one; upgrade it"
+
+
 def require_format(catalog_format: int, needed: int, feature: str) -> None:
     if catalog_format < needed:
         message = f"{feature} cannot be used until every controller has been upgraded"

@@ -44,13 +44,13 @@ class MachineSpec(Data):
     runtime_versions: dict[str, tuple[str, ...]] = {}
     """The names that a start must give under `with`, for each runtime that needs some."""
     cacheless_runtimes: tuple[str, ...] = ()
-    """Those with no `{cache_dir}`. An agent of 0.5.0 names none."""
+    """Those with no `{cache_dir}`."""
     kubernetes: bool = False
     """Kubernetes owns its GPUs, so it takes Pods' starts and no others."""
     hardware_id: str = ""
     """Outlasts a reboot, and differs between a machine and its clone."""
     hardware: Hardware | None = None
-    """None if the agent sees no physical card, or is of 0.5.0."""
+    """None if the agent sees no physical card."""
 
 
 class Node(Data):

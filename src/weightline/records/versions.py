@@ -76,7 +76,7 @@ class Version(Data, tag="version"):
     keep: int = 0
     """Copies to keep on disk even while idle."""
     keep_set_at: float | None = None
-    """0 if that is not known. Release 0.5.0 drops it."""
+    """0 if that is not known."""
     retired: bool = False
     purged: bool = False
     origin_broken: bool = False

@@ -29,7 +29,7 @@ for _state in _UNSERVED:
 
 def count(transitions: Iterable[Transition], ended: Iterable[Start]) -> None:
     for old, new in transitions:
-        # A start with no source was adopted, or made by release 0.3.0.
+        # A start with no source was adopted.
         if (
             type(new) is Start
             and new.running_at

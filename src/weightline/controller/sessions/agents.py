@@ -36,6 +36,7 @@ from weightline.protocol.messages import (
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import AdoptServers, ClaimPod, Command, Outcome, RegisterAgent
 from weightline.records.guidance import Guidance
+from weightline.records.levels import too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.pods import PodAccess, PodRequest
@@ -224,6 +225,8 @@ class AgentSessions:
                 self._hellos_s.append(self._clock.awake_s)
                 self._waiting[session] = message
                 self._greet_waiting()
+            case Report(remains=None):
+                self._reject(session, Reason(Code.BAD_CONFIG, too_old(f"the agent of {session.name}")))
             # The name comes from the certificate, so no agent can speak for another machine.
             case Report(machine=session.name, incarnation=session.incarnation) if active:
                 self._relay.pass_news(message)
@@ -398,7 +401,7 @@ class AgentSessions:
             self._spawn(adopt(adoption))
 
     def _reject(self, session: _Session, reason: Reason) -> None:
-        if reason.code not in (Code.NAME_IN_USE, Code.UNAUTHORIZED):
+        if reason.code not in (Code.NAME_IN_USE, Code.UNAUTHORIZED, Code.BAD_CONFIG):
             reason = Reason(Code.CATALOG_UNAVAILABLE, reason.message)
         else:
             log.warning("refused agent %s: %s", session.name, reason.message)

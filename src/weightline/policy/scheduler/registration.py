@@ -136,12 +136,12 @@ class Registrations:
 
 
 def _is_other_host(known: MachineSpec, new: MachineSpec) -> bool:
-    """An agent of 0.3.0 does not say, and is taken to be on the same one."""
+    """A record that 0.3.0 stored does not say, and is taken to be of the same one."""
     return bool(known.host_id and new.host_id) and known.host_id != new.host_id
 
 
 def _could_be_a_reboot(known: MachineSpec, new: MachineSpec) -> bool:
-    """An agent of 0.4.0 states no hardware, so its successor is judged by the address alone."""
+    """Where no hardware is on record, a successor is judged by the address alone."""
     if _is_same_hardware_rebooted(known, new):
         return True
     # An id has a second part only where the agent was handed the board's UUID.
