@@ -8,6 +8,7 @@ import re
 from collections.abc import Coroutine, Mapping, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import aclosing
+from itertools import chain
 from typing import Any, TypeVar
 
 from weightline.common.chunks import Buffer
@@ -114,8 +115,13 @@ async def _read_headers(
     suspects = [file for file in files if source.local or _is_worth_a_request(file)]
     # The readers block while the source is read, which may need the loop's own threads.
     threads = ThreadPoolExecutor(_AT_ONCE)
+
+    async def read_batch(batch: Sequence[SourceFile]) -> list[Contents | None]:
+        heads = zip(batch, await source.read_whole(batch, _HEAD_BYTES), strict=True)
+        return [await _inspect_file(source, [file], bytes(head), threads) for file, head in heads]
+
     try:
-        found = await in_parallel(lambda file: _inspect_file(source, [file], threads), suspects, _AT_ONCE)
+        found = chain(*await in_parallel(read_batch, source.batches(suspects), _AT_ONCE))
         headers = {file.path: header for file, header in zip(suspects, found, strict=True) if header}
         return headers, await _of_doubted(source, files, headers, threads)
     finally:
@@ -141,7 +147,8 @@ async def _of_doubted(
             for _, *rest in series_from(file.path, by_path):
                 if rest[0] in contents:
                     continue  # It is another model.
-                joined = await _inspect_file(source, [file, *(by_path[path] for path in rest)], threads)
+                head = bytes((await source.read_whole([file], _HEAD_BYTES))[0])
+                joined = await _inspect_file(source, [file, *(by_path[path] for path in rest)], head, threads)
                 if joined and not joined.doubt:
                     verdicts.append(Verdict("file in pieces", file.path, (file.path, *rest)))
                     break
@@ -152,10 +159,11 @@ async def _of_doubted(
     return verdicts
 
 
-async def _inspect_file(source: Source, pieces: Sequence[SourceFile], threads: Executor) -> Contents | None:
+async def _inspect_file(
+    source: Source, pieces: Sequence[SourceFile], head: bytes, threads: Executor
+) -> Contents | None:
     """None if neither its name nor its first bytes are those of a model's file."""
     file = pieces[0]
-    head = bytes(await source.read(file, 0, min(file.bytes, _HEAD_BYTES))) if file.bytes else b""
     if _POINTER.match(head):
         raise bad_file(file.path, "is a Git LFS pointer, not the file; run `git lfs pull`, or exclude it")
     if not (_is_model_file(file.path) or begins_like_weights(head)):

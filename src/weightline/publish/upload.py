@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import posixpath
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import aclosing
 
 from msgspec.structs import replace
@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 
 _MOST_NAMED = 10
 _MOST_LOOKS = 5
+_SMALL_BYTES = 64 * 1024
 
 
 class PublishProgress(Data):
@@ -218,9 +219,16 @@ async def _check_unchanged(
         if digest_of(bytes(chunk_list)) != entry.digest:
             raise changed(file.path)
 
+    async def read_small_again(batch: Sequence[SourceFile]) -> None:
+        for file, data in zip(batch, await source.read_whole(batch), strict=True):
+            if digest_of(bytes(hash_chunks(data, stored[file.path].chunk_bytes))) != stored[file.path].digest:
+                raise changed(file.path)
+
     doubted = [file for file in files if not source.vouches_for(file)]
     for _ in range(_MOST_LOOKS):
-        await in_parallel(read_again, doubted, 8)
+        small = {file: None for file in doubted if 0 < file.bytes <= _SMALL_BYTES}
+        await in_parallel(read_small_again, source.batches(list(small)), 8)
+        await in_parallel(read_again, [file for file in doubted if file not in small], 8)
         before, files = set(files), [file for file in await source.files() if selection.wants(file.path)]
         if different := _untouched(before) ^ _untouched(files):
             raise changed(min(file.path for file in different))

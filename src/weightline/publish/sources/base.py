@@ -1,6 +1,7 @@
 """What every source of files offers."""
 
 import asyncio
+import sys
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import AsyncGenerator, Sequence
@@ -25,6 +26,7 @@ _COMPRESSIONS = {
     "lz4",
     "snappy",
 }
+_LARGEST_BATCH = 32
 _COMPRESSED_SUFFIXES = (".gz", ".tgz", ".br", ".zst", ".z", ".bz2", ".xz", ".lz4", ".snappy")
 
 
@@ -75,11 +77,18 @@ class Source(ABC):
         """One of those files, or None if only its name can be had."""
         return None
 
-    async def read_whole(self, files: Sequence[SourceFile]) -> list[Buffer]:
+    async def read_whole(self, files: Sequence[SourceFile], most_bytes: int = sys.maxsize) -> list[Buffer]:
+        """Of a larger file than `most_bytes`, the beginning."""
+
         async def whole(file: SourceFile) -> Buffer:
-            return await self.read(file, 0, file.bytes) if file.bytes else b""
+            return await self.read(file, 0, min(file.bytes, most_bytes)) if file.bytes else b""
 
         return await in_parallel(whole, files)
+
+    def batches(self, files: Sequence[SourceFile]) -> list[Sequence[SourceFile]]:
+        """For short reads. On a local disk, handing each to a thread would cost more than the read."""
+        size = min(_LARGEST_BATCH, len(files) // _LARGEST_BATCH + 1) if self.local else 1
+        return [files[start : start + size] for start in range(0, len(files), size)]
 
     async def parts(self, file: SourceFile, part_bytes: int, ahead: int) -> AsyncGenerator[Buffer]:
         """The file in order, every part but the last of `part_bytes`, with `ahead` reads under way."""

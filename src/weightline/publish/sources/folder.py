@@ -5,6 +5,7 @@ import mmap
 import os
 import posixpath
 import stat
+import sys
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -131,8 +132,10 @@ class Folder(Source):
     async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
         return await asyncio.to_thread(self._read, file, start, end)
 
-    async def read_whole(self, files: Sequence[SourceFile]) -> list[Buffer]:
-        return await asyncio.to_thread(lambda: [self._read(file, 0, file.bytes) for file in files])
+    async def read_whole(self, files: Sequence[SourceFile], most_bytes: int = sys.maxsize) -> list[Buffer]:
+        return await asyncio.to_thread(
+            lambda: [self._read(file, 0, min(file.bytes, most_bytes)) for file in files]
+        )
 
     async def fingerprint(self, file: SourceFile) -> str:
         """A hash of samples from all through the file.
