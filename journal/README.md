@@ -98,6 +98,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [mistyped-input](mistyped-input.md) | Input that is wrong but valid | |
 | [console](console.md) | The web console | |
 | [publishing](publishing.md) | Uploads, and the origin's layout | |
+| [layouts](layouts.md) | Telling whether a model is whole | |
+| [proxies](proxies.md) | Which requests go through a proxy, and one path for a bucket's requests | |
 | [origin-damage](origin-damage.md) | Files that the origin has lost | |
 
 ## Testing
