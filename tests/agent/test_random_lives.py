@@ -8,8 +8,10 @@ import pytest
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import events
+from weightline.policy.agent.locks import LONGEST_DELAY_S
 from weightline.policy.agent.store import RETRY_REMOVAL_S
 from weightline.policy.footprint import Room
+from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import State
@@ -80,6 +82,64 @@ def disturb_memory(scene: Scene, models: list, rng: Random) -> None:
             scene.queue(rng.choice(models), (rng.randrange(16),), runtime=rng.choice(["pin", "direct"]))
         case _:
             follow_reports(scene)
+
+
+def disturb_warm_starts(scene: Scene, models: list, rng: Random) -> None:
+    agent = scene.agent
+    match rng.choices(range(10), [3, 3, 8, 1, 1, 1, 1, 4, 8, 6])[0]:
+        case 0:
+            agent.rot_beneath(rng.choice(list(SIZES)))
+        case 1:
+            agent.squeeze(tell=rng.random() < 0.5)
+        case 2 if len(scene.starts) < 4:
+            main, *also = rng.sample(models, rng.choice([1, 1, 1, 2]))
+            runtime = rng.choice(["pin", "cached", "held", "held", "engine"])
+            # Time passes between any two things that a real machine does.
+            scene.now += 0.001
+            scene.queue(main, (rng.randrange(16),), also, runtime)
+        case 3:
+            agent.kill_mapper()
+        case 4:
+            agent.can_lock = rng.random() < 0.8
+            agent.tell(events.Tick(memory_is_short=rng.random() < 0.5))
+        case 5 if agent.servers:
+            agent.tell(events.ReadsWaiting(rng.choice(list(agent.servers))))
+        case 6 if agent.inspections:
+            del agent.inspections[job := rng.choice(list(agent.inspections))]
+            agent.tell(events.InspectionFailed(job, "the worker was killed"))
+        case 7:
+            scene.settle(lambda: [*agent.disk_chores(), *agent.fetch_chores(), *agent.server_chores()])
+        case 8:
+            follow_reports(scene)
+        case 9:
+            disturb(scene, models, rng)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_no_server_is_offered_where_it_could_meet_old_rot_and_every_lock_ends(seed):
+    rng = Random(seed)
+    picks = [rng.sample(list(SIZES), rng.randint(1, 3)) for _ in range(3)]
+    models = [manifest_of(f"m:{i}", **{name: SIZES[name] for name in names}) for i, names in enumerate(picks)]
+    scene = Scene(cap_bytes=rng.choice([1000, 3000]) * MB, memory_bytes=rng.choice([600, 3000]) * MB)
+    agent = scene.agent
+    for _ in range(1200):
+        if agent.chores() and rng.random() < 0.6:
+            rng.choice(agent.chores())()
+        else:
+            disturb_warm_starts(scene, models, rng)
+
+    agent.fetch_error = agent.file_system = None
+    for _ in range(12):
+        scene.wait(LONGEST_DELAY_S)
+        scene.settle()
+        follow_reports(scene)
+    for name in scene.starts:
+        holding = scene.holding(name)
+        assert holding.phase is Phase.READY
+        assert holding.reason.cause == COPY_DAMAGED if holding.reason else not agent.servers[name].unconfirmed
+    for name in list(scene.starts):
+        scene.stop(name)
+    assert not any(job for job in agent.locked)
 
 
 @pytest.mark.parametrize("memory_bytes", [0, 600 * MB])

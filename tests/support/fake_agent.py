@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import count
 from random import Random
 
 from tests.support.fake_disk import FakeDisk, File, Weights
@@ -15,8 +16,9 @@ from weightline.policy.agent.holdings import UNLAUNCHED
 from weightline.policy.footprint import Room, stored_list_bytes
 from weightline.records.machines import Inventory
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Report
+from weightline.records.reports import Phase, Report
 from weightline.records.starts import Start
 
 CHUNK_BYTES = 1 << 20
@@ -26,9 +28,14 @@ LAUNCH_FOLLOWS_S = 1.0
 LOADINGS = {
     None: events.Loading.EARLY,
     "engine": events.Loading.EARLY,
+    "cached": events.Loading.EARLY,
+    "held": events.Loading.EARLY,
     "pin": events.Loading.CACHED,
     "direct": events.Loading.DIRECT,
 }
+
+CACHE_ONLY = frozenset({"cached", "pin"})
+"""Of the others, only `held` has its direct reads held."""
 
 Chore = Callable[[], object]
 
@@ -79,6 +86,11 @@ class FakeAgent:
     answers: list[actions.AnswerVerify] = field(default_factory=list)
     rotten: set[File] = field(default_factory=set)
     """Files that are wrong on the disk, beneath pages that are right."""
+    uncached: set[File] = field(default_factory=set)
+    """Files of which no page is in memory."""
+    locked: dict[int, set[File]] = field(default_factory=dict)
+    """By job. Under 0 are those that an earlier agent's mapper has found to differ on the disk."""
+    can_lock: bool = True
     slow_preparations: list[events.LaunchPrepared] | None = None
     """If it is a list, the answers gather there for the test to give."""
     disk_is_slow: bool = False
@@ -90,12 +102,17 @@ class FakeAgent:
     """Its size, if others have left less of it than the cap."""
 
     def __post_init__(self) -> None:
+        self._moments = count()
+        self._rotted_at: dict[File, int] = {}
+        self._arrived_at: dict[str, int] = {}
         self.restart()
 
     def restart(self) -> None:
         """A new agent process. Servers and unsynced writes are still there."""
         limits = self.scrub_period_s, self.memory_bytes
         self.state = AgentState(AgentSettings(self.name, self.cap_bytes, "/copies", *limits))
+        self.locked = {0: self._locked_files() & self.rotten}
+        self._unlocked: set[int] = set()
         self.mapped: dict[int, File] = {}
         self._unmapped: set[int] = set()
         self._proven: set[File] = set()
@@ -115,7 +132,7 @@ class FakeAgent:
         self._squeezed: set[File] = set()
         """Files that lost their pages while they were fetched."""
         self._scans: list[int] = []
-        self.tell(events.RuntimesLoaded(LOADINGS, self_checking=frozenset({None})))
+        self.tell(events.RuntimesLoaded(LOADINGS, frozenset({None}), CACHE_ONLY))
         self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted(), self.deleted_under_mounts))
         alive = self.servers.values()
         adopted = tuple(
@@ -129,12 +146,15 @@ class FakeAgent:
         self.servers.clear()
         self.pins.clear()
         self.mounts.clear()
+        self.locked.clear()
         self.squeeze()
         self.disk.lose_power(rng, survival)
         self.restart()
 
     def tell(self, event: events.Event) -> None:
         launched, doubtful = [], []
+        for start in event.starts if isinstance(event, Orders) else ():
+            self._arrived_at.setdefault(start.name, next(self._moments))
         for action in self.state.handle(event, self.clock()):
             match action:
                 case actions.Inspect():
@@ -155,7 +175,9 @@ class FakeAgent:
                     self.pins.pop(action.start.name, None)
                     launched.append(self._launch(action.start))
                     self.servers[action.start.name].unconfirmed = action.unconfirmed
+                    assert action.unconfirmed or not self._old_rot(action.start.name), "launched unchecked"
                 case actions.ReleaseReads():
+                    assert not self._old_rot(action.start_id), "direct reads were let onto a rotten disk"
                     self.servers[action.start_id].unconfirmed = False
                 case actions.StopServer():
                     self.servers[action.start_id].stopping = True
@@ -178,6 +200,8 @@ class FakeAgent:
                 case _ if isinstance(action, actions.StoreAction):
                     self._queue.append(self._perform(action))
         for message in self.state.messages(self.clock()):
+            if isinstance(message, Report):
+                self._assert_shielded(message)
             self.send(message)
         for follow_up in launched:
             self.tell(follow_up)
@@ -244,18 +268,45 @@ class FakeAgent:
                     self._intruded.add(file)
 
     def rot_beneath(self, digest: str) -> None:
-        self.rotten |= {file for path, file in self.disk.files().items() if path.endswith(f"/w/{digest}")}
+        files = {file for path, file in self.disk.files().items() if path.endswith(f"/w/{digest}")}
+        self.rotten |= files
+        self.uncached -= files
+        self._rotted_at = dict.fromkeys(files, next(self._moments)) | self._rotted_at
 
-    def squeeze(self, tell: bool = False) -> None:
-        """The kernel takes all the memory back."""
+    def kill_mapper(self) -> None:
         for file in list(self._proven):
             self._lose_proof(file)
+        jobs, self.locked = tuple(self.locked), {}
+        self.tell(events.LocksLost(jobs))
+
+    def squeeze(self, tell: bool = False) -> None:
+        """The kernel takes all the memory back, but for what is locked."""
+        locked = self._locked_files()
+        for file in self._proven - locked:
+            self._lose_proof(file)
+        self.uncached = {*self.disk.files().values()} - locked
         self._squeezed.update(*self._targets.values())
-        while self.rotten:
-            file = self.rotten.pop()
+        for file in self.rotten - locked:
             file.content = file.synced = Weights(len(file.content), None)
+        self.rotten &= locked
         if tell:
-            self.tell(events.MemoryLost(tuple(self.mapped)))
+            self.tell(events.MemoryLost(tuple(n for n, file in self.mapped.items() if file not in locked)))
+
+    def _locked_files(self) -> set[File]:
+        return set().union(*self.locked.values())
+
+    def _old_rot(self, start_id: str) -> set[File]:
+        """The files of a server that does not check them, and that had rotted before its start came."""
+        server, arrived_at = self.servers[start_id], self._arrived_at.get(start_id, -1)
+        files = server.files.values() if server.start.spec.runtime else ()
+        return {file for file in files if self._rotted_at.get(file, arrived_at) < arrived_at}
+
+    def _assert_shielded(self, report: Report) -> None:
+        for holding in report.holdings:
+            is_offered = holding.phase is Phase.READY and not holding.reason
+            if is_offered and holding.start_id in self.servers and (rot := self._old_rot(holding.start_id)):
+                assert holding.spec.runtime in {"held", *CACHE_ONLY}, "a direct reader was offered on rot"
+                assert rot <= self.rotten & self._locked_files(), "a server was offered on unlocked rot"
 
     def _lose_proof(self, file: File) -> None:
         """What the agent counts as resident gets none of the grace of a recent hash."""
@@ -300,7 +351,9 @@ class FakeAgent:
             assert early or self.disk.find(layout.copy_path(version)), "launched before the write-back"
         self.launches.append(start.name)
         self.servers[start.name] = Server(start, files)
-        return events.ServerLaunched(start.name, None, READY_TIMEOUT_S)
+        return events.ServerLaunched(
+            start.name, None, READY_TIMEOUT_S, holds_reads=start.spec.runtime == "held"
+        )
 
     def _turn_queue(self) -> None:
         if next(self._queue[0], "done"):
@@ -325,6 +378,8 @@ class FakeAgent:
         assert not self.mapped or {*self.mapped.values()} <= {*self.disk.files().values()}, (
             "deleted but mapped"
         )
+        locked = set().union(*(files for job, files in self.locked.items() if job))
+        assert not locked or locked <= {*self.disk.files().values()}, "deleted but locked"
         waiting = self.state.holdings.versions(UNLAUNCHED)
         kept = (
             f
@@ -351,6 +406,9 @@ class FakeAgent:
             case actions.Unmap():
                 self._unmapped.update(action.numbers)
                 self._proven -= {self.mapped.pop(number, None) for number in action.numbers}
+            case actions.UnlockPages():
+                self._unlocked.add(action.job)
+                self.locked.pop(action.job, None)
             case _ if self._skipping:
                 pass
             case actions.Offer():
@@ -403,6 +461,8 @@ class FakeAgent:
                 return self.tell(self._failure(order.job, order.folder))
             if file.content != right or file in self.rotten:
                 self.rotten.discard(file)
+                self.uncached.discard(file)
+                self.locked.get(0, set()).discard(file)
                 assert not any(file in s.files.values() for s in self.servers.values()), (
                     "pinned file rewritten"
                 )
@@ -417,6 +477,7 @@ class FakeAgent:
                         return self.tell(events.Failed(order.job, self.fetch_error))
                     self.fetched.append(entry.digest)
                 self.disk.write(path, right)
+                self._rotted_at.pop(file, None)
             at_hand.append(file)
             if stored_list_bytes(entry):
                 self.disk.write(layout.chunk_list_path(entry.digest), bytes(stored_list_bytes(entry)))
@@ -442,7 +503,11 @@ class FakeAgent:
 
     def _inspect(self, order: actions.Inspect) -> Iterator[None]:
         before, verdicts = self.disk.stamps(order.files), {}
+        cold = {}
         for path in before:
+            if not order.from_disk and self.disk.find(path) in self.uncached:
+                self.uncached.remove(self.disk.find(path))
+                cold[path] = 0.0
             verdicts[path] = self._hash(order, path)
             yield
         if not order.from_disk:
@@ -462,7 +527,12 @@ class FakeAgent:
         faults = {
             m.version: fault for f, m in order.copies.items() if (fault := self.disk.folder_fault(m, f))
         }
-        self.tell(events.Inspected(order.job, sound, self.disk.stamps(paths), faults, self.free()))
+        can_lock = self.can_lock and order.job not in self._unlocked
+        locked = tuple(p for p in order.locks if can_lock and p in sound and verdicts[p][0] in self._proven)
+        if locked:
+            self.locked[order.job] = {verdicts[path][0] for path in locked}
+        stamps, free = self.disk.stamps(paths), self.free()
+        self.tell(events.Inspected(order.job, sound, stamps, faults, free, disk_ages=cold, locked=locked))
 
     def _hash(self, order: actions.Inspect, path: str) -> tuple[File | None, bool]:
         file, entry, number = self.disk.find(path), order.files[path], order.mappings.get(path)

@@ -6,7 +6,7 @@ import mmap
 import os
 
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
-_MFD_CLOEXEC = 1
+_MFD_CLOEXEC = _MLOCK_ONFAULT = 1
 _F_SETFL, _F_SETOWN, _F_SETSIG, _F_SETLEASE, _F_GETLEASE = 4, 8, 10, 1024, 1025
 READ_LEASE, WRITE_LEASE, _NO_LEASE = 0, 1, 2
 LEASE_SIGNAL = 23
@@ -29,8 +29,9 @@ libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = ctypes.c_ssize_t
 libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
 libc.mincore.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)
-libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
+libc.munmap.argtypes = libc.munlock.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 libc.madvise.argtypes = libc.mprotect.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
+libc.mlock2.argtypes = libc.madvise.argtypes
 libc.fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
 libc.sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
@@ -68,6 +69,15 @@ def map_file(descriptor: int, size: int) -> int:
 
 def unmap(address: int, size: int) -> None:
     libc.munmap(address, size)
+
+
+def lock_mapping(address: int, size: int) -> None:
+    """Locks the pages that are mapped, now or later, and maps none itself."""
+    check("mlock", libc.mlock2(address, size, _MLOCK_ONFAULT))
+
+
+def unlock_mapping(address: int, size: int) -> None:
+    libc.munlock(address, size)
 
 
 def fill_mapping(address: int, size: int) -> None:
@@ -246,12 +256,18 @@ def hides_disk(descriptor: int) -> bool:
     if not size or _file_system(descriptor) in (_TMPFS, _RAMFS) or bypass_cache(descriptor):
         return False
     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-    address, pages = map_file(descriptor, size), ctypes.create_string_buffer(-(-size // mmap.PAGESIZE))
+    return 1 in cached_pages(descriptor, 0, size)
+
+
+def cached_pages(descriptor: int, offset: int, size: int) -> bytes:
+    """A byte for each page of this part of a file, which is 1 if it is in the page cache."""
+    pages = ctypes.create_string_buffer(-(-size // mmap.PAGESIZE))
+    address = check("mmap", libc.mmap(None, size, 0, mmap.MAP_SHARED, descriptor, offset))
     try:
         check("mincore", libc.mincore(address, size, pages))
     finally:
         unmap(address, size)
-    return any(pages.raw)
+    return pages.raw
 
 
 def exchange(path: str, other: str) -> bool:

@@ -115,7 +115,14 @@ class Agent:
         copies_dir = str(root / layout.COPIES)
         memory = default_memory_bytes() if config.memory_bytes is None else config.memory_bytes
         self._state = AgentState(
-            AgentSettings(config.name, config.disk_bytes, copies_dir, config.scrub_period_s, memory)
+            AgentSettings(
+                config.name,
+                config.disk_bytes,
+                copies_dir,
+                config.scrub_period_s,
+                memory,
+                config.disk_bytes_per_s,
+            )
         )
         self._transfers = Transfers(config, network, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))

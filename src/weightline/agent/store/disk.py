@@ -13,6 +13,7 @@ from weightline.agent import trees
 from weightline.agent.store import files
 from weightline.agent.store.delays import Delays
 from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk_blocks import RecentReads
 from weightline.agent.store.leases import lease_largest, release
 from weightline.agent.store.reclaiming import Reclaimer
 from weightline.common.files import sync
@@ -50,6 +51,7 @@ class Disk:
         self.directory = directory
         self.root = directory.root
         self.delays = Delays()
+        self.recent_reads = RecentReads()
         self.reclaimer = Reclaimer(fill_bytes_per_s)
 
     def path(self, relative: str) -> str:
@@ -74,6 +76,7 @@ class Disk:
     def survey(self, job: int) -> DiskScanned:
         """Raises OSError."""
         self.directory.claim()
+        self.recent_reads = RecentReads()
         stamps, folders, manifests = {}, [], []
         # What others keep here may be private, or vanish meanwhile. That fails no survey.
         for path, status in trees.walk(str(self.root), _is_excused, _UNCOUNTED):

@@ -1,16 +1,19 @@
 """The mapper: a child of the agent that holds a read lease on each resident file, and a mapping of its pages.
 
 `residency.py` says what these prove. It is a process of its own so that the mapped pages do not count as the
-agent's, and so that a busy agent keeps no writer waiting. It ends with the agent, and imports little.
+agent's, and so that a busy agent keeps no writer waiting. It imports little.
+It ends with the agent, except that it keeps locked pages until it has found the same bytes on the disk.
 """
 
 import _socket
 import _thread
 import errno
 import marshal
+import mmap
 import os
 import resource
 import sys
+import time
 
 from weightline.agent import kernel
 
@@ -18,6 +21,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     import signal
     from collections.abc import Callable
+    from io import FileIO
     from typing import Any
 else:
     import _signal as signal
@@ -25,6 +29,7 @@ else:
 PROCESS_NAME = "weightline-map"
 _REQUEST_BYTES = 8192
 _MOST_IDLE_THREADS = 16
+_COMPARE_BYTES = 2 * 1024 * 1024
 _POPULATE_BYTES = 64 * 1024 * 1024
 """The most that a thread reads from the disk before it finds that a file has left memory."""
 
@@ -43,6 +48,7 @@ class _MappedFile:
         """Held until the file has been let go of."""
         self.closed.acquire()
         self.uncache = False
+        self.lockers: set[int] = set()
         self._descriptor, self._lease = descriptor, lease
         if not kernel.is_local(descriptor):
             raise OSError(errno.EOPNOTSUPP, "a lease proves nothing on this file system")
@@ -99,13 +105,49 @@ class _MappedFile:
                 self._lease = kernel.READ_LEASE
             return self.leased
 
+    def lock(self, job: int) -> None:
+        if self._address and not self.lockers:
+            with self._reopened() as again:
+                if not kernel.bypass_cache(again.fileno()):
+                    raise OSError(errno.EOPNOTSUPP, "locked pages would hide the disk from every read")
+            kernel.lock_mapping(self._address, self.status.st_size)
+        self.lockers.add(job)
+
+    def unlock(self, job: int) -> None:
+        self.lockers.discard(job)
+        if self._address and not self.lockers:
+            kernel.unlock_mapping(self._address, self.status.st_size)
+
+    @property
+    def is_in_use(self) -> bool:
+        """Whether it has neither been deleted nor opened for a repair."""
+        return bool(self._address and self.leased and os.fstat(self._descriptor).st_nlink)
+
+    def is_same_on_disk(self) -> bool:
+        buffer = mmap.mmap(-1, _COMPARE_BYTES)
+        try:
+            with self._reopened() as disk:
+                return kernel.bypass_cache(disk.fileno()) and all(
+                    self.is_in_use
+                    and buffer[: os.preadv(disk.fileno(), [buffer], at)]
+                    == os.pread(self._descriptor, len(buffer), at)
+                    for at in range(0, self.status.st_size, len(buffer))
+                )
+        except OSError:
+            return False
+
+    def _reopened(self) -> "FileIO":
+        return open(f"/proc/self/fd/{self._descriptor}", "rb", buffering=0)
+
     def holes(self, start: int, stop: int) -> list[tuple[int, int]] | None:
         holes = kernel.holes_in_mapping(self._address + start, stop - start) if self._address else []
         return [(start + first, start + end) for first, end in holes] if self.leased else None
 
 
 _files: dict[int, _MappedFile] = {}
-_replying, _changing_leases = _thread.allocate_lock(), _thread.allocate_lock()
+_locked: dict[int, list[_MappedFile]] = {}
+"""By job. A file stays here, and so stays mapped, when it is taken out of `_files`."""
+_replying, _changing_leases, _locking, _orphaned = (_thread.allocate_lock() for _ in range(4))
 
 
 def _map(number: int, path: str) -> tuple[int, int]:
@@ -145,13 +187,44 @@ def _holes(number: int, start: int, stop: int) -> list[tuple[int, int]] | None:
 
 def _unmap(number: int, uncache: bool) -> None:
     if file := _files.pop(number, None):
-        file.uncache, closed = uncache, file.closed
+        file.uncache, closed, is_locked = uncache, file.closed, bool(file.lockers)
         del file
-        closed.acquire()
+        if not is_locked:
+            closed.acquire()
+
+
+def _lock(number: int, job: int) -> bool:
+    with _locking:
+        if file := _files.get(number):
+            file.lock(job)
+            _locked.setdefault(job, []).append(file)
+    return file is not None
+
+
+def _unlock(job: int) -> None:
+    with _locking:
+        for file in _locked.pop(job, ()):
+            file.unlock(job)
+
+
+def _outlive_agent() -> None:
+    """Servers go on without an agent, and must still not meet a bad block.
+
+    A file that differs on the disk stays locked until a later agent has deleted or repaired it.
+    """
+    _orphaned.acquire()
+    _files.clear()
+    for file in {file for files in _locked.copy().values() for file in files}:
+        if file.is_same_on_disk():
+            for job in file.lockers.copy():
+                file.unlock(job)
+    while any(file.lockers and file.is_in_use for files in _locked.copy().values() for file in files):
+        time.sleep(0.2)
 
 
 _CALLS: "dict[str, Callable[..., Any]]" = {
-    call.__name__[1:]: call for call in (_map, _adopt, _populate, _seal, _fill, _holes, _unmap)
+    call.__name__[1:]: call
+    for call in (_map, _adopt, _populate, _seal, _fill, _holes, _unmap, _lock, _unlock)
 }
 
 
@@ -182,7 +255,10 @@ def _serve(requests: _socket.socket, idle: list[None]) -> None:
                 return
             idle.append(None)
     except BaseException:
-        os._exit(0)
+        try:
+            _outlive_agent()
+        finally:
+            os._exit(0)
 
 
 def _admit_writers() -> None:
@@ -199,14 +275,19 @@ def _admit_writers() -> None:
 def _drop_broken_leases() -> list[int]:
     with _changing_leases:
         broken = {number: file for number, file in _files.copy().items() if not file.leased}
-    for file in broken.values():
+        unmapped = [file for files in _locked.copy().values() for file in files if not file.leased]
+    for file in (*broken.values(), *unmapped):
         file.admit_writers()
     return list(broken)
 
 
 def main() -> None:
     kernel.name_process(PROCESS_NAME)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    for limit in (resource.RLIMIT_NOFILE, resource.RLIMIT_MEMLOCK):
+        resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)
+    # A signal to the agent's process group must not free locked pages. The agent's end is seen anyway.
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.SIG_IGN)
     signal.pthread_sigmask(signal.SIG_BLOCK, [kernel.LEASE_SIGNAL])
     try:
         _thread.start_new_thread(_serve, (_socket.socket(fileno=0), [None]))

@@ -11,13 +11,16 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import chain, repeat
+from math import inf
 from subprocess import PIPE
 from typing import IO, cast
 
 from weightline.agent import kernel
 from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
+from weightline.agent.store.disk_blocks import DiskBlocks
 from weightline.agent.store.hasher import Span, hash_span, new_buffer
+from weightline.agent.store.page_locks import PageLock
 from weightline.agent.store.residency import BLOCK_BYTES, LOOK_BYTES, BlockHashes, MappedFile
 from weightline.common.cgroups import usable_cores
 from weightline.common.chunks import digest_of
@@ -60,8 +63,9 @@ _Hasher = Callable[[Span], bytes | int]
 class _Reading:
     """One file in one pass. With a mapping, the blocks that are proven count as hashed."""
 
-    def __init__(self, entry: FileEntry, mapped: MappedFile | None) -> None:
+    def __init__(self, entry: FileEntry, mapped: MappedFile | None, on_disk: DiskBlocks | None) -> None:
         self.mapped = mapped
+        self.on_disk = on_disk
         self.hashes = mapped.proven if mapped else BlockHashes(entry)
         self.fresh = BlockHashes(entry)
         """What this pass has hashed, or tried to."""
@@ -91,12 +95,23 @@ class _Reading:
 class Pass:
     """One reading of some files."""
 
-    def __init__(self, limiter: RateLimiter, from_disk: bool = False, gently: bool = False) -> None:
+    def __init__(
+        self,
+        limiter: RateLimiter,
+        from_disk: bool = False,
+        gently: bool = False,
+        disk_age_s: float | None = None,
+    ) -> None:
+        """With `disk_age_s`, a read of the disk leaves out what others have read since so long ago."""
+        self.began_at = time.monotonic()
+        self.joined_at: dict[str, float] = {}
+        """By path: when the oldest block that it left out was read."""
         self.done_bytes = 0
         self.hashed: set[str] = set()
         """The files of which anything was read."""
         self._limiters = [limiter]
-        if gently:
+        self._since = inf if disk_age_s is None else self.began_at - disk_age_s
+        if gently and disk_age_s is None:
             # Through the cache, it reads what a fetch has just put there.
             self._limiters = [limiter, RateLimiter(SCRUB_BYTES_PER_S)] if from_disk else [RateLimiter(None)]
         self._from_disk = from_disk
@@ -111,13 +126,18 @@ class Pass:
         self._cancelled.set()
 
     def chunk_lists(
-        self, entries: Sequence[tuple[str, FileEntry]], mapped: Mapping[str, MappedFile] = {}
+        self,
+        entries: Sequence[tuple[str, FileEntry]],
+        mapped: Mapping[str, MappedFile] = {},
+        on_disk: Mapping[str, DiskBlocks] = {},
     ) -> dict[str, bytes]:
         """By path, for those of these files that match their digests. Blocks, and raises OSError.
 
         The caller has locked and opened the files in `mapped`.
         """
-        readings = {path: _Reading(entry, mapped.get(path)) for path, entry in entries}
+        readings = {path: _Reading(entry, mapped.get(path), on_disk.get(path)) for path, entry in entries}
+        for path, blocks in on_disk.items() if self._from_disk else ():
+            self.joined_at[path] = blocks.lend(self._since, readings[path].hashes)
         while not self.cancelled and self._hash_lacking(readings):
             for reading in readings.values():
                 reading.look_again()
@@ -160,21 +180,31 @@ class Pass:
         readings: dict[str, _Reading],
     ) -> None:
         with hasher() as hash_one:
-            for span in _paced(queue) if self._from_disk else queue:
+            # Whoever needs the disk next waits for at most one span of a gentle read.
+            for span in (
+                _paced(queue, BLOCK_BYTES if self._gently else SPAN_BYTES[1]) if self._from_disk else queue
+            ):
                 path, start, stop = span[:3]
                 if not self._take_turn(stop - start):
                     return
+                began_at, blocks = time.monotonic(), readings[path].on_disk
+                absent_at = blocks.look_at_cache(path, start, stop) if blocks and not self._from_disk else []
                 if mapped := readings[path].mapped:
                     mapped.fill(start, stop)
                 result = hash_one(span)
                 if isinstance(result, int) and result not in _FAULTS_OF_THE_FILE:
                     raise OSError(result, os.strerror(result), path)
                 readings[path].learn(start, stop, result if isinstance(result, bytes) else None)
+                if blocks and isinstance(result, bytes):
+                    if self._from_disk:
+                        blocks.read_directly(start, stop, result, began_at)
+                    else:
+                        blocks.read_through_cache(start, stop, result, absent_at)
                 self.hashed.add(path)
                 self.done_bytes += stop - start
 
 
-def _paced(queue: Iterator[Span]) -> Iterator[Span]:
+def _paced(queue: Iterator[Span], longest: int) -> Iterator[Span]:
     """Cuts spans to what takes about a second, so that a slow disk is not taken for one that hangs."""
     most = BLOCK_BYTES
     for path, start, end, chunk_bytes, from_disk in queue:
@@ -182,7 +212,7 @@ def _paced(queue: Iterator[Span]) -> Iterator[Span]:
             began_at, stop = time.monotonic(), min(start + most, end)
             yield path, start, stop, chunk_bytes, from_disk
             is_quick = time.monotonic() < began_at + QUICK_SPAN_S
-            most = min(4 * most, SPAN_BYTES[1]) if is_quick else max(most // 4, BLOCK_BYTES)
+            most = min(4 * most, longest) if is_quick else max(most // 4, BLOCK_BYTES)
             if (start := stop) == end:
                 break
 
@@ -218,42 +248,64 @@ def _in_worker() -> Iterator[_Hasher]:
         yield ask
 
 
-async def inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile]) -> Inspected:
+async def inspect(
+    disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile], page_lock: PageLock | None
+) -> Inspected:
     """`mapped` is by path, as in the order. Raises OSError."""
     try:
-        work = partial(_inspect, disk, order, reading, mapped)
+        work = partial(_inspect, disk, order, reading, mapped, page_lock)
         return await in_thread("inspect", disk.delays.patiently, work, lambda: reading.cancelled)
     finally:
         reading.cancel()
 
 
-def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile]) -> Inspected:
+def _inspect(
+    disk: Disk,
+    order: Inspect,
+    reading: Pass,
+    mapped: Mapping[str, MappedFile],
+    page_lock: PageLock | None = None,
+) -> Inspected:
     reading.done_bytes = 0
-    for path in order.files:
+    recent = disk.recent_reads
+    for path, entry in order.files.items():
         # It comes before the stamp, which it would move. A file that cannot be opened fails its hash.
         with suppress(OSError), disk.delays.timing(), files.open_file(disk.path(path)) as file:
+            if entry.bytes > SMALL_FILE_BYTES and not order.from_disk:
+                # Its first bytes are about to be read in.
+                recent.of(entry, files.stamp_of(os.fstat(file.fileno()))).look_at_cache(disk.path(path), 0, 0)
             files.settle_mode(file.fileno())
     before = disk.stamps(order.files)
     sized = {
         path: order.files[path] for path, stamp in before.items() if stamp.bytes == order.files[path].bytes
     }
+    on_disk = {p: recent.of(entry, before[p]) for p, entry in sized.items() if entry.bytes > SMALL_FILE_BYTES}
     with ExitStack() as locks:
         usable = _lock({path: file for path, file in mapped.items() if path in sized}, locks)
         if order.from_disk:
             _uncover(disk, usable)
             usable = {}
             locks.close()
-        opened = _open({disk.path(path): file for path, file in usable.items()})
+        opened = _open({disk.path(path): file for path, file in usable.items()}, page_lock)
         after = {}
         try:
-            lists = reading.chunk_lists([(disk.path(path), entry) for path, entry in sized.items()], opened)
+            entries = [(disk.path(path), entry) for path, entry in sized.items()]
+            lists = reading.chunk_lists(entries, opened, {disk.path(p): each for p, each in on_disk.items()})
             after = disk.stamps(usable)
         finally:
             # Files are hashed by their paths, so a proof holds only if the path led to one file throughout.
             for path, mapping in usable.items():
                 if disk.path(path) in reading.hashed and after.get(path) != before[path]:
                     mapping.proven.forget()
+        covered = [path for path, file in usable.items() if page_lock and page_lock.covers(file)]
     sound = {path: before[path] for path in sized if disk.path(path) in lists}
+    disk_ages = {}
+    for path, blocks in on_disk.items():
+        if path in sound:
+            read_at = reading.joined_at[disk.path(path)] if order.from_disk else blocks.right_since()
+            disk_ages[path] = max(0.0, reading.began_at - read_at)
+        elif not reading.cancelled:
+            recent.forget(sized[path], before[path])
     for path in sound:
         if stored_list_bytes(sized[path]) and disk.path(path) in reading.hashed:
             # The stored list is only for peers, and can rot like anything else.
@@ -267,7 +319,10 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
     }
     unmappable = tuple(path for path, file in usable.items() if file.unmappable)
     shadowed = tuple(path for path in sound if order.from_disk and _is_shadowed(disk.path(path)))
-    return Inspected(order.job, sound, stamps, faults, disk.free(), reading.done_bytes, unmappable, shadowed)
+    locked, free = tuple(path for path in covered if path in sound), disk.free()
+    return Inspected(
+        order.job, sound, stamps, faults, free, reading.done_bytes, unmappable, shadowed, disk_ages, locked
+    )
 
 
 def _is_shadowed(path: str) -> bool:
@@ -287,13 +342,16 @@ def _lock(mapped: Mapping[str, MappedFile], locks: ExitStack) -> dict[str, Mappe
     return locked
 
 
-def _open(mapped: Mapping[str, MappedFile]) -> dict[str, MappedFile]:
-    opened = {}
+def _open(mapped: Mapping[str, MappedFile], page_lock: PageLock | None) -> dict[str, MappedFile]:
+    opened: dict[str, MappedFile] = {}
+    take = page_lock.take if page_lock else lambda _: None
 
     def drain(paths: Iterator[str]) -> None:
         for path in paths:
+            # The lock comes before the look for holes, or before the pages of a new mapping.
+            take(mapped[path])
             if mapped[path].open(path):
-                opened[path] = mapped[path]
+                take(opened.setdefault(path, mapped[path]))
 
     total = sum(file.proven.entry.bytes for file in mapped.values())
     _READERS.share(drain, mapped, min(THREADS, 1 + total // LOOK_BYTES))

@@ -22,7 +22,7 @@ import os
 import socket
 import subprocess
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from itertools import count
@@ -49,6 +49,7 @@ LOOKS_AT_ONCE = 4
 """The search for holes takes up to 4 ms a GB, so a large file is searched in parts."""
 POPULATE_BYTES, POPULATING_THREADS = 32 * 1024 * 1024, min(16, usable_cores())
 """Mapping small pages takes over 10 ms a GB, and a cold start waits for it."""
+_NO_PROOF = "count on memory for {}, so it will be re-read"
 _MAPPER = light_python("weightline.agent.store.mapper")
 
 
@@ -62,9 +63,13 @@ class BlockHashes:
 
     def learn(self, start: int, stop: int, hashes: bytes) -> None:
         """`hashes` are those of the chunks from byte `start` to byte `stop`."""
-        first, end = (-(-offset // self.entry.chunk_bytes) * HASH_BYTES for offset in (start, stop))
-        self.chunk_list[first:end] = hashes.ljust(end - first)
+        part = self.part(start, stop)
+        self.chunk_list[part] = hashes.ljust(part.stop - part.start)
         self._mark(start, stop, b"\1")
+
+    def part(self, start: int, stop: int) -> slice:
+        """Where the hashes of these bytes lie in the chunk list."""
+        return slice(*(-(-offset // self.entry.chunk_bytes) * HASH_BYTES for offset in (start, stop)))
 
     def forget(self, start: int = 0, stop: int | None = None) -> None:
         self._mark(start, self.entry.bytes if stop is None else stop, b"\0")
@@ -77,7 +82,8 @@ class BlockHashes:
 class _Mapper:
     """One mapper process. Any thread may call it."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_death: Callable[[], object]) -> None:
+        self._on_death = on_death
         self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._process = subprocess.Popen(
@@ -133,6 +139,15 @@ class _Mapper:
     def kill(self) -> None:
         self._process.kill()
 
+    def unlock(self, job: int) -> None:
+        with suppress(OSError):
+            self.call(("unlock", job))
+
+    def leave(self) -> None:
+        """It then ends as it does when the agent dies."""
+        with suppress(OSError):
+            self._requests.shutdown(socket.SHUT_RDWR)
+
     def _listen(self) -> None:
         with self._process:
             with suppress(EOFError):
@@ -144,6 +159,14 @@ class _Mapper:
                 self._requests.close()
             for reply in self._waiting.values():
                 reply.set_result((errno.ECHILD, None))
+        self._on_death()
+
+
+class Place(NamedTuple):
+    """Where a file is mapped. A new proof gets a new place."""
+
+    mapper: _Mapper
+    number: int
 
 
 class MappedFile:
@@ -160,7 +183,7 @@ class MappedFile:
         self.begun = False
         """Whether it has ever been mapped. A fetch's files have their numbers before that."""
         self._residency = residency
-        self._held: tuple[_Mapper, int] | None = None
+        self.place: Place | None = None
         self._identity: tuple[int, ...] = ()
         self.closed = False
 
@@ -182,11 +205,11 @@ class MappedFile:
         self.drop()
         return False
 
-    def begin(self, identity: tuple[int, ...]) -> tuple[_Mapper, int]:
+    def begin(self, identity: tuple[int, ...]) -> Place:
         """Ends any proof, and returns the mapper and the number for a new one. Raises OSError."""
         self.drop()
-        self._held, self._identity, self.begun = self._residency.new_place(), identity, True
-        return self._held
+        self.place, self._identity, self.begun = self._residency.new_place(), identity, True
+        return self.place
 
     def refresh(self) -> bool:
         """Forgets the blocks that have a hole. Returns False, and forgets them all, if the lease has gone."""
@@ -207,9 +230,20 @@ class MappedFile:
         self.proven.forget(start, stop)
         self._call("fill", (start, stop))
 
+    def lock_pages(self, job: int) -> Place | None:
+        """A lock outlasts the proof, and ends only with the mapper's `unlock`."""
+        try:
+            place = self.place
+            return place if place and place.mapper.call(("lock", place.number, job)) == [True] else None
+        except OSError as error:
+            self._residency.explain(
+                self.proven.entry.path, error, "lock {} in memory, so starts wait for the disk"
+            )
+            return None
+
     def drop(self, uncache: bool = False) -> None:
         """Ends the proof. A later `open` begins a new one."""
-        held, self._held, self._identity = self._held, None, ()
+        held, self.place, self._identity = self.place, None, ()
         self.proven.forget()
         if held:
             self._unmap(*held, uncache)
@@ -217,11 +251,11 @@ class MappedFile:
     def close(self, uncache: bool) -> None:
         """Lets go of the file for good. A pass that is using it finds out at its next `refresh`."""
         self.closed = True
-        if held := self._held:
+        if held := self.place:
             self._unmap(*held, uncache)
 
     def _call(self, call: str, *spans: tuple[int, int]) -> list[Any]:
-        if held := self._held:
+        if held := self.place:
             try:
                 return held[0].call(*((call, held[1], *span) for span in spans))
             except OSError as error:
@@ -251,11 +285,13 @@ class Residency:
     def __init__(self) -> None:
         self.files: dict[int, MappedFile] = {}
         """Only the event loop changes it."""
+        self.on_mapper_death: Callable[[], object] = lambda: None
+        """It is called from a thread."""
         self._mapper: _Mapper | None = None
         self._starting = threading.Lock()
         self._places = count()
         self._mapped_bytes = -1
-        self._explained: set[int | None] = set()
+        self._explained: set[tuple[str, int | None]] = set()
 
     def file(self, number: int, entry: FileEntry) -> MappedFile:
         if number not in self.files:
@@ -293,13 +329,13 @@ class Residency:
         with suppress(OSError):
             self.new_place()
 
-    def new_place(self) -> tuple[_Mapper, int]:
+    def new_place(self) -> Place:
         """The mapper, which is started if need be, and a number that it has never seen. Raises OSError."""
         with self._starting:
             if not (self._mapper and self._mapper.alive):
-                self._mapper = _Mapper()
+                self._mapper = _Mapper(self.on_mapper_death)
             self._mapped_bytes = -1
-            return self._mapper, next(self._places)
+            return Place(self._mapper, next(self._places))
 
     def may_have_lost(self) -> bool:
         """Whether `lost` is worth calling. It is cheap enough for an idle agent."""
@@ -328,14 +364,14 @@ class Residency:
                 file.lock.release()
         return MemoryLost(tuple(lost), tuple(holed))
 
-    def explain(self, path: str, error: OSError) -> None:
-        if error.errno not in self._explained:
-            self._explained.add(error.errno)
-            log.warning("cannot count on memory for %s, so it will be re-read: %s", path, error.strerror)
+    def explain(self, path: str, error: OSError, failure: str = _NO_PROOF) -> None:
+        if (failure, error.errno) not in self._explained:
+            self._explained.add((failure, error.errno))
+            log.warning("cannot %s: %s", failure.format(path), error.strerror)
 
     def close(self) -> None:
         if self._mapper:
-            self._mapper.kill()
+            self._mapper.leave()
 
 
 def _identity(status: os.stat_result) -> tuple[int, ...]:

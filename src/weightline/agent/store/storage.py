@@ -14,6 +14,7 @@ from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.filling import Filling
 from weightline.agent.store.flushing import Flush
+from weightline.agent.store.page_locks import PageLock, has_memory_for, is_memory_short
 from weightline.agent.store.rereading import Pass, inspect
 from weightline.agent.store.residency import MappedFile, Residency
 from weightline.common.chunks import hash_chunks
@@ -63,9 +64,12 @@ class Storage:
         self._running: dict[int, asyncio.Task[None]] = {}
         self._inspections: dict[int, Pass] = {}
         self._residency = Residency()
+        self._page_locks: dict[int, PageLock] = {}
+        self._memory_is_short = False
 
     def tick(self) -> events.Tick:
         self._disk_delay_s = self._disk.delays.look()
+        self._memory_is_short = bool(self._page_locks) and is_memory_short(_bytes(self._locked_files()))
         return self._progress()
 
     def _progress(self) -> events.Tick:
@@ -78,6 +82,7 @@ class Storage:
             self._disk.delays.shortage,
             self._transfers.context.inbound.wire_bytes,
             self._disk.delays.disk_is_idle,
+            self._memory_is_short,
         )
 
     def enqueue(self, action: actions.StoreAction) -> None:
@@ -95,8 +100,11 @@ class Storage:
         self._fillings[action.job].steer(action)
 
     def inspect(self, order: actions.Inspect) -> None:
-        self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently)
+        self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently, order.disk_age_s)
         mapped = {path: self._residency.file(n, order.files[path]) for path, n in order.mappings.items()}
+        wanted = [mapped[path] for path in order.locks]
+        if wanted and has_memory_for(_bytes({*wanted} - self._locked_files())):
+            self._page_locks[order.job] = PageLock(order.job, wanted)
         self._tasks.create_task(self._inspect(order, mapped))
 
     def cancel_inspection(self, job: int) -> None:
@@ -131,7 +139,14 @@ class Storage:
                 self._emit(await in_thread("memory", self._residency.lost))
 
     async def run(self) -> NoReturn:
-        asyncio.get_running_loop().add_signal_handler(kernel.LEASE_SIGNAL, self._admit_intruders)
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(kernel.LEASE_SIGNAL, self._admit_intruders)
+
+        def on_mapper_death() -> None:
+            with suppress(RuntimeError):  # The agent itself has ended.
+                loop.call_soon_threadsafe(self._tell_of_lost_locks)
+
+        self._residency.on_mapper_death = on_mapper_death
         try:
             while True:
                 await self._perform(await self._queue.get())
@@ -157,6 +172,9 @@ class Storage:
             case actions.Unmap():
                 if mapped := [file for n in action.numbers if (file := self._residency.files.pop(n, None))]:
                     await in_thread("memory", _close_all, mapped, action.uncache)
+            case actions.UnlockPages():
+                if page_lock := self._page_locks.pop(action.job, None):
+                    await in_thread("memory", page_lock.release)
             case _ if self._skipping:
                 pass
             case actions.DiskJob():
@@ -219,6 +237,13 @@ class Storage:
         with files.open_first(paths) as small:
             return hash_chunks(small.read(file.bytes), file.chunk_bytes)
 
+    def _locked_files(self) -> set[MappedFile]:
+        return {file for page_lock in self._page_locks.values() for file in page_lock.files}
+
+    def _tell_of_lost_locks(self) -> None:
+        if jobs := tuple(job for job, page_lock in self._page_locks.items() if page_lock.is_lost):
+            self._emit(events.LocksLost(jobs))
+
     def _admit_intruders(self) -> None:
         for filling in self._fillings.values():
             filling.admit_intruders()
@@ -226,12 +251,19 @@ class Storage:
     async def _inspect(self, order: actions.Inspect, mapped: dict[str, MappedFile]) -> None:
         outcome: events.Event
         try:
-            outcome = await inspect(self._disk, order, self._inspections[order.job], mapped)
+            outcome = await inspect(
+                self._disk, order, self._inspections[order.job], mapped, self._page_locks.get(order.job)
+            )
         except OSError as error:
             message = f"cannot read {error.filename or self._disk.root}: {error.strerror}"
             outcome = events.InspectionFailed(order.job, message)
         del self._inspections[order.job]
+        self._tell_of_lost_locks()
         self._emit(outcome)
+
+
+def _bytes(mapped: set[MappedFile]) -> int:
+    return sum(file.proven.entry.bytes for file in mapped)
 
 
 def _close_all(mapped: list[MappedFile], uncache: bool) -> None:

@@ -215,7 +215,7 @@ class Inspect(Data):
     gently: bool = False
     """Nobody waits for it: leave the disk and the cores to others."""
     disk_age_s: float | None = None
-    """The answer names the files that came from the disk since so long ago. `from_disk` reads the rest."""
+    """With `from_disk`: leave out the blocks that others have read from there since so long ago."""
     locks: tuple[str, ...] = ()
     """Those of `mappings` whose pages are to be locked in memory until UnlockPages."""
 

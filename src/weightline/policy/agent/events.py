@@ -179,8 +179,8 @@ class Inspected(Data):
     """The files that were to be kept in memory, if the kernel or the file system does not allow it."""
     shadowed: tuple[str, ...] = ()
     """The files that were to be read from the disk, and of which only the cached pages could be."""
-    on_disk: tuple[str, ...] = ()
-    """The sound files of which every block came from the disk within `disk_age_s`."""
+    disk_ages: dict[str, float] = {}
+    """By path: every block has come from the disk, at most so long before the order. With `from_disk`, 0."""
     locked: tuple[str, ...] = ()
     """The sound files of which every page is now locked."""
 

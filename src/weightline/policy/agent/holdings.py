@@ -17,7 +17,6 @@ from weightline.policy.agent.actions import (
     PrepareLaunch,
     PrepareServer,
     RecordPin,
-    ReleaseReads,
     StopServer,
 )
 from weightline.policy.agent.events import Booted, LaunchPrepared, ServerExited, ServerLaunched, ServerTrouble
@@ -33,7 +32,6 @@ from weightline.records.starts import Start, State
 
 PINNING = ALIVE | {Phase.PINNED}
 UNLAUNCHED = frozenset({Phase.WAITING, Phase.PINNED})
-_SERVING = (Phase.STARTING, Phase.READY)
 GPU_WAIT_S = 60.0
 """How long a placed start waits for a server that the scheduler did not know of to leave its GPUs."""
 
@@ -44,7 +42,6 @@ class Holdings:
     def __init__(self, actions_due: ActionQueue) -> None:
         self.holds: dict[str, Hold] = {}
         self.pods = Pods(self.holds, actions_due)
-        self.self_checking: Collection[str | None] = ()
         self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
         self._lost: tuple[str, ...] = ()
@@ -130,45 +127,23 @@ class Holdings:
         """The pins whose files must be checked now, to grant the pin or to launch the server."""
         return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING or hold.due]
 
-    def checks_itself(self, hold: Hold) -> bool:
-        return not hold.start.owner and hold.start.spec.runtime in self.self_checking
-
-    def unconfirmed(self) -> dict[str, float]:
-        """The versions that must be read from the disk behind a launch, and the earliest read that counts."""
-        holds = sorted((h for h in self.holds.values() if h.unconfirmed), key=lambda hold: hold.began_at)
-        return {version: hold.began_at for hold in holds for version in hold.unconfirmed}
-
-    def confirm(self, is_confirmed: Callable[[str, float], bool], now: float) -> None:
-        """Offers the servers that are ready, once the disk beneath their pages has been found right.
-
-        A check through the page cache says nothing of what a server reads once a page has been reclaimed, or
-        if it bypasses the cache. A Pod is not ours to offer, so it can only be evicted afterwards.
-        """
-        for hold in self.holds.values():
-            if hold.phase not in _SERVING:
-                hold.unconfirmed = []
-            elif hold.unconfirmed:
-                stale = [v for v in hold.unconfirmed if not is_confirmed(v, hold.began_at)]
-                hold.unconfirmed = [] if self.checks_itself(hold) else stale
-                if not (hold.unconfirmed or hold.start.owner):
-                    self._actions_due.add(ReleaseReads(hold.start.name))
-            if hold.ready_at <= now and hold.phase is Phase.STARTING:
-                if not hold.unconfirmed:
-                    hold.phase, hold.reason = Phase.READY, None
-                elif now >= hold.ready_at + EXPLAIN_AFTER_S:
-                    message = "its server is ready, and its machine is still checking the copy on its disk"
-                    hold.reason = Reason(Code.STALLED, message, "verifying")
-
     def early_bytes(self, version: str, version_bytes: int) -> int:
         """The memory that private copies would take if all of this version's starts were launched early."""
         coming = sum(hold.phase in UNLAUNCHED and hold.version == version for hold in self.holds.values())
         return coming * version_bytes + sum(h.private_bytes for h in self.holds.values() if h.phase in ALIVE)
 
-    def checked(self, versions: tuple[str, ...], incarnation: int, private_bytes: int) -> None:
+    def checked(
+        self,
+        versions: tuple[str, ...],
+        incarnation: int,
+        private_bytes: int,
+        job: int,
+        unread: Callable[[Hold], list[str]],
+    ) -> None:
         """Grants the pins and launches that wait for these copies, which have just been verified.
 
         This is the only way to a pin or a launch. `private_bytes` is the size of the main copy if it is still
-        staged.
+        staged. `job` is the check's, and `unread` says which versions have yet to be read from the disk.
         """
         for hold in self.holds.values():
             if hold.pin.versions != versions:
@@ -185,8 +160,11 @@ class Holdings:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
                 hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
                 hold.reason, hold.trouble, hold.deadline = None, None, inf
-                hold.private_bytes, hold.unconfirmed = private_bytes, list(versions)
-                self._actions_due.add(Launch(hold.start, not self.checks_itself(hold)))
+                hold.private_bytes, hold.unconfirmed = private_bytes, unread(hold)
+                if hold.unconfirmed:
+                    # Until ServerLaunched says otherwise, so that no read is begun in haste.
+                    hold.page_lock, hold.holds_reads = job, True
+                self._actions_due.add(Launch(hold.start, bool(hold.unconfirmed)))
 
     def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:
         self.pods.container_checks.failed(by_version)
@@ -208,7 +186,11 @@ class Holdings:
         hold = self.holds[event.start_id]
         hold.endpoint, hold.ready_timeout_s = event.endpoint, event.ready_timeout_s
         hold.runtime_digest, hold.cache_dir = event.runtime_digest, event.cache_dir
-        hold.deadline = now + event.ready_timeout_s
+        hold.deadline, hold.holds_reads = now + event.ready_timeout_s, event.holds_reads
+
+    def reads_waiting(self, start_id: str, now: float) -> None:
+        if (hold := self.holds.get(start_id)) and hold.unconfirmed:
+            hold.held_since = min(hold.held_since, now)
 
     def ready(self, start_id: str, unchecked: bool, now: float) -> None:
         if (hold := self.holds.get(start_id)) and hold.phase is Phase.STARTING:
@@ -286,7 +268,7 @@ class Holdings:
         if hold.phase is Phase.STOPPING:
             return
         ordered = self._ordered.get(hold.start.name)
-        if ordered and ordered.state is State.RUNNING:
+        if ordered and ordered.state is State.RUNNING and hold.phase is Phase.STARTING:
             # It was ready for an earlier agent process, so its deadline has been met.
             hold.phase, hold.reason = Phase.READY, None
         # The scheduler ends a drain by clearing `stop_at`, so its clock is never compared with this one.
@@ -295,7 +277,7 @@ class Holdings:
             self._stop(hold, None)
         elif damaged:
             self._distrust(hold, damaged, ordered)
-        elif hold.phase is Phase.STARTING and now >= hold.deadline:
+        elif hold.phase is Phase.STARTING and min(now, hold.held_since) >= hold.deadline:
             why = f": {hold.trouble.message}" if hold.trouble else "; see its logs"
             message = f"the server was not ready within {hold.ready_timeout_s:g} s{why}"
             self._stop(hold, Reason(Code.NOT_READY, message))

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import Action, ActionQueue
+from weightline.policy.agent.beneath import Beneath
 from weightline.policy.agent.disk_usage import Stage
 from weightline.policy.agent.events import Loading
 from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
@@ -15,7 +16,7 @@ from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Needs, Store
-from weightline.policy.agent.verifier import Verifier
+from weightline.policy.agent.verifier import Demand, Verifier
 from weightline.policy.agent.vouching import Vouching
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance, Wants
@@ -25,8 +26,6 @@ from weightline.records.orders import Orders
 from weightline.records.reports import Phase, Report
 
 KEEP_MANIFESTS_S = 60.0
-READ_FIRST_BYTES = 256 * 1024 * 1024
-"""The disk beneath a larger copy is read while its server loads, and not before."""
 _NO_GUIDANCE = Guidance(0, 0, Wants(), {})
 
 
@@ -37,6 +36,7 @@ class AgentSettings(Data):
     scrub_period_s: float = 0.0
     """0 turns the scrub off."""
     memory_bytes: int = 0
+    disk_bytes_per_s: int | None = None
 
 
 class AgentState:
@@ -52,6 +52,9 @@ class AgentState:
         self.store = Store(store_bytes, self._actions_due)
         self.memory = Memory(self.store, self._actions_due, settings.memory_bytes)
         self.verifier = Verifier(self.store, self.memory, self._actions_due, settings.scrub_period_s)
+        if settings.disk_bytes_per_s:
+            self.verifier.disk_bytes_per_s = settings.disk_bytes_per_s
+        self._beneath = Beneath(self.store, self.verifier, self._actions_due)
         self._vouching = Vouching(settings.machine, self.store, self.verifier, self._actions_due)
         self.holdings = Holdings(self._actions_due)
         self._container_checks = self.holdings.pods.container_checks
@@ -136,7 +139,7 @@ class AgentState:
     def is_idle(self) -> bool:
         """Whether nothing but running servers is here, so that no short deadline needs a Tick."""
         return (
-            all(hold.phase is Phase.READY for hold in self.holdings.holds.values())
+            all(hold.phase is Phase.READY and not hold.unconfirmed for hold in self.holdings.holds.values())
             and not (self.holdings.pods.targets or self.holdings.pods.mounted or self._guidance.wants.fetch)
             and self.store.condition is Condition.SOUND
             and all(copy.committed for copy in self.store.usage.copies.values())
@@ -159,6 +162,7 @@ class AgentState:
             case events.Tick():
                 self.store.progressed(event, now)
                 self.verifier.progressed(event.done_bytes, now)
+                self._beneath.memory_is_short = event.memory_is_short
                 self._fetched_bytes, self.wire_bytes = event.fetched_bytes, event.wire_bytes
             case events.Booted():
                 self.holdings.boot(event, now)
@@ -209,22 +213,28 @@ class AgentState:
                 self.store.damage.answered(event.job, now, failed=True)
                 self.store.failed(event, now)
             case events.Inspected():
-                versions = self.verifier.inspected(event, self._due(), now)
+                versions = self.verifier.inspected(event, self._due(now), now)
                 self._container_checks.checked(versions, now)
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
                 if compared and self.store.has_launch_room(event.free, now):
                     main = self.store.usage.copies[versions[0]]
-                    self.holdings.checked(versions, self.incarnation, main.manifest.bytes * main.staged)
+                    private_bytes = main.manifest.bytes * main.staged
+                    self.holdings.checked(
+                        versions, self.incarnation, private_bytes, event.job, self._beneath.unread
+                    )
             case events.InspectionFailed():
                 self.verifier.failed(event, now)
             case events.MemoryLost():
                 self.verifier.lost(event.numbers, now)
                 self.verifier.holed(event.holed, now)
-            case events.LocksLost() | events.ReadsWaiting():
-                pass
+            case events.LocksLost():
+                self.verifier.locks.lose(event.jobs)
+            case events.ReadsWaiting():
+                self.holdings.reads_waiting(event.start_id, now)
             case events.RuntimesLoaded():
-                self._loadings, self.holdings.self_checking = event.loadings, event.self_checking
+                self._loadings = event.loadings
+                self._beneath.self_checking, self._beneath.cache_only = event.self_checking, event.cache_only
             case events.CachesFound():
                 self._caches = event.caches
             case events.CapChanged():
@@ -233,7 +243,7 @@ class AgentState:
             case events.ForeignFilesMeasured():
                 self.store.usage.count_foreign(event.bytes)
             case events.DamageSuspected():
-                self.verifier.suspect(event.digest)
+                self.verifier.suspect(event.digest, now)
             case events.CopyMissed():
                 self.verifier.look_for(event.version, now)
             case events.LookedElsewhere() | events.Confirming():
@@ -259,6 +269,7 @@ class AgentState:
         self._reject_hopeless()
         self.store.damage.advance(self.store.usage.copies, now)
         self.holdings.advance(self.incarnation, self.store.may_be_sound, damaged, blind, now)
+        self._beneath.offer(holds := self.holdings.holds.values(), now)
         pinned = self.holdings.pinned()
         for copy in filter(None, map(self.store.listed, pinned)):
             copy.used_at = now
@@ -281,10 +292,9 @@ class AgentState:
             self.store.give_way(alone, now)
         self._container_checks.advance(blind, self.store.listed, now)
         self.memory.give_back(self.holdings.versions(UNLAUNCHED))
-        self.holdings.confirm(self.verifier.is_confirmed, now)
-        first = {v: hold.began_at for hold in self.holdings.holds.values() for v in self._to_read_first(hold)}
-        self.verifier.confirm(first, self._withdrawn_in_use(pinned, now) | self.holdings.unconfirmed(), now)
-        self.verifier.advance({} if self.store.making_launch_room else self._due(), wants.reread, now)
+        first = {version: hold.began_at for hold in holds for version in self._to_read_first(hold, now)}
+        self._beneath.read(holds, first, self._withdrawn_in_use(pinned, now), now)
+        self.verifier.advance({} if self.store.making_launch_room else self._due(now), wants.reread, now)
 
     def _withdrawn_in_use(self, pinned: Iterable[str], now: float) -> dict[str, float]:
         """What a stray file has withdrawn under a server is still read for `verify` and the scrub."""
@@ -298,24 +308,22 @@ class AgentState:
         self.store.failures.clear()
         self.store.refusals.clear()
 
-    def _due(self) -> dict[tuple[str, ...], Loading]:
+    def _due(self, now: float) -> dict[tuple[str, ...], Demand]:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
-        due: dict[tuple[str, ...], Loading] = {}
+        due: dict[tuple[str, ...], Demand] = {}
         # A mounted copy's own manifest was compared with the saved one before its mount.
         mounted = self._container_checks.pins()
         for pin in (*self._with_manifests(self.holdings.unverified()), *mounted):
-            if not self._to_read_first(self.holdings.holds[pin.id]):
-                due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
+            if not self._to_read_first(hold := self.holdings.holds[pin.id], now):
+                loading, locks = due.get(pin.versions, Demand(Loading.EARLY))
+                due[pin.versions] = Demand(
+                    max(self._loading(pin), loading), locks or self._beneath.wants_lock(hold)
+                )
         return due
 
-    def _to_read_first(self, hold: Hold) -> list[str]:
-        """The small copies whose disk is read before this pin, where a repair still saves the start."""
-        if hold.phase is not Phase.WAITING or self.holdings.checks_itself(hold):
-            return []
-        copies = filter(None, map(self.store.listed, hold.pin.versions))
-        small = (copy.version for copy in copies if copy.manifest.bytes <= READ_FIRST_BYTES)
-        stale = [version for version in small if not self.verifier.is_confirmed(version, hold.began_at)]
-        return [] if self._loading(hold.pin) is Loading.DIRECT else stale
+    def _to_read_first(self, hold: Hold, now: float) -> list[str]:
+        versions = self._beneath.to_read_first(hold, now)
+        return versions if versions and self._loading(hold.pin) is not Loading.DIRECT else []
 
     def _loading(self, pin: Pin) -> Loading:
         if pin.owner:

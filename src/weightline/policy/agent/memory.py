@@ -76,6 +76,11 @@ class Memory:
             ]
         )
 
+    def lockable(self, files: Collection[HeldFile], locked: set[HeldFile]) -> list[HeldFile]:
+        """Those that may be locked, on top of what is. Locked files count against the capacity."""
+        kept = [file for file in files if file.mapping and file.mapping not in self._borrowed]
+        return kept if _bytes(locked.union(kept)) <= self.capacity_bytes else []
+
     def _number(self, files: Iterable[HeldFile]) -> None:
         for file in files:
             file.mapping = self._actions_due.new_job()

@@ -42,7 +42,13 @@ class Hold:
     unconfirmed: list[str] = field(default_factory=list)
     """The versions that its server was launched on, and whose bytes on the disk have yet to be read."""
     ready_at: float = inf
-    """When its server became ready. It is offered once nothing is unconfirmed."""
+    """When its server became ready. It is offered once nothing is unconfirmed, or while it is shielded."""
+    page_lock: int = 0
+    """The job that locked its pages, in its launch's last check."""
+    holds_reads: bool = False
+    """Its keeper holds its direct reads while anything is unconfirmed."""
+    held_since: float = inf
+    """Since when its server has stood still for that."""
     unchecked: bool = False
     endpoint: str | None = None
     reason: Reason | None = None

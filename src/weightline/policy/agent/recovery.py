@@ -153,7 +153,9 @@ def _strand(usage: DiskUsage, copy: Copy, folder: Stamps, inodes: dict[int, Held
     """Counts a folder that a live server reads, and leaves it as it is, whatever it holds."""
     files = {path: inodes[stamp.inode] for path, stamp in folder.items() if stamp.inode in inodes}
     own = _room(stamp for path, stamp in folder.items() if path not in files)
-    usage.enter(copy, files, list(dict.fromkeys(files.values())), own.plus(overhead(copy.manifest)))
+    # They can be read for a server that is yet to be offered, but nothing else relies on them.
+    unknown = {entry.path: HeldFile(entry, shareable=False) for entry in copy.manifest.files}
+    usage.enter(copy, unknown | files, list(dict.fromkeys(files.values())), own.plus(overhead(copy.manifest)))
 
 
 def _listed_digests(manifests: Iterable[Manifest]) -> set[str]:

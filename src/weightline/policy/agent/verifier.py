@@ -3,11 +3,13 @@
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
+from typing import NamedTuple
 
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect, Touch
 from weightline.policy.agent.disk_usage import Copy, HeldFile, Stage
 from weightline.policy.agent.events import Inspected, InspectionFailed, Loading, Stamp, VerifyAsked
+from weightline.policy.agent.locks import LONGEST_DELAY_S, Locks, Rest
 from weightline.policy.agent.memory import Memory
 from weightline.policy.agent.scrub import Scrub
 from weightline.policy.agent.store import Condition, Store
@@ -24,9 +26,11 @@ STANDSTILL_S = 60.0
 """Whoever asked for a read is told when it has stood still for this long."""
 ROUTINE_READ = (256, 8 * 1024 * 1024)
 """Reading up to so many files, of so many bytes in all, is not worth showing as progress."""
+ASSUMED_DISK_BYTES_PER_S = 2e9
+"""Until a read has been timed."""
 _BESIDE_STARTS = ""
 """No version has this name, so no start's check takes the place of an inspection that has it in its key."""
-_MIN_TIMED_BYTES = 4 * 1024 * 1024
+_MIN_TIMED_BYTES, _MIN_TIMED_S = 4 * 1024 * 1024, 0.5
 _TAKING_STOCK = Reason(Code.DISK_ERROR, "the agent is still taking stock of its disk; try again")
 _STANDING_STILL = Reason(
     Code.DISK_ERROR, f"its disk has finished no read for {STANDSTILL_S:g} s", "slow_disk"
@@ -34,6 +38,24 @@ _STANDING_STILL = Reason(
 
 Versions = tuple[str, ...]
 """The versions of one pin, or a single version. They are inspected in one pass."""
+
+
+class Demand(NamedTuple):
+    """What the pins and launches that wait for the same versions ask of their check."""
+
+    loading: Loading
+    locks: bool = False
+
+
+class Confirmation(NamedTuple):
+    """A wish to have a copy read from the disk itself."""
+
+    since: float
+    """The earliest read that counts."""
+    spared: Collection[HeldFile] = ()
+    is_shown: bool = False
+    """A pin waits for it."""
+    asked_at: float = -inf
 
 
 @dataclass(slots=True)
@@ -52,6 +74,10 @@ class _Inspection:
     """It began because the scheduler expected starts."""
     asked: bool = False
     """It is for a verification."""
+    locks: bool = False
+    """It was to lock what it could."""
+    since: float = inf
+    """It leaves out what has been read from the disk since then."""
 
 
 @dataclass(slots=True)
@@ -78,7 +104,9 @@ class Verifier:
 
     def __init__(self, store: Store, memory: Memory, actions_due: ActionQueue, scrub_period_s: float) -> None:
         self.read_bytes_per_s = 0.0
+        self.disk_bytes_per_s = ASSUMED_DISK_BYTES_PER_S
         self.read_bytes = 0
+        self.locks = Locks()
         self._store = store
         self._memory = memory
         self._actions_due = actions_due
@@ -89,11 +117,13 @@ class Verifier:
         self._read_first: Collection[str] = ()
         self._verifications: list[_Verification] = []
         self._suspects: dict[HeldFile, None] = {}
+        self._suspected_at = -inf
+        self._rest = Rest()
         self._rest_until = -inf
         self._yield_until = inf
         self._crowded_until = -inf
         """The kernel has taken memory back, so nothing is read ahead of a start for a while."""
-        self._awaited: Mapping[Versions, Loading] = {}
+        self._awaited: Mapping[Versions, Demand] = {}
 
     def is_resident(self, copy: Copy) -> bool:
         return bool(self._memory.capacity_bytes) and copy.resident and copy.read_at > -inf
@@ -104,22 +134,47 @@ class Verifier:
         A server that starts on a staged copy has a private one.
         """
         copy = self._store.usage.copies.get(version)
-        return copy is not None and (copy.staged or not _stale_files(copy, since))
+        return copy is not None and (copy.staged or bool(copy.files and not _stale_files(copy, since)))
 
-    def confirm(self, before_pins: Mapping[str, float], behind: Mapping[str, float], now: float) -> None:
-        """Reads from the disk what has not been since these times, even if a stray file has withdrawn it."""
-        self._read_first, unconfirmed = before_pins, {**behind, **before_pins}
+    def confirm(
+        self, urgent: Mapping[str, Confirmation], calm: Mapping[str, Confirmation], now: float
+    ) -> None:
+        """Reads from the disk what has not been lately enough, even if a stray file has withdrawn it.
+
+        Calm reads go one at a time and give way to other work. Every read goes on from what others have read.
+        """
         copies, damaged = self._store.usage.copies, self._store.damage.versions
         wanted = {
-            v: copies[v] for v in unconfirmed if v in copies and copies[v].committed and v not in damaged
+            version: confirmation
+            for version, confirmation in {**calm, **urgent}.items()
+            if (copy := copies.get(version)) and copy.committed and copy.files and version not in damaged
         }
+        self._read_first = [version for version, confirmation in urgent.items() if confirmation.is_shown]
+        calm = {version: each for version, each in wanted.items() if version not in urgent}
+        if calm and self._is_disk_needed():
+            calm = {v: each for v, each in calm.items() if now >= each.asked_at + LONGEST_DELAY_S}
         for version, running in list(self._confirming.items()):
-            if wanted.get(version) is not running.copies[0]:
-                self._actions_due.add(CancelInspection(self._confirming.pop(version).order.job))
-        for version, copy in wanted.items() if now >= self._rest_until else ():
-            if version not in self._confirming:
-                files = _stale_files(copy, unconfirmed[version])
-                self._confirming[version] = self._order([copy], files, now, from_disk=True)
+            if running.order.gently:
+                is_right = version in calm
+            else:
+                # It may have been hurried only for starts that have ended, or that no longer need it to be.
+                is_right = version in urgent and not all(f in urgent[version].spared for f in running.files)
+            if not (is_right and version in wanted and copies[version] is running.copies[0]):
+                self._end_confirming(version, now, is_over=version not in wanted)
+                self._actions_due.add(CancelInspection(running.order.job))
+        if now < self._rest_until:
+            return
+        for version in [version for version in urgent if version in wanted]:
+            self._begin_confirming(copies[version], urgent[version], now, gently=False)
+        if calm and now >= self._rest.until and not any(r.order.gently for r in self._confirming.values()):
+            version = min(calm, key=lambda version: calm[version].asked_at)
+            self._begin_confirming(copies[version], calm[version], now, gently=True)
+
+    def cancel_locking_but(self, launching: Collection[Versions]) -> None:
+        """The copies of a start that has ended may be evicted at once, so no check may still lock them."""
+        self.note_damage()
+        for versions in [v for v, running in self._running.items() if running.locks and v not in launching]:
+            self._cancel(versions)
 
     def admit_fetch(
         self, awaited: Collection[str], expected: Collection[str], copy: Copy, files: Collection[HeldFile]
@@ -135,6 +190,7 @@ class Verifier:
 
     def lost(self, numbers: Collection[int], now: float) -> None:
         mapped = self._store.usage.mapped
+        self.locks.note_holes([mapped[number] for number in numbers if number in mapped])
         if files := [mapped[number] for number in numbers if number in mapped and mapped[number].resident]:
             self._store.unmap(files)
             self._crowded_until = now + RELOAD_S
@@ -144,22 +200,23 @@ class Verifier:
                     self._cancel(versions)
 
     def holed(self, numbers: Collection[int], now: float) -> None:
-        for file in filter(None, map(self._store.usage.mapped.get, numbers)):
+        self.locks.note_holes(files := [*filter(None, map(self._store.usage.mapped.get, numbers))])
+        for file in files:
             for copy in file.holders if file.resident else ():
                 copy.mend_at = min(copy.mend_at, now + MEND_AFTER_S)
 
-    def suspect(self, digest: str) -> None:
+    def suspect(self, digest: str, now: float) -> None:
         """A peer got wrong bytes under this digest, from any of the files that have it."""
         for file in self._store.usage.by_digest.get(digest, ()):
             if file.whole:
                 self._store.unmap([file])
                 file.mark_read(-inf, file.stamp)
-                self._suspects[file], file.on_disk_at = None, -inf
+                self._suspects[file], file.on_disk_at, self._suspected_at = None, -inf, now
                 # A pass that is under way may have read the file before it went wrong.
                 for versions in [v for v, running in self._running.items() if file in running.files]:
                     self._cancel(versions)
                 for version in [v for v, running in self._confirming.items() if file in running.files]:
-                    self._actions_due.add(CancelInspection(self._confirming.pop(version).order.job))
+                    self._actions_due.add(CancelInspection(self._end_confirming(version, now).order.job))
 
     def look_for(self, version: str, now: float) -> None:
         """Reads a copy whose folder seems to have gone, which withdraws it if that is so."""
@@ -180,10 +237,12 @@ class Verifier:
             if (done := done_bytes.get(running.order.job, 0)) > running.done_bytes:
                 running.done_bytes, running.advanced_at = done, now
             running.bytes_per_s = running.done_bytes / max(now - running.began_at, 1e-3)
+            if running.since < inf and done and now >= running.began_at + _MIN_TIMED_S:
+                self.disk_bytes_per_s = running.bytes_per_s
 
-    def inspected(self, event: Inspected, awaited: Mapping[Versions, Loading], now: float) -> Versions:
+    def inspected(self, event: Inspected, awaited: Mapping[Versions, Demand], now: float) -> Versions:
         """Returns the versions if they may all be pinned at this very moment, and otherwise none."""
-        running = self._finish(event.job)
+        running = self._finish(event.job, now)
         if running is None:
             return ()
         copies, order = running.copies, running.order
@@ -196,7 +255,10 @@ class Verifier:
                 self._accept(file, path, running, event, now)
             else:
                 self._condemn(file, copy, event.stamps.get(path))
+        locked = set(event.locked)
+        self.locks.settle(event.job, (file for file, (_, path) in running.files.items() if path in locked))
         self._store.offer(running.files)
+        is_fresh = not any(event.disk_ages.values())
         for copy in copies:
             self._compare_stamps(copy, running, event)
             if fault := event.folder_faults.get(copy.version):
@@ -208,17 +270,27 @@ class Verifier:
                 if self._scrub.period_s < inf:
                     self._actions_due.on_disk([Touch(layout.manifest_path(copy.version))])
             for verification in self._verifications:
-                if wholly_from_disk and order.job > verification.first_job and copy.stage is Stage.LISTED:
+                if (
+                    wholly_from_disk
+                    and is_fresh
+                    and order.job > verification.first_job
+                    and copy.stage is Stage.LISTED
+                ):
                     self._settle(verification, copy.version, damaged=False, shadowed=shadowed)
         self.read_bytes += event.read_bytes
-        if running.total_bytes >= _MIN_TIMED_BYTES and not order.gently and now > running.began_at:
-            rate = running.total_bytes / (now - running.began_at)
-            self.read_bytes_per_s = (rate + (self.read_bytes_per_s or rate)) / 2
+        timed_bytes = event.read_bytes if running.since < inf else running.total_bytes
+        if timed_bytes >= _MIN_TIMED_BYTES and now > running.began_at:
+            rate = timed_bytes / (now - running.began_at)
+            if not order.gently:
+                self.read_bytes_per_s = (rate + (self.read_bytes_per_s or rate)) / 2
+            if running.since < inf:
+                self.disk_bytes_per_s = rate
         self.note_damage()
         return versions if self._suffices(running, awaited.get(versions)) else ()
 
     def failed(self, event: InspectionFailed, now: float) -> None:
-        if running := self._finish(event.job):
+        if running := self._finish(event.job, now):
+            self.locks.settle(event.job)
             reason = Reason(Code.DISK_ERROR, event.message)
             for copy in running.copies:
                 copy.load_at = inf
@@ -242,7 +314,7 @@ class Verifier:
                 elif copy.stage is Stage.WITHDRAWN:
                     self._settle(verification, version, damaged=True)
 
-    def advance(self, awaited: Mapping[Versions, Loading], expected: Collection[str], now: float) -> None:
+    def advance(self, awaited: Mapping[Versions, Demand], expected: Collection[str], now: float) -> None:
         self._awaited = awaited
         if self._store.condition is not Condition.SOUND:
             self._refuse_all(_TAKING_STOCK)
@@ -252,19 +324,19 @@ class Verifier:
         for versions, running in list(self._running.items()):
             if running.ahead and versions[0] not in expected and not any(versions[0] in v for v in awaited):
                 self._cancel(versions)
-        for versions, loading in awaited.items():
+        for versions, demand in awaited.items():
             for alone in ((version,) for version in versions):
                 if alone in self._running and self._running[alone].order.gently:
                     self._cancel(alone)
-            copies = self._whole_copies(versions, loading)
+            copies = self._whole_copies(versions, demand.loading)
             if len(copies) == len(versions) and versions not in self._running:
-                self._check(copies, loading, now)
+                self._check(copies, demand, now)
         for verification in [v for v in self._verifications if not v.pending]:
             self._verifications.remove(verification)
             checked, damaged = tuple(verification.checked), tuple(verification.damaged)
             self._actions_due.add(AnswerVerify(verification.question, checked, damaged, verification.problem))
         # The rest goes one at a time, and only while no start is using the disk.
-        is_quiet = not self._confirming and all(running.order.gently for running in self._running.values())
+        is_quiet = all(each.order.gently for each in (*self._running.values(), *self._confirming.values()))
         self._yield_until = min(self._yield_until, now + YIELD_S) if self._verifications else inf
         if now >= self._rest_until and is_quiet:
             self._begin_next(expected, now)
@@ -295,23 +367,54 @@ class Verifier:
             else:
                 file.resident = True
         file.mark_read(now, file.latest(event.sound[path]))
-        if order.from_disk:
-            file.on_disk_at = max(file.on_disk_at, done.began_at)
+        read_at = done.began_at - event.disk_ages.get(path, 0 if order.from_disk else inf)
+        if done.since < inf:
+            read_at = max(read_at, done.since)  # Rounding must not undo it.
+        if read_at >= self._suspected_at or order.from_disk:
+            file.on_disk_at = max(file.on_disk_at, read_at)
 
-    def _check(self, copies: Sequence[Copy], loading: Loading, now: float) -> None:
+    def _is_disk_needed(self) -> bool:
+        """Whether a start is waiting for a long read, or for a fetch."""
+        reads = (
+            each for each in (*self._running.values(), *self._confirming.values()) if not each.order.gently
+        )
+        fetches = (copy.steering[1] for copy in self._store.usage.copies.values() if not copy.committed)
+        return any(each.total_bytes > ROUTINE_READ[1] for each in reads) or any(fetches)
+
+    def _begin_confirming(self, copy: Copy, wish: Confirmation, now: float, gently: bool) -> None:
+        if copy.version not in self._confirming:
+            files = [file for file in _stale_files(copy, wish.since) if file not in wish.spared]
+            since = min(now, max(wish.since, self._suspected_at))
+            self._confirming[copy.version] = self._order([copy], files, now, True, gently, since=since)
+
+    def _end_confirming(self, version: str, now: float, is_over: bool = False) -> _Inspection:
+        running = self._confirming.pop(version)
+        if running.order.gently:
+            self._rest.spend(now - running.began_at)
+            if is_over:
+                self._rest.begin(now)
+        return running
+
+    def _check(self, copies: Sequence[Copy], demand: Demand, now: float) -> None:
         files = _files_of(copies)
-        if loading is Loading.DIRECT:
+        if is_direct := demand.loading is Loading.DIRECT:
             # Otherwise their mappings would have to be checked too.
             self._store.unmap(files)
-        self._inspect(copies, files, now, from_disk=loading is Loading.DIRECT)
+        self._inspect(copies, files, now, from_disk=is_direct, locks=demand.locks)
 
-    def _suffices(self, done: _Inspection, loading: Loading | None) -> bool:
+    def _suffices(self, done: _Inspection, demand: Demand | None) -> bool:
         """Whether an inspection that has just ended allows a pin or a launch."""
         versions = tuple(copy.version for copy in done.copies)
-        if loading is None or done.order.gently or self._whole_copies(versions, loading) != list(done.copies):
+        if (
+            not demand
+            or done.order.gently
+            or self._whole_copies(versions, demand.loading) != list(done.copies)
+        ):
+            return False
+        if demand.locks and not done.locks and done.order.mappings and not done.order.from_disk:
             return False
         looked_at = set() if done.order.from_disk else {*done.order.mappings.values()}
-        return done.order.from_disk == (loading is Loading.DIRECT) and all(
+        return done.order.from_disk == (demand.loading is Loading.DIRECT) and all(
             file in done.files and file.read_at > -inf and (file.mapping in looked_at or not file.resident)
             for file in _files_of(done.copies)
         )
@@ -401,7 +504,8 @@ class Verifier:
             copy.load_at = inf
 
     def _in_use(self) -> set[str]:
-        return {version for versions in (*self._running, *self._awaited) for version in versions}
+        locked = (copy.version for file in self.locks.files() for copy in file.holders)
+        return {*locked, *(version for versions in (*self._running, *self._awaited) for version in versions)}
 
     def _inspect(
         self,
@@ -411,11 +515,12 @@ class Verifier:
         from_disk: bool = False,
         gently: bool = False,
         spared: Collection[str] = (),
+        locks: bool = False,
     ) -> None:
         """Takes the place of any inspection of the same copies."""
         versions = tuple(copy.version for copy in copies)
         self._cancel(versions)
-        self._running[versions] = self._order(copies, files, now, from_disk, gently, spared)
+        self._running[versions] = self._order(copies, files, now, from_disk, gently, spared, locks)
 
     def _order(
         self,
@@ -425,6 +530,8 @@ class Verifier:
         from_disk: bool,
         gently: bool = False,
         spared: Collection[str] = (),
+        locks: bool = False,
+        since: float = inf,
     ) -> _Inspection:
         """The copies in `spared` do not give up their memory for it."""
         places = {f: (c, f"{c.folder}/{f.holders[c]}") for c in copies for f in files if c in f.holders}
@@ -433,24 +540,29 @@ class Verifier:
             self._memory.admit(copies, places, {*spared, *self._in_use()})
         mappings = {path: file.mapping for file, (_, path) in places.items() if file.mapping}
         folders = {copy.folder: copy.manifest for copy in copies}
-        order = Inspect(self._actions_due.new_job(), folders, entries, mappings, from_disk, gently)
+        job, age_s = self._actions_due.new_job(), now - since if since < inf else None
+        if locked := self._memory.lockable(places, self.locks.files()) if locks and not from_disk else []:
+            self.locks.ask(job, locked)
+        paths = tuple(places[file][1] for file in locked)
+        order = Inspect(job, folders, entries, mappings, from_disk, gently, age_s, paths)
         read = [file for file in places if from_disk or not file.resident]
         is_routine = not from_disk and _are_few_and_small(read) and all(f.read_at > -inf for f in read)
         total = 0 if is_routine else sum(file.entry.bytes for file in read)
         self._actions_due.add(order)
-        return _Inspection(copies, places, order, now, now, total)
+        return _Inspection(copies, places, order, now, now, total, locks=locks, since=since)
 
-    def _finish(self, job: int) -> _Inspection | None:
+    def _finish(self, job: int, now: float) -> _Inspection | None:
         self.note_damage()
         for version, running in self._confirming.items():
             if running.order.job == job:
-                return self._confirming.pop(version)
+                return self._end_confirming(version, now, is_over=True)
         versions = next((v for v, running in self._running.items() if running.order.job == job), None)
         return None if versions is None else self._running.pop(versions)
 
     def _cancel(self, versions: Versions) -> None:
         if running := self._running.pop(versions, None):
             self._actions_due.add(CancelInspection(running.order.job))
+            self.locks.settle(running.order.job)
 
     @staticmethod
     def _settle(verification: _Verification, version: str, damaged: bool, shadowed: bool = False) -> None:

@@ -1,0 +1,104 @@
+"""Which blocks of a file have lately come from the disk itself, so that no read has to repeat another's.
+
+A block counts if it was read past the page cache. It also counts if none of its pages was in the cache
+shortly before it was hashed: whoever brought them in had them from the disk. A cached page proves nothing.
+"""
+
+import mmap
+import threading
+import time
+from array import array
+from contextlib import suppress
+from math import inf
+
+from weightline.agent import kernel
+from weightline.agent.store import files
+from weightline.agent.store.residency import BLOCK_BYTES, BlockHashes
+from weightline.common.chunks import digest_of
+from weightline.policy.agent.events import Stamp
+from weightline.records.manifests import FileEntry
+
+KEPT_S = 600.0
+LOOK_AHEAD_BYTES = 32 * 1024 * 1024
+"""The kernel reads ahead into the next span, so a look covers the beginning of that too."""
+
+
+class DiskBlocks:
+    """One file's blocks as the disk gave them. Times are monotonic, and are from before each read."""
+
+    def __init__(self, entry: FileEntry) -> None:
+        self.used_at = -inf
+        self._hashes = BlockHashes(entry)
+        self._read_at = array("d", [-inf]) * len(self._hashes.known)
+        self._absent_at = self._read_at[:]
+
+    def read_directly(self, start: int, stop: int, hashes: bytes, began_at: float) -> None:
+        self._hashes.learn(start, stop, hashes)
+        for block in _blocks(start, stop):
+            self._read_at[block] = max(self._read_at[block], began_at)
+
+    def look_at_cache(self, path: str, start: int, stop: int) -> list[float]:
+        """When each block of a span that is about to be read through the cache was last seen absent."""
+        now, end = time.monotonic(), min(stop + LOOK_AHEAD_BYTES, self._hashes.entry.bytes)
+        with suppress(OSError), files.open_file(path) as file:
+            if kernel.is_local(file.fileno()):
+                pages, step = (
+                    kernel.cached_pages(file.fileno(), start, end - start),
+                    BLOCK_BYTES // mmap.PAGESIZE,
+                )
+                for index, block in enumerate(_blocks(start, end)):
+                    if pages.find(1, index * step, (index + 1) * step) < 0:
+                        self._absent_at[block] = now
+        return [self._absent_at[block] for block in _blocks(start, stop)]
+
+    def read_through_cache(self, start: int, stop: int, hashes: bytes, absent_at: list[float]) -> None:
+        span = self._hashes.part(start, stop)
+        for block, at in zip(_blocks(start, stop), absent_at, strict=True):
+            if at > self._read_at[block]:
+                first, end = block * BLOCK_BYTES, min((block + 1) * BLOCK_BYTES, stop)
+                part = self._hashes.part(first, end)
+                self.read_directly(first, end, hashes[part.start - span.start : part.stop - span.start], at)
+
+    def lend(self, since: float, to: BlockHashes) -> float:
+        """Hands over the blocks that were read since then, and returns when the first of them was."""
+        recent = {block: at for block, at in enumerate(self._read_at) if at >= since}
+        for block in recent:
+            start, stop = block * BLOCK_BYTES, min((block + 1) * BLOCK_BYTES, to.entry.bytes)
+            to.learn(start, stop, bytes(self._hashes.chunk_list[self._hashes.part(start, stop)]))
+        return min(recent.values(), default=inf)
+
+    def right_since(self) -> float:
+        """Since when every block has been read, if together they match the file's digest."""
+        since = min(self._read_at, default=-inf)
+        is_right = since > -inf and digest_of(bytes(self._hashes.chunk_list)) == self._hashes.entry.digest
+        return since if is_right else -inf
+
+
+class RecentReads:
+    """The records of the files that have lately been read. Any thread may use it."""
+
+    def __init__(self) -> None:
+        self._files: dict[tuple[int, int, str], DiskBlocks] = {}
+        self._lock = threading.Lock()
+
+    def of(self, entry: FileEntry, stamp: Stamp) -> DiskBlocks:
+        now, key = time.monotonic(), _key(entry, stamp)
+        with self._lock:
+            known = self._files.pop(key, None)
+            blocks = self._files[key] = known or DiskBlocks(entry)
+            blocks.used_at = now
+            while self._files[oldest := next(iter(self._files))].used_at < now - KEPT_S:
+                del self._files[oldest]
+        return blocks
+
+    def forget(self, entry: FileEntry, stamp: Stamp) -> None:
+        with self._lock:
+            self._files.pop(_key(entry, stamp), None)
+
+
+def _key(entry: FileEntry, stamp: Stamp) -> tuple[int, int, str]:
+    return stamp.inode, stamp.modified_ns, entry.digest
+
+
+def _blocks(start: int, stop: int) -> range:
+    return range(start // BLOCK_BYTES, -(-stop // BLOCK_BYTES))

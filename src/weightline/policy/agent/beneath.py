@@ -1,0 +1,147 @@
+"""The read of the disk beneath a start's copies, and who waits for it.
+
+A check through the page cache says nothing of what a server reads once a page has been reclaimed, or if it
+bypasses the cache. So each file is read from the disk itself after its start has come to the machine.
+A server is offered before that only while it is *shielded*: the pages of every unread file are locked, and it
+cannot read past them. Such a read is in no hurry, and leaves the disk to others.
+journal/warm-starts.md has the reasons.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from math import inf
+
+from weightline.policy.agent.actions import ActionQueue, ReleaseReads, UnlockPages
+from weightline.policy.agent.disk_usage import Copy, HeldFile
+from weightline.policy.agent.health import EXPLAIN_AFTER_S
+from weightline.policy.agent.pins import Hold
+from weightline.policy.agent.store import Store
+from weightline.policy.agent.verifier import Confirmation, Verifier
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import ALIVE, Phase
+
+READ_FIRST_S = 0.05
+"""A copy that the disk can read in this time is read before its pin, where a repair still saves the start."""
+GIVE_UP_READING_FIRST_S = 1.0
+POD_READ_FIRST_BYTES = 256 * 1024 * 1024
+"""The same for a Pod, which nothing shields."""
+_SERVING = (Phase.STARTING, Phase.READY)
+_READY = Reason(
+    Code.STALLED, "its server is ready, and its machine is still checking the copy on its disk", "verifying"
+)
+_HELD = Reason(
+    Code.STALLED,
+    "its server reads past the page cache, and waits until the disk has been checked",
+    "verifying",
+)
+_UNSHIELDED = Reason(
+    Code.STALLED,
+    "its copy is no longer locked in memory, so it is not offered until the disk has been checked",
+    "verifying",
+)
+
+
+class Beneath:
+    """Says what is to be locked and read for each start, and offers the servers that are ready."""
+
+    def __init__(self, store: Store, verifier: Verifier, actions_due: ActionQueue) -> None:
+        self.self_checking: Collection[str | None] = ()
+        self.cache_only: Collection[str | None] = ()
+        self.memory_is_short = False
+        self._store = store
+        self._verifier = verifier
+        self._actions_due = actions_due
+        self._locks = verifier.locks
+
+    def unread(self, hold: Hold) -> list[str]:
+        """The versions whose disk has yet to be read for this start."""
+        if not hold.start.owner and hold.start.spec.runtime in self.self_checking:
+            return []
+        return [v for v in hold.start.spec.versions if not self._verifier.is_confirmed(v, hold.began_at)]
+
+    def to_read_first(self, hold: Hold, now: float) -> list[str]:
+        """The copies whose disk is read before this pin."""
+        if hold.phase is not Phase.WAITING:
+            return []
+        copies = filter(None, map(self._store.listed, self.unread(hold)))
+        if hold.start.owner:
+            return [copy.version for copy in copies if copy.manifest.bytes <= POD_READ_FIRST_BYTES]
+        if now >= hold.began_at + GIVE_UP_READING_FIRST_S:
+            return []
+        most_bytes = READ_FIRST_S * self._verifier.disk_bytes_per_s
+        return [copy.version for copy in copies if copy.manifest.bytes <= most_bytes]
+
+    def wants_lock(self, hold: Hold) -> bool:
+        return hold.due and not hold.start.owner and bool(self.unread(hold))
+
+    def offer(self, holds: Iterable[Hold], now: float) -> None:
+        """Call it before the store's work is ordered, since no locked file may be deleted."""
+        in_use, launching = set(), set()
+        for hold in holds:
+            if hold.phase not in _SERVING:
+                hold.unconfirmed = []
+            elif hold.unconfirmed:
+                self._follow(hold, now)
+            if hold.phase is Phase.STARTING and hold.ready_at <= now:
+                if not hold.unconfirmed or self._is_shielded(hold):
+                    hold.phase, hold.reason = Phase.READY, None
+                elif now >= hold.ready_at + EXPLAIN_AFTER_S:
+                    hold.reason = _READY
+            if hold.phase in ALIVE:
+                in_use.add(hold.page_lock)
+            elif hold.due:
+                launching.add(hold.start.spec.versions)
+        self._verifier.cancel_locking_but(launching)
+        for job in self._locks.release_all_but(in_use):
+            self._actions_due.add(UnlockPages(job))
+
+    def read(
+        self, holds: Iterable[Hold], first: Mapping[str, float], others: Mapping[str, float], now: float
+    ) -> None:
+        """`first` and `others` are further versions, with the earliest read that counts for each."""
+        urgent = {v: Confirmation(since, is_shown=v in first) for v, since in {**others, **first}.items()}
+        calm: dict[str, Confirmation] = {}
+        for hold in holds:
+            spared = self._locks.files_of(hold.page_lock) if self._may_wait(hold) else ()
+            for version in hold.unconfirmed:
+                copy = self._store.usage.copies.get(version)
+                if copy and not self._are_locked(copy, hold, spared):
+                    # The start that came first is served first. Later ones then lack only what they missed.
+                    if version not in urgent or hold.began_at < urgent[version].since:
+                        urgent[version] = Confirmation(hold.began_at, spared, version in first)
+                else:
+                    known = calm.get(version, Confirmation(-inf, asked_at=inf))
+                    since, asked_at = max(known.since, hold.began_at), min(known.asked_at, hold.began_at)
+                    calm[version] = Confirmation(since, asked_at=asked_at)
+        self._verifier.confirm(urgent, calm, now)
+
+    def _follow(self, hold: Hold, now: float) -> None:
+        hold.unconfirmed = [version for version in self.unread(hold) if version in hold.unconfirmed]
+        if hold.start.owner:  # A Pod is not ours to offer, so it can only be evicted afterwards.
+            return
+        if not hold.unconfirmed:
+            self._actions_due.add(ReleaseReads(hold.start.name))
+            if hold.held_since < inf:
+                hold.deadline += now - hold.held_since
+            hold.page_lock, hold.held_since, hold.reason = 0, inf, None
+        elif hold.phase is Phase.READY and not self._is_shielded(hold):
+            hold.reason = _UNSHIELDED
+        elif hold.phase is Phase.STARTING and now >= hold.held_since + EXPLAIN_AFTER_S:
+            hold.reason = _HELD
+
+    def _keeps_to_cache(self, hold: Hold) -> bool:
+        return hold.holds_reads or hold.start.spec.runtime in self.cache_only
+
+    def _is_shielded(self, hold: Hold) -> bool:
+        locked = self._locks.files_of(hold.page_lock)
+        copies = map(self._store.usage.copies.get, hold.unconfirmed)
+        return self._keeps_to_cache(hold) and all(c and self._are_locked(c, hold, locked) for c in copies)
+
+    def _may_wait(self, hold: Hold) -> bool:
+        """Whether the read of its locked files may take its time."""
+        is_pressed = self.memory_is_short or hold.held_since < inf or self._locks.has_holes(hold.page_lock)
+        return bool(hold.page_lock) and self._keeps_to_cache(hold) and not is_pressed
+
+    @staticmethod
+    def _are_locked(copy: Copy, hold: Hold, locked: Collection[HeldFile]) -> bool:
+        files = copy.files.values()
+        return bool(files) and all(file in locked or file.on_disk_at >= hold.began_at for file in files)

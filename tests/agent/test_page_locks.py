@@ -1,0 +1,167 @@
+"""On a real disk that rots: locked pages stay whatever happens, and no block is read from the disk twice."""
+
+import os
+import signal
+import time
+from pathlib import Path
+from random import Random
+
+import psutil
+import pytest
+
+from tests.support.clusters import eventually
+from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
+from weightline.agent.store import files, rereading
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk import Disk
+from weightline.agent.store.page_locks import PageLock
+from weightline.agent.store.rereading import Pass, _inspect
+from weightline.agent.store.residency import BLOCK_BYTES, Residency
+from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
+from weightline.common.files import sync
+from weightline.common.rate_limiter import RateLimiter
+from weightline.policy.agent.actions import Inspect
+from weightline.policy.agent.events import Inspected
+from weightline.records.manifests import FileEntry
+
+SIZE = 24 * BLOCK_BYTES + 5000
+CONTENT = Random(1).randbytes(SIZE)
+PATH = "copies/weights"
+
+
+class Subject:
+    def __init__(self, loop) -> None:
+        self.loop, self.disk = loop, Disk(Directory(str(loop.folder / "store")))
+        self.path = Path(self.disk.path(PATH))
+        self.path.write_bytes(CONTENT)
+        sync(self.path)
+        chunk_bytes = chunk_bytes_for(SIZE)
+        self.entry = FileEntry("weights", SIZE, "", chunk_bytes, digest_of(hash_chunks(CONTENT, chunk_bytes)))
+        self.residency = Residency()
+        self.mapped = self.residency.file(1, self.entry)
+        self.mapper = psutil.Process(self.residency.new_place().mapper._process.pid)
+
+    def check(self, lock: PageLock | None = None) -> Inspected:
+        order = Inspect(1, {}, {PATH: self.entry}, {PATH: 1})
+        return _inspect(self.disk, order, Pass(RateLimiter(None)), {PATH: self.mapped}, lock)
+
+    def lock(self, job: int = 1) -> PageLock:
+        lock = PageLock(job, [self.mapped])
+        assert self.check(lock).locked == (PATH,)
+        return lock
+
+    def read_disk(self, since: float, reading: Pass | None = None) -> Inspected:
+        reading = reading or Pass(RateLimiter(None), True, disk_age_s=time.monotonic() - since)
+        return _inspect(self.disk, Inspect(2, {}, {PATH: self.entry}, from_disk=True), reading, {})
+
+    def rot(self, block: int = 20) -> None:
+        self.loop.rot(CONTENT[block * BLOCK_BYTES :][:64])
+
+    def is_right_under_pressure(self) -> bool:
+        if not self.mapper_has_ended():
+            page_out(self.mapper.pid, "weights")
+        drop_cache(self.path)
+        return self.path.read_bytes() == CONTENT
+
+    def mapper_has_ended(self) -> bool:
+        return not self.mapper.is_running()
+
+
+@pytest.fixture(params=["ext4", "xfs"])
+def subject(request, tmp_path):
+    if not can_mount(request.param):
+        pytest.skip(f"it needs root, loop devices and mkfs.{request.param}")
+    with loop_disk(tmp_path / "mount", 320 * 2**20, request.param) as loop:
+        made = Subject(loop)
+        yield made
+        made.residency.close()
+        made.path.unlink(missing_ok=True)
+        eventually(made.mapper_has_ended)
+
+
+@pytest.mark.parametrize("was_resident", [False, True])
+def test_pages_stay_until_their_last_lock_ends_also_once_the_proof_has(subject, was_resident):
+    if was_resident:
+        subject.check()
+    first, second = subject.lock(1), subject.lock(2)
+    subject.rot()
+    assert subject.is_right_under_pressure() and not subject.read_disk(time.monotonic()).sound
+    first.release()
+    subject.mapped.close(uncache=True)
+    assert subject.is_right_under_pressure()
+    second.release()
+    assert not subject.is_right_under_pressure()
+
+
+def test_a_page_that_left_before_the_lock_is_hashed_again(subject):
+    subject.check()
+    subject.rot()
+    assert not subject.is_right_under_pressure()
+    found = subject.check(PageLock(1, [subject.mapped]))
+    assert not (found.sound or found.locked)
+
+
+def test_a_lock_that_has_been_released_takes_nothing(subject):
+    (lock := PageLock(1, [subject.mapped])).release()
+    assert subject.check(lock).locked == ()
+
+
+def test_the_death_of_the_mapper_is_told(subject):
+    lock, told = subject.lock(), []
+    subject.residency.new_place().mapper._on_death = lambda: told.append(lock.is_lost)
+    assert not lock.is_lost
+    subject.mapper.kill()
+    assert eventually(lambda: told) == [True]
+
+
+def test_a_mapper_outlives_its_agent_only_until_it_has_found_the_disk_right(subject):
+    subject.lock()
+    subject.residency.close()
+    eventually(subject.mapper_has_ended)
+
+
+@pytest.mark.parametrize("end", ["repair", "deletion"])
+def test_over_a_rotten_disk_it_stays_until_the_file_is_repaired_or_deleted(subject, end):
+    subject.lock()
+    subject.rot()
+    subject.mapper.send_signal(signal.SIGTERM)
+    subject.residency.close()
+    time.sleep(1)
+    assert not subject.mapper_has_ended() and subject.is_right_under_pressure()
+    subject.path.unlink() if end == "deletion" else subject.path.write_bytes(CONTENT)
+    eventually(subject.mapper_has_ended)
+
+
+def test_what_a_check_found_absent_is_not_read_again_and_what_was_cached_is(subject):
+    since = time.monotonic()
+    with files.open_file(str(subject.path)) as file:
+        os.posix_fadvise(file.fileno(), 0, 16 * BLOCK_BYTES, os.POSIX_FADV_DONTNEED)
+    subject.rot(20)
+    found = subject.check()
+    assert found.sound and found.disk_ages[PATH] == float("inf")
+    found = subject.read_disk(since)
+    assert not found.sound and found.read_bytes == SIZE - 16 * BLOCK_BYTES
+
+
+def test_a_check_of_a_cold_file_counts_as_a_read_of_its_disk_but_not_for_a_later_start(subject):
+    drop_cache(subject.path)
+    assert subject.check().disk_ages == {PATH: 0}
+    subject.rot()
+    assert not subject.read_disk(time.monotonic()).sound
+
+
+def test_a_later_start_needs_only_the_blocks_that_were_read_before_it_came(subject, monkeypatch):
+    hash_span, came_at = rereading.hash_span, []
+
+    def watched(span, buffer):
+        if span[2] == 6 * BLOCK_BYTES:
+            came_at.append(time.monotonic())
+        return hash_span(span, buffer)
+
+    monkeypatch.setattr(rereading, "hash_span", watched)
+    assert subject.read_disk(0, Pass(RateLimiter(None), True, gently=True, disk_age_s=0)).read_bytes == SIZE
+    subject.rot(20)
+    found = subject.read_disk(came_at[0])
+    assert found.sound and found.read_bytes == 6 * BLOCK_BYTES
+    subject.rot(3)
+    assert not subject.read_disk(time.monotonic()).sound
