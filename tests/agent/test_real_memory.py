@@ -58,13 +58,17 @@ time.sleep(999)
 class Machine:
     """A cluster of one agent on a loop device. Its write-back stands still while `slow` exists."""
 
-    def __init__(self, up, folder: Path, mounts: ExitStack, monkeypatch) -> None:
+    def __init__(self, up, folder: Path, mounts: ExitStack, monkeypatch, **options) -> None:
         reader = {"command": [sys.executable, "-c", SERVER, "{model_dir}"], "ready": {"stdout": "ready"}}
-        runtimes = {"reader": reader, "direct": reader | {"direct_io": True}}
+        runtimes = {
+            "reader": reader,
+            "direct": reader | {"direct_io": True},
+            "cached": reader | {"direct_io": False},
+        }
         (folder / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
         (folder / "sitecustomize.py").write_text(SLOW_WRITE_BACK)
         self.cluster = up(
-            machines=1, controllers=1, disk_bytes=200_000_000, runtimes=f"{folder}/runtimes.toml"
+            machines=1, controllers=1, disk_bytes=200_000_000, runtimes=f"{folder}/runtimes.toml", **options
         )
         self.cluster.fault("kill", "m0")
         self.disk = mounts.enter_context(loop_disk(self.cluster.layout.disk("m0"), 320 * 2**20))
@@ -122,6 +126,48 @@ class Machine:
 def machine(up, tmp_path, monkeypatch):
     with ExitStack() as mounts:
         yield Machine(up, tmp_path, mounts, monkeypatch)
+
+
+@pytest.fixture
+def warm(up, tmp_path, monkeypatch):
+    """It has a resident copy, on a disk that takes 20 s to read it."""
+    with ExitStack() as mounts:
+        made = Machine(up, tmp_path, mounts, monkeypatch, disk_bytes_per_s=SIZES["weights"] // 20)
+        made.run_and_stop()
+        eventually(made.is_listed)
+        yield made
+
+
+@pytest.mark.parametrize("agent_dies", [False, True])
+def test_a_server_runs_on_locked_pages_before_a_rotten_disk_is_read_and_never_meets_it(warm, agent_dies):
+    warm.rot()
+    start, mapper = warm.run("cached"), warm.mapper()
+    assert warm.metric("damaged_files_total") == 0
+
+    def reads_right_under_pressure() -> bool:
+        page_out(mapper.pid, "weights")
+        drop_cache(warm.copy / "weights")
+        return sha256_of_files(warm.view_of(start)) == sha256_of_files(warm.source)
+
+    if agent_dies:
+        warm.cluster.fault("crash", "m0")
+    assert reads_right_under_pressure()
+    if agent_dies:
+        warm.restart()
+    eventually(lambda: (why := warm.client.get_start(start.id).reason) and why.cause == "copy_damaged", 60)
+    assert reads_right_under_pressure()
+    warm.client.stop(start.id)
+    eventually(lambda: warm.metric("fetched_bytes_total") > SIZES["weights"] * (not agent_dies) + 1000)
+    assert not agent_dies or eventually(lambda: not mapper.is_running() or mapper.status() == "zombie")
+
+
+def test_a_server_whose_mapper_dies_is_not_offered_until_the_disk_has_been_read(warm):
+    start = warm.run("cached")
+    assert warm.metric("memory_locked_bytes") == SIZES["weights"]
+    warm.mapper().kill()
+    eventually(lambda: (why := warm.client.get_start(start.id).reason) and why.cause == "verifying")
+    eventually(lambda: not warm.client.get_start(start.id).reason, 60)
+    assert warm.client.get_start(start.id).state is State.RUNNING and not warm.metric("memory_locked_bytes")
 
 
 def test_a_resident_copy_is_not_read_but_rot_is_found_as_soon_as_its_pages_have_left(machine):

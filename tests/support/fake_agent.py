@@ -460,15 +460,14 @@ class FakeAgent:
             if file is None:
                 return self.tell(self._failure(order.job, order.folder))
             if file.content != right or file in self.rotten:
-                self.rotten.discard(file)
-                self.uncached.discard(file)
-                self.locked.get(0, set()).discard(file)
                 assert not any(file in s.files.values() for s in self.servers.values()), (
                     "pinned file rewritten"
                 )
                 free = self.free()
                 if free and not Room(entry.bytes - len(file.content)).fits_in(free):
                     return self.tell(self._failure(order.job, order.folder, full=True))
+                for each in (self.rotten, self.uncached, self.locked.get(0, set())):
+                    each.discard(file)
                 self._hashed_at.pop(file, None)
                 self.disk.write(path, Weights(right.size, None))
                 yield
