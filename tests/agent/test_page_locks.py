@@ -11,7 +11,8 @@ import pytest
 
 from tests.support.clusters import eventually
 from tests.support.loop_disk import can_mount, drop_cache, loop_disk, page_out
-from weightline.agent.store import files, rereading
+from weightline.agent import kernel
+from weightline.agent.store import files, mapper, rereading
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.page_locks import PageLock
@@ -26,6 +27,7 @@ from weightline.records.manifests import FileEntry
 
 SIZE = 24 * BLOCK_BYTES + 5000
 CONTENT = Random(1).randbytes(SIZE)
+MADV_DONTNEED_LOCKED = 24
 PATH = "copies/weights"
 
 
@@ -39,15 +41,15 @@ class Subject:
         self.entry = FileEntry("weights", SIZE, "", chunk_bytes, digest_of(hash_chunks(CONTENT, chunk_bytes)))
         self.residency = Residency()
         self.mapped = self.residency.file(1, self.entry)
-        self.mapper = psutil.Process(self.residency.new_place().mapper._process.pid)
+        self.mapper = psutil.Process(self.residency.new_place()[0]._process.pid)
 
-    def check(self, lock: PageLock | None = None) -> Inspected:
+    def check(self) -> Inspected:
         order = Inspect(1, {}, {PATH: self.entry}, {PATH: 1})
-        return _inspect(self.disk, order, Pass(RateLimiter(None)), {PATH: self.mapped}, lock)
+        return _inspect(self.disk, order, Pass(RateLimiter(None)), {PATH: self.mapped})
 
     def lock(self, job: int = 1) -> PageLock:
-        lock = PageLock(job, [self.mapped])
-        assert self.check(lock).locked == (PATH,)
+        lock = PageLock(job, {1: self.mapped})
+        assert self.check().sound and lock.take() == (1,)
         return lock
 
     def read_disk(self, since: float, reading: Pass | None = None) -> Inspected:
@@ -79,10 +81,7 @@ def subject(request, tmp_path):
         eventually(made.mapper_has_ended)
 
 
-@pytest.mark.parametrize("was_resident", [False, True])
-def test_pages_stay_until_their_last_lock_ends_also_once_the_proof_has(subject, was_resident):
-    if was_resident:
-        subject.check()
+def test_pages_stay_until_their_last_lock_ends_also_once_the_proof_has(subject):
     first, second = subject.lock(1), subject.lock(2)
     subject.rot()
     assert subject.is_right_under_pressure() and not subject.read_disk(time.monotonic()).sound
@@ -93,22 +92,45 @@ def test_pages_stay_until_their_last_lock_ends_also_once_the_proof_has(subject, 
     assert not subject.is_right_under_pressure()
 
 
-def test_a_page_that_left_before_the_lock_is_hashed_again(subject):
+@pytest.mark.parametrize("is_hashed_again", [False, True])
+def test_a_file_of_which_a_page_left_before_the_lock_does_not_count_as_locked(subject, is_hashed_again):
     subject.check()
     subject.rot()
     assert not subject.is_right_under_pressure()
-    found = subject.check(PageLock(1, [subject.mapped]))
-    assert not (found.sound or found.locked)
+    assert not (is_hashed_again and subject.check().sound)
+    assert PageLock(1, {1: subject.mapped}).take() == ()
 
 
 def test_a_lock_that_has_been_released_takes_nothing(subject):
-    (lock := PageLock(1, [subject.mapped])).release()
-    assert subject.check(lock).locked == ()
+    subject.check()
+    (lock := PageLock(1, {1: subject.mapped})).release()
+    assert lock.take() == ()
+
+
+@pytest.mark.parametrize("is_reclaimed", [False, True])
+def test_a_page_that_the_kernel_unmaps_despite_its_lock_is_locked_again_or_else_reported(
+    subject, is_reclaimed
+):
+    with open(subject.path, "rb") as file:
+        held = mapper._MappedFile(os.dup(file.fileno()), kernel.READ_LEASE)
+        held.fill(0, SIZE)
+        held.lock(1)
+        subject.rot()
+        # As compaction does, when it has to split a large page.
+        assert kernel.libc.madvise(held._address + 20 * BLOCK_BYTES, BLOCK_BYTES, MADV_DONTNEED_LOCKED) == 0
+        if is_reclaimed:
+            drop_cache(subject.path)
+        assert held.lock_again() is not is_reclaimed
+        page_out(os.getpid(), "weights")
+        assert subject.is_right_under_pressure() is not is_reclaimed
+        assert held.holes(0, SIZE), "the proof must still show the hole"
+        held.unlock(1)
+        del held
 
 
 def test_the_death_of_the_mapper_is_told(subject):
     lock, told = subject.lock(), []
-    subject.residency.new_place().mapper._on_death = lambda: told.append(lock.is_lost)
+    subject.residency.new_place()[0]._on_loss = lambda: told.append(lock.is_lost)
     assert not lock.is_lost
     subject.mapper.kill()
     assert eventually(lambda: told) == [True]
@@ -128,7 +150,11 @@ def test_over_a_rotten_disk_it_stays_until_the_file_is_repaired_or_deleted(subje
     subject.residency.close()
     time.sleep(1)
     assert not subject.mapper_has_ended() and subject.is_right_under_pressure()
-    subject.path.unlink() if end == "deletion" else subject.path.write_bytes(CONTENT)
+    if end == "deletion":
+        subject.path.unlink()
+    else:
+        files.uncache(str(subject.path))
+        assert subject.path.read_bytes() != CONTENT, "the repair must see what is on the disk"
     eventually(subject.mapper_has_ended)
 
 

@@ -130,11 +130,12 @@ def machine(up, tmp_path, monkeypatch):
 
 @pytest.fixture
 def warm(up, tmp_path, monkeypatch):
-    """It has a resident copy, on a disk that takes 20 s to read it."""
+    """It has a resident copy, on a disk that takes 8 s to read it."""
     with ExitStack() as mounts:
-        made = Machine(up, tmp_path, mounts, monkeypatch, disk_bytes_per_s=SIZES["weights"] // 20)
+        made = Machine(up, tmp_path, mounts, monkeypatch, disk_bytes_per_s=SIZES["weights"] // 8)
         made.run_and_stop()
         eventually(made.is_listed)
+        made.run_and_stop("checksum")  # It proves again whatever the kernel has unmapped meanwhile.
         yield made
 
 

@@ -77,6 +77,16 @@ def test_it_waits_if_it_may_read_directly_or_the_lock_fails(scene, runtime, can_
     assert is_offered(scene, start)
 
 
+def test_it_waits_if_a_page_leaves_between_the_last_check_and_the_lock(scene):
+    scene.agent.rot_beneath("a")
+    start = launched(scene)
+    scene.agent.squeeze()
+    scene.settle(scene.agent.server_chores)
+    assert scene.phase(start) is Phase.STARTING
+    scene.settle()
+    assert (scene.phase(start), scene.holding(start).reason.cause) == (Phase.EXITED, COPY_DAMAGED)
+
+
 def test_files_too_small_to_be_locked_are_read_first_and_the_rest_later(scene):
     scene.cache(model := manifest_of("m:2", a=300 * MB, b=300 * MB, config=500))
     resting(scene)
@@ -130,15 +140,14 @@ def test_a_stream_of_warm_starts_takes_a_tenth_of_the_disks_time_and_each_is_rea
     assert not any(scene.agent.servers[start].unconfirmed for start in starts)
 
 
-@pytest.mark.parametrize("why", ["held", "memory", "holes"])
-def test_the_read_is_hurried_for_a_held_server_a_lack_of_memory_or_a_hole(scene, why):
+@pytest.mark.parametrize("why", ["held", "memory"])
+def test_the_read_is_hurried_for_a_held_server_or_a_lack_of_memory(scene, why):
     resting(scene)
     start = started(scene, "held")
     assert not scene.agent.inspections
     news = {
         "held": events.ReadsWaiting(start),
         "memory": events.Tick(memory_is_short=True),
-        "holes": events.MemoryLost((), tuple(scene.agent.mapped)),
     }
     scene.agent.tell(news[why])
     scene.settle()

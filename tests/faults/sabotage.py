@@ -42,9 +42,9 @@ SAFEGUARDS = {
         elsewhere={
             "agent/process.py": {
                 "usage.copies[start.spec.version]": "usage.copies.get(start.spec.version)",
-                "copy.manifest, copy.staged)": (
+                "copy.manifest, copy.staged,": (
                     "copy.manifest if copy else self._state._manifests[start.spec.version][0], "
-                    "bool(copy and copy.staged))"
+                    "bool(copy and copy.staged),"
                 ),
             }
         },

@@ -112,6 +112,7 @@ class FakeAgent:
         limits = self.scrub_period_s, self.memory_bytes
         self.state = AgentState(AgentSettings(self.name, self.cap_bytes, "/copies", *limits))
         self.locked = {0: self._locked_files() & self.rotten}
+        self._to_lock: list[actions.LockPages] = []
         self._unlocked: set[int] = set()
         self.mapped: dict[int, File] = {}
         self._unmapped: set[int] = set()
@@ -159,6 +160,8 @@ class FakeAgent:
             match action:
                 case actions.Inspect():
                     self.inspections[action.job] = self._inspect(action)
+                case actions.LockPages():
+                    self._to_lock.append(action)
                 case actions.CancelInspection():
                     self.inspections.pop(action.job, None)
                 case actions.RecordPin():
@@ -245,11 +248,20 @@ class FakeAgent:
         return [partial(self._turn, self.inspections, job) for job in self.inspections]
 
     def server_chores(self) -> list[Chore]:
-        return [
+        servers = (
             partial(self.end_server if server.stopping else self._become_ready, start_id)
             for start_id, server in self.servers.items()
             if server.stopping or not server.ready
-        ]
+        )
+        return [*servers, *[self._lock_pages] * bool(self._to_lock)]
+
+    def _lock_pages(self) -> None:
+        order = self._to_lock.pop(0)
+        can_lock = self.can_lock and order.job not in self._unlocked
+        numbers = tuple(n for n in order.numbers if can_lock and self.mapped.get(n) in self._proven)
+        if numbers:
+            self.locked[order.job] = {self.mapped[number] for number in numbers}
+        self.tell(events.PagesLocked(order.job, numbers))
 
     def end_server(self, start_id: str) -> None:
         del self.servers[start_id]
@@ -526,12 +538,8 @@ class FakeAgent:
         faults = {
             m.version: fault for f, m in order.copies.items() if (fault := self.disk.folder_fault(m, f))
         }
-        can_lock = self.can_lock and order.job not in self._unlocked
-        locked = tuple(p for p in order.locks if can_lock and p in sound and verdicts[p][0] in self._proven)
-        if locked:
-            self.locked[order.job] = {verdicts[path][0] for path in locked}
         stamps, free = self.disk.stamps(paths), self.free()
-        self.tell(events.Inspected(order.job, sound, stamps, faults, free, disk_ages=cold, locked=locked))
+        self.tell(events.Inspected(order.job, sound, stamps, faults, free, disk_ages=cold))
 
     def _hash(self, order: actions.Inspect, path: str) -> tuple[File | None, bool]:
         file, entry, number = self.disk.find(path), order.files[path], order.mappings.get(path)

@@ -11,7 +11,7 @@ _F_SETFL, _F_SETOWN, _F_SETSIG, _F_SETLEASE, _F_GETLEASE = 4, 8, 10, 1024, 1025
 READ_LEASE, WRITE_LEASE, _NO_LEASE = 0, 1, 2
 LEASE_SIGNAL = 23
 """SIGURG. It is ignored by default, unlike the usual SIGIO, which would end the process."""
-_MADV_HUGEPAGE, _MADV_POPULATE_READ = 14, 22
+_MADV_HUGEPAGE, _MADV_NOHUGEPAGE, _MADV_POPULATE_READ = 14, 15, 22
 _FAULT_AROUND_BYTES, _MOST_SPANS = 64 * 1024, 1024
 _TMPFS, _EXT4, _XFS, _BTRFS = 0x01021994, 0xEF53, 0x58465342, 0x9123683E
 _RAMFS = 0x858458F6
@@ -60,10 +60,10 @@ def cache_huge_page(descriptor: int, offset: int) -> None:
     libc.munmap(address, size)
 
 
-def map_file(descriptor: int, size: int) -> int:
-    """The address of a shared mapping that allows no access. It asks for huge pages."""
+def map_file(descriptor: int, size: int, huge: bool = True) -> int:
+    """The address of a shared mapping that allows no access."""
     address = check("mmap", libc.mmap(None, size, 0, mmap.MAP_SHARED, descriptor, 0))
-    libc.madvise(address, size, _MADV_HUGEPAGE)
+    libc.madvise(address, size, _MADV_HUGEPAGE if huge else _MADV_NOHUGEPAGE)
     return address
 
 

@@ -24,7 +24,7 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
     yield "copies", "Whole, verified copies", len(state.store.listed_copies())
     yield "memory_cap_bytes", "The most of the page cache that is counted on", state.memory.capacity_bytes
     yield "memory_used_bytes", "Verified files that are kept in the page cache", state.memory.used_bytes
-    locked_bytes = sum(file.entry.bytes for file in state.verifier.locks.files())
+    locked_bytes = sum(file.entry.bytes for file in state.memory.locks.files())
     yield "memory_locked_bytes", "Locked until the disk beneath them has been read", locked_bytes
     yield "starts", "Starts on this machine", {phase: phases[phase] for phase in Phase}
     yield (

@@ -200,6 +200,8 @@ class Agent:
                 self._storage.steer(action)
             case actions.Inspect():
                 self._storage.inspect(action)
+            case actions.LockPages():
+                self._storage.lock_pages(action)
             case actions.CancelInspection():
                 self._storage.cancel_inspection(action.job)
             case actions.PrepareServer(start=start):

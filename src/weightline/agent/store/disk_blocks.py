@@ -14,7 +14,6 @@ from math import inf
 from weightline.agent import kernel
 from weightline.agent.store import files
 from weightline.agent.store.residency import BLOCK_BYTES, BlockHashes
-from weightline.common.chunks import digest_of
 from weightline.policy.agent.events import Stamp
 from weightline.records.manifests import FileEntry
 
@@ -69,9 +68,7 @@ class DiskBlocks:
 
     def right_since(self) -> float:
         """Since when every block has been read, if together they match the file's digest."""
-        since = min(self._read_at, default=-inf)
-        is_right = since > -inf and digest_of(bytes(self._hashes.chunk_list)) == self._hashes.entry.digest
-        return since if is_right else -inf
+        return min(self._read_at) if self._hashes.is_right else -inf
 
 
 class RecentReads:

@@ -29,6 +29,7 @@ else:
 PROCESS_NAME = "weightline-map"
 _REQUEST_BYTES = 8192
 _MOST_IDLE_THREADS = 16
+_GUARD_EVERY_S, _SEARCH_EVERY_S = 0.02, 1.0
 _COMPARE_BYTES = 2 * 1024 * 1024
 _POPULATE_BYTES = 64 * 1024 * 1024
 """The most that a thread reads from the disk before it finds that a file has left memory."""
@@ -40,14 +41,14 @@ class _MappedFile:
     It is unmapped with its last reference, so no thread can be left with an address that was reused.
     """
 
-    _descriptor, _address = -1, 0
+    _descriptor, _address, _patches = -1, 0, 0
 
     def __init__(self, descriptor: int, lease: int) -> None:
         """It takes over the descriptor. A write lease is one that the descriptor has already."""
         self.closed = _thread.allocate_lock()
         """Held until the file has been let go of."""
         self.closed.acquire()
-        self.uncache = False
+        self.uncache = self.is_unlisted = False
         self.lockers: set[int] = set()
         self._descriptor, self._lease = descriptor, lease
         if not kernel.is_local(descriptor):
@@ -74,6 +75,12 @@ class _MappedFile:
         return kernel.has_lease(self._descriptor, self._lease)
 
     def admit_writers(self) -> None:
+        """Without an agent, the writer is a later one's repair, which must not find these pages locked."""
+        if _orphaned.locked():
+            with _locking:
+                for address in filter(None, (self._address, self._patches)):
+                    kernel.unmap(address, self.status.st_size)
+                self._address = self._patches = 0
         kernel.drop_lease(self._descriptor)
 
     def fill(self, start: int, stop: int) -> None:
@@ -113,10 +120,36 @@ class _MappedFile:
             kernel.lock_mapping(self._address, self.status.st_size)
         self.lockers.add(job)
 
-    def unlock(self, job: int) -> None:
+    def unlock(self, job: int) -> bool:
+        """Returns whether that was its last lock."""
         self.lockers.discard(job)
         if self._address and not self.lockers:
             kernel.unlock_mapping(self._address, self.status.st_size)
+            if self._patches:
+                kernel.unmap(self._patches, self.status.st_size)
+                self._patches = 0
+        return not self.lockers
+
+    def lock_again(self) -> bool:
+        """Locks the pages that have been unmapped, and returns whether they were all still in memory.
+
+        The kernel unmaps even a locked page when it splits or joins pages, and may then reclaim it. Those go
+        into a second mapping, since filling a hole of the first would forge its proof.
+        """
+        size = self.status.st_size
+        holes = kernel.holes_in_mapping(self._address, size) if self._address and self.lockers else []
+        if holes and not self._patches:
+            self._patches = kernel.map_file(self._descriptor, size, huge=False)
+            kernel.set_readable(self._patches, size, True)
+            kernel.lock_mapping(self._patches, size)
+        for start, stop in holes:
+            if 0 in kernel.cached_pages(self._descriptor, start, stop - start):
+                return False
+            kernel.populate(self._patches + start, stop - start)
+        return True
+
+    def uncached_bytes(self, start: int, stop: int) -> int:
+        return kernel.cached_pages(self._descriptor, start, stop - start).count(0) * mmap.PAGESIZE
 
     @property
     def is_in_use(self) -> bool:
@@ -147,7 +180,7 @@ class _MappedFile:
 _files: dict[int, _MappedFile] = {}
 _locked: dict[int, list[_MappedFile]] = {}
 """By job. A file stays here, and so stays mapped, when it is taken out of `_files`."""
-_replying, _changing_leases, _locking, _orphaned = (_thread.allocate_lock() for _ in range(4))
+_replying, _changing_leases, _locking, _guarding, _orphaned = (_thread.allocate_lock() for _ in range(5))
 
 
 def _map(number: int, path: str) -> tuple[int, int]:
@@ -185,12 +218,23 @@ def _holes(number: int, start: int, stop: int) -> list[tuple[int, int]] | None:
     return file.holes(start, stop) if file else None
 
 
+def _uncached(number: int, start: int, stop: int) -> int:
+    file = _files.get(number)
+    return file.uncached_bytes(start, stop) if file else stop - start
+
+
 def _unmap(number: int, uncache: bool) -> None:
     if file := _files.pop(number, None):
-        file.uncache, closed, is_locked = uncache, file.closed, bool(file.lockers)
+        with _locking:
+            file.uncache, file.is_unlisted, closed, is_locked = uncache, True, file.closed, bool(file.lockers)
         del file
         if not is_locked:
-            closed.acquire()
+            _wait_for(closed)
+
+
+def _wait_for(closed: "_thread.LockType") -> None:
+    with closed:
+        pass
 
 
 def _lock(number: int, job: int) -> bool:
@@ -198,13 +242,49 @@ def _lock(number: int, job: int) -> bool:
         if file := _files.get(number):
             file.lock(job)
             _locked.setdefault(job, []).append(file)
+            if _guarding.acquire(blocking=False):
+                _thread.start_new_thread(_guard, ())
     return file is not None
 
 
 def _unlock(job: int) -> None:
+    """Returns once the files that only this job still had are closed, since they may be deleted next."""
     with _locking:
-        for file in _locked.pop(job, ()):
-            file.unlock(job)
+        leaving = [file.closed for file in _locked.pop(job, ()) if file.unlock(job) and file.is_unlisted]
+    for closed in leaving:
+        _wait_for(closed)
+
+
+def _guard() -> None:
+    """Runs while anything is locked. It searches for holes when the mapped size moves, and each second."""
+    mapped, searched_at = b"", 0.0
+    while True:
+        began_at = time.monotonic()
+        with _locking:
+            if not _locked:
+                _guarding.release()
+                return
+        with open("/proc/self/statm", "rb") as statm:
+            before, mapped = mapped, statm.read().split()[2]
+        if mapped != before or began_at > searched_at + _SEARCH_EVERY_S:
+            searched_at = began_at
+            _lock_all_again()
+        time.sleep(max(_GUARD_EVERY_S, 4 * (time.monotonic() - began_at)))
+
+
+def _lock_all_again() -> None:
+    for file in _locked_files():
+        with _locking:
+            try:
+                breached = [] if file.lock_again() else [*file.lockers]
+            except OSError:
+                breached = [*file.lockers]
+        if breached and not _orphaned.locked():
+            _reply((None, 0, breached))
+
+
+def _locked_files() -> set[_MappedFile]:
+    return {file for files in _locked.copy().values() for file in files}
 
 
 def _outlive_agent() -> None:
@@ -214,17 +294,18 @@ def _outlive_agent() -> None:
     """
     _orphaned.acquire()
     _files.clear()
-    for file in {file for files in _locked.copy().values() for file in files}:
+    for file in _locked_files():
         if file.is_same_on_disk():
-            for job in file.lockers.copy():
-                file.unlock(job)
-    while any(file.lockers and file.is_in_use for files in _locked.copy().values() for file in files):
+            with _locking:
+                for job in file.lockers.copy():
+                    file.unlock(job)
+    while any(file.lockers and file.is_in_use for file in _locked_files()):
         time.sleep(0.2)
 
 
 _CALLS: "dict[str, Callable[..., Any]]" = {
     call.__name__[1:]: call
-    for call in (_map, _adopt, _populate, _seal, _fill, _holes, _unmap, _lock, _unlock)
+    for call in (_map, _adopt, _populate, _seal, _fill, _holes, _uncached, _unmap, _lock, _unlock)
 }
 
 
@@ -233,9 +314,17 @@ def _answer(ticket: int, call: str, *arguments: "Any") -> None:
         reply = ticket, 0, _CALLS[call](*arguments)
     except OSError as error:
         reply = ticket, error.errno or -1, None
+    _reply(reply)
+
+
+def _reply(reply: "tuple[int | None, int, Any]") -> None:
+    """One with no ticket names the jobs of which a locked page has left memory."""
     with _replying:
-        marshal.dump(reply, sys.stdout.buffer)
-        sys.stdout.buffer.flush()
+        try:
+            marshal.dump(reply, sys.stdout.buffer)
+            sys.stdout.buffer.flush()
+        except BrokenPipeError:
+            pass  # The agent has gone, which the next request shows.
 
 
 def _serve(requests: _socket.socket, idle: list[None]) -> None:
@@ -275,7 +364,7 @@ def _admit_writers() -> None:
 def _drop_broken_leases() -> list[int]:
     with _changing_leases:
         broken = {number: file for number, file in _files.copy().items() if not file.leased}
-        unmapped = [file for files in _locked.copy().values() for file in files if not file.leased]
+        unmapped = [file for file in _locked_files() if not file.leased]
     for file in (*broken.values(), *unmapped):
         file.admit_writers()
     return list(broken)

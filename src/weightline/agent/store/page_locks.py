@@ -1,42 +1,49 @@
 """Keeping proven pages in memory, so that a server cannot meet the disk before that has been read."""
 
 import threading
+from collections.abc import Mapping
 
 from weightline.agent import host
-from weightline.agent.store.residency import MappedFile, Place
+from weightline.agent.store.residency import LOCK_WAIT_S, MappedFile, Mapper
 
 
 class PageLock:
-    """What one inspection has locked. Any thread may call its methods, which block and raise nothing."""
+    """One LockPages. Any thread may call its methods, which raise nothing."""
 
-    def __init__(self, job: int, files: list[MappedFile]) -> None:
+    def __init__(self, job: int, files: Mapping[int, MappedFile]) -> None:
         self.files = files
         self._job = job
-        self._places: dict[MappedFile, Place] = {}
+        self._mappers: set[Mapper] = set()
         self._mutex = threading.Lock()
         self._released = False
 
     @property
     def is_lost(self) -> bool:
-        """It does not block."""
-        return not all(place.mapper.alive for place in self._places.copy().values())
+        return any(not mapper.alive or self._job in mapper.breached for mapper in self._mappers.copy())
 
-    def take(self, file: MappedFile) -> None:
-        """Locks the pages that the file has mapped, and any that it maps later. It reads none in."""
-        with self._mutex:
-            is_new = file.place is not None and file.place != self._places.get(file)
-            if is_new and file in self.files and not self._released and (place := file.lock_pages(self._job)):
-                self._places[file] = place
-
-    def covers(self, file: MappedFile) -> bool:
-        """Ask it after the last look for holes, which must itself follow `take`."""
-        return file.place is not None and self._places.get(file) == file.place and all(file.proven.known)
+    def take(self) -> tuple[int, ...]:
+        """Returns the numbers of the files whose proven pages are now all locked. It blocks."""
+        return tuple(number for number, file in self.files.items() if self._take(file))
 
     def release(self) -> None:
+        """It blocks."""
         with self._mutex:
             self._released = True
-            for mapper in {place.mapper for place in self._places.values()}:
+            for mapper in self._mappers:
                 mapper.unlock(self._job)
+
+    def _take(self, file: MappedFile) -> bool:
+        if not file.lock.acquire(timeout=LOCK_WAIT_S):
+            return False
+        try:
+            with self._mutex:
+                if self._released or not (mapper := file.lock_pages(self._job)):
+                    return False
+                self._mappers.add(mapper)
+            # A page that has left since the launch's check shows as a hole, whoever has read it in again.
+            return file.refresh() and file.proven.is_right
+        finally:
+            file.lock.release()
 
 
 def is_memory_short(locked_bytes: int) -> bool:
@@ -45,5 +52,5 @@ def is_memory_short(locked_bytes: int) -> bool:
 
 
 def has_memory_for(further_bytes: int) -> bool:
-    """A lock leaves some room for the server that is about to start."""
+    """A lock leaves some room for the server that is starting."""
     return further_bytes <= 0.75 * host.available_memory_bytes()

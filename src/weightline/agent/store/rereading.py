@@ -20,8 +20,7 @@ from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.disk_blocks import DiskBlocks
 from weightline.agent.store.hasher import Span, hash_span, new_buffer
-from weightline.agent.store.page_locks import PageLock
-from weightline.agent.store.residency import BLOCK_BYTES, LOOK_BYTES, BlockHashes, MappedFile
+from weightline.agent.store.residency import BLOCK_BYTES, LOCK_WAIT_S, LOOK_BYTES, BlockHashes, MappedFile
 from weightline.common.cgroups import usable_cores
 from weightline.common.chunks import digest_of
 from weightline.common.light_python import light_python
@@ -42,7 +41,6 @@ SPAN_BYTES = (4 * _MIB, 64 * _MIB)
 """The unit of work, of progress and of cancelling. The kernel reads ahead within one."""
 QUICK_SPAN_S = 1.0
 SCRUB_BYTES_PER_S = 200e6
-LOCK_WAIT_S = 1.0
 _FAULTS_OF_THE_FILE = (
     errno.ENOENT,
     errno.ENOTDIR,
@@ -248,24 +246,16 @@ def _in_worker() -> Iterator[_Hasher]:
         yield ask
 
 
-async def inspect(
-    disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile], page_lock: PageLock | None
-) -> Inspected:
+async def inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile]) -> Inspected:
     """`mapped` is by path, as in the order. Raises OSError."""
     try:
-        work = partial(_inspect, disk, order, reading, mapped, page_lock)
+        work = partial(_inspect, disk, order, reading, mapped)
         return await in_thread("inspect", disk.delays.patiently, work, lambda: reading.cancelled)
     finally:
         reading.cancel()
 
 
-def _inspect(
-    disk: Disk,
-    order: Inspect,
-    reading: Pass,
-    mapped: Mapping[str, MappedFile],
-    page_lock: PageLock | None = None,
-) -> Inspected:
+def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile]) -> Inspected:
     reading.done_bytes = 0
     recent = disk.recent_reads
     for path, entry in order.files.items():
@@ -286,7 +276,7 @@ def _inspect(
             _uncover(disk, usable)
             usable = {}
             locks.close()
-        opened = _open({disk.path(path): file for path, file in usable.items()}, page_lock)
+        opened = _open({disk.path(path): file for path, file in usable.items()})
         after = {}
         try:
             entries = [(disk.path(path), entry) for path, entry in sized.items()]
@@ -297,7 +287,6 @@ def _inspect(
             for path, mapping in usable.items():
                 if disk.path(path) in reading.hashed and after.get(path) != before[path]:
                     mapping.proven.forget()
-        covered = [path for path, file in usable.items() if page_lock and page_lock.covers(file)]
     sound = {path: before[path] for path in sized if disk.path(path) in lists}
     disk_ages = {}
     for path, blocks in on_disk.items():
@@ -319,9 +308,8 @@ def _inspect(
     }
     unmappable = tuple(path for path, file in usable.items() if file.unmappable)
     shadowed = tuple(path for path in sound if order.from_disk and _is_shadowed(disk.path(path)))
-    locked, free = tuple(path for path in covered if path in sound), disk.free()
     return Inspected(
-        order.job, sound, stamps, faults, free, reading.done_bytes, unmappable, shadowed, disk_ages, locked
+        order.job, sound, stamps, faults, disk.free(), reading.done_bytes, unmappable, shadowed, disk_ages
     )
 
 
@@ -342,16 +330,13 @@ def _lock(mapped: Mapping[str, MappedFile], locks: ExitStack) -> dict[str, Mappe
     return locked
 
 
-def _open(mapped: Mapping[str, MappedFile], page_lock: PageLock | None) -> dict[str, MappedFile]:
-    opened: dict[str, MappedFile] = {}
-    take = page_lock.take if page_lock else lambda _: None
+def _open(mapped: Mapping[str, MappedFile]) -> dict[str, MappedFile]:
+    opened = {}
 
     def drain(paths: Iterator[str]) -> None:
         for path in paths:
-            # The lock comes before the look for holes, or before the pages of a new mapping.
-            take(mapped[path])
             if mapped[path].open(path):
-                take(opened.setdefault(path, mapped[path]))
+                opened[path] = mapped[path]
 
     total = sum(file.proven.entry.bytes for file in mapped.values())
     _READERS.share(drain, mapped, min(THREADS, 1 + total // LOOK_BYTES))

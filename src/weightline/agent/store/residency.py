@@ -30,7 +30,7 @@ from typing import IO, Any, NamedTuple, cast
 
 from weightline.agent.store.leases import Lease
 from weightline.common.cgroups import usable_cores
-from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES
+from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES, digest_of
 from weightline.common.light_python import light_python
 from weightline.common.threads import try_to_start
 from weightline.policy.agent.events import MemoryLost
@@ -50,6 +50,8 @@ LOOKS_AT_ONCE = 4
 POPULATE_BYTES, POPULATING_THREADS = 32 * 1024 * 1024, min(16, usable_cores())
 """Mapping small pages takes over 10 ms a GB, and a cold start waits for it."""
 _NO_PROOF = "count on memory for {}, so it will be re-read"
+_NO_LOCK = "lock {} in memory, so starts wait for the disk"
+LOCK_WAIT_S = 1.0
 _MAPPER = light_python("weightline.agent.store.mapper")
 
 
@@ -71,6 +73,10 @@ class BlockHashes:
         """Where the hashes of these bytes lie in the chunk list."""
         return slice(*(-(-offset // self.entry.chunk_bytes) * HASH_BYTES for offset in (start, stop)))
 
+    @property
+    def is_right(self) -> bool:
+        return 0 not in self.known and digest_of(bytes(self.chunk_list)) == self.entry.digest
+
     def forget(self, start: int = 0, stop: int | None = None) -> None:
         self._mark(start, self.entry.bytes if stop is None else stop, b"\0")
 
@@ -79,11 +85,13 @@ class BlockHashes:
         self.known[first:end] = mark * (end - first)
 
 
-class _Mapper:
+class Mapper:
     """One mapper process. Any thread may call it."""
 
-    def __init__(self, on_death: Callable[[], object]) -> None:
-        self._on_death = on_death
+    def __init__(self, on_loss: Callable[[], object]) -> None:
+        self.breached: set[int] = set()
+        """The jobs of which a locked page has left memory."""
+        self._on_loss = on_loss
         self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._process = subprocess.Popen(
@@ -142,6 +150,7 @@ class _Mapper:
     def unlock(self, job: int) -> None:
         with suppress(OSError):
             self.call(("unlock", job))
+        self.breached.discard(job)
 
     def leave(self) -> None:
         """It then ends as it does when the agent dies."""
@@ -153,20 +162,17 @@ class _Mapper:
             with suppress(EOFError):
                 while True:
                     ticket, error, result = marshal.load(cast(IO[bytes], self._process.stdout))
-                    self._waiting.pop(ticket).set_result((error, result))
+                    if ticket is None:
+                        self.breached.update(result)
+                        self._on_loss()
+                    else:
+                        self._waiting.pop(ticket).set_result((error, result))
             with self._lock:
                 self.alive = False
                 self._requests.close()
             for reply in self._waiting.values():
                 reply.set_result((errno.ECHILD, None))
-        self._on_death()
-
-
-class Place(NamedTuple):
-    """Where a file is mapped. A new proof gets a new place."""
-
-    mapper: _Mapper
-    number: int
+        self._on_loss()
 
 
 class MappedFile:
@@ -183,7 +189,7 @@ class MappedFile:
         self.begun = False
         """Whether it has ever been mapped. A fetch's files have their numbers before that."""
         self._residency = residency
-        self.place: Place | None = None
+        self._held: tuple[Mapper, int] | None = None
         self._identity: tuple[int, ...] = ()
         self.closed = False
 
@@ -205,11 +211,11 @@ class MappedFile:
         self.drop()
         return False
 
-    def begin(self, identity: tuple[int, ...]) -> Place:
+    def begin(self, identity: tuple[int, ...]) -> tuple[Mapper, int]:
         """Ends any proof, and returns the mapper and the number for a new one. Raises OSError."""
         self.drop()
-        self.place, self._identity, self.begun = self._residency.new_place(), identity, True
-        return self.place
+        self._held, self._identity, self.begun = self._residency.new_place(), identity, True
+        return self._held
 
     def refresh(self) -> bool:
         """Forgets the blocks that have a hole. Returns False, and forgets them all, if the lease has gone."""
@@ -230,20 +236,22 @@ class MappedFile:
         self.proven.forget(start, stop)
         self._call("fill", (start, stop))
 
-    def lock_pages(self, job: int) -> Place | None:
-        """A lock outlasts the proof, and ends only with the mapper's `unlock`."""
+    def lock_pages(self, job: int) -> Mapper | None:
+        """A lock outlasts the proof, and ends only with the `unlock` of the mapper that is returned."""
         try:
-            place = self.place
-            return place if place and place.mapper.call(("lock", place.number, job)) == [True] else None
+            held = self._held
+            return held[0] if held and held[0].call(("lock", held[1], job)) == [True] else None
         except OSError as error:
-            self._residency.explain(
-                self.proven.entry.path, error, "lock {} in memory, so starts wait for the disk"
-            )
+            self._residency.explain(self.proven.entry.path, error, _NO_LOCK)
             return None
+
+    def uncached_bytes(self) -> int:
+        """How much has left memory. The kernel also unmaps pages that it only splits or moves."""
+        return sum(self._call("uncached", (0, self.proven.entry.bytes)))
 
     def drop(self, uncache: bool = False) -> None:
         """Ends the proof. A later `open` begins a new one."""
-        held, self.place, self._identity = self.place, None, ()
+        held, self._held, self._identity = self._held, None, ()
         self.proven.forget()
         if held:
             self._unmap(*held, uncache)
@@ -251,11 +259,11 @@ class MappedFile:
     def close(self, uncache: bool) -> None:
         """Lets go of the file for good. A pass that is using it finds out at its next `refresh`."""
         self.closed = True
-        if held := self.place:
+        if held := self._held:
             self._unmap(*held, uncache)
 
     def _call(self, call: str, *spans: tuple[int, int]) -> list[Any]:
-        if held := self.place:
+        if held := self._held:
             try:
                 return held[0].call(*((call, held[1], *span) for span in spans))
             except OSError as error:
@@ -265,7 +273,7 @@ class MappedFile:
         return []
 
     @staticmethod
-    def _unmap(mapper: _Mapper, number: int, uncache: bool) -> None:
+    def _unmap(mapper: Mapper, number: int, uncache: bool) -> None:
         with suppress(OSError):
             mapper.call(("unmap", number, uncache))
 
@@ -285,9 +293,9 @@ class Residency:
     def __init__(self) -> None:
         self.files: dict[int, MappedFile] = {}
         """Only the event loop changes it."""
-        self.on_mapper_death: Callable[[], object] = lambda: None
+        self.on_lost_locks: Callable[[], object] = lambda: None
         """It is called from a thread."""
-        self._mapper: _Mapper | None = None
+        self._mapper: Mapper | None = None
         self._starting = threading.Lock()
         self._places = count()
         self._mapped_bytes = -1
@@ -329,13 +337,13 @@ class Residency:
         with suppress(OSError):
             self.new_place()
 
-    def new_place(self) -> Place:
+    def new_place(self) -> tuple[Mapper, int]:
         """The mapper, which is started if need be, and a number that it has never seen. Raises OSError."""
         with self._starting:
             if not (self._mapper and self._mapper.alive):
-                self._mapper = _Mapper(self.on_mapper_death)
+                self._mapper = Mapper(self.on_lost_locks)
             self._mapped_bytes = -1
-            return Place(self._mapper, next(self._places))
+            return self._mapper, next(self._places)
 
     def may_have_lost(self) -> bool:
         """Whether `lost` is worth calling. It is cheap enough for an idle agent."""
@@ -356,7 +364,10 @@ class Residency:
                 self._mapped_bytes = -1
                 continue
             try:
-                if not file.refresh() or file.lost_bytes > LOST_SHARE * file.proven.entry.bytes:
+                most_bytes = LOST_SHARE * file.proven.entry.bytes
+                if not file.refresh() or (
+                    file.lost_bytes > most_bytes and file.uncached_bytes() > most_bytes
+                ):
                     lost.append(number)
                 elif file.lost_bytes:
                     holed.append(number)
@@ -378,7 +389,7 @@ def _identity(status: os.stat_result) -> tuple[int, ...]:
     return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
 
 
-def _map_cached(mapper: _Mapper, numbers: list[int], fetched: Sequence[FetchedFile]) -> list[FetchedFile]:
+def _map_cached(mapper: Mapper, numbers: list[int], fetched: Sequence[FetchedFile]) -> list[FetchedFile]:
     """Maps the files, and returns those whose pages all came from the cache. Raises OSError.
 
     Each step covers all the files, since a change of protection waits for every thread that is mapping pages.

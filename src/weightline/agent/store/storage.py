@@ -102,10 +102,18 @@ class Storage:
     def inspect(self, order: actions.Inspect) -> None:
         self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently, order.disk_age_s)
         mapped = {path: self._residency.file(n, order.files[path]) for path, n in order.mappings.items()}
-        wanted = [mapped[path] for path in order.locks]
-        if wanted and has_memory_for(_bytes({*wanted} - self._locked_files())):
-            self._page_locks[order.job] = PageLock(order.job, wanted)
         self._tasks.create_task(self._inspect(order, mapped))
+
+    def lock_pages(self, order: actions.LockPages) -> None:
+        files = {n: self._residency.files[n] for n in order.numbers if n in self._residency.files}
+        is_roomy = has_memory_for(_bytes({*files.values()} - self._locked_files()))
+        page_lock = self._page_locks[order.job] = PageLock(order.job, files if is_roomy else {})
+
+        async def take() -> None:
+            numbers = await in_thread("memory", page_lock.take)
+            self._emit(events.PagesLocked(order.job, () if page_lock.is_lost else numbers))
+
+        self._tasks.create_task(take())
 
     def cancel_inspection(self, job: int) -> None:
         if reading := self._inspections.get(job):
@@ -142,11 +150,11 @@ class Storage:
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(kernel.LEASE_SIGNAL, self._admit_intruders)
 
-        def on_mapper_death() -> None:
+        def on_lost_locks() -> None:
             with suppress(RuntimeError):  # The agent itself has ended.
                 loop.call_soon_threadsafe(self._tell_of_lost_locks)
 
-        self._residency.on_mapper_death = on_mapper_death
+        self._residency.on_lost_locks = on_lost_locks
         try:
             while True:
                 await self._perform(await self._queue.get())
@@ -238,7 +246,7 @@ class Storage:
             return hash_chunks(small.read(file.bytes), file.chunk_bytes)
 
     def _locked_files(self) -> set[MappedFile]:
-        return {file for page_lock in self._page_locks.values() for file in page_lock.files}
+        return {file for page_lock in self._page_locks.values() for file in page_lock.files.values()}
 
     def _tell_of_lost_locks(self) -> None:
         if jobs := tuple(job for job, page_lock in self._page_locks.items() if page_lock.is_lost):
@@ -251,14 +259,11 @@ class Storage:
     async def _inspect(self, order: actions.Inspect, mapped: dict[str, MappedFile]) -> None:
         outcome: events.Event
         try:
-            outcome = await inspect(
-                self._disk, order, self._inspections[order.job], mapped, self._page_locks.get(order.job)
-            )
+            outcome = await inspect(self._disk, order, self._inspections[order.job], mapped)
         except OSError as error:
             message = f"cannot read {error.filename or self._disk.root}: {error.strerror}"
             outcome = events.InspectionFailed(order.job, message)
         del self._inspections[order.job]
-        self._tell_of_lost_locks()
         self._emit(outcome)
 
 

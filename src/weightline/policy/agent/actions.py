@@ -167,8 +167,15 @@ class Unmap(Data):
     """Also drop their pages from the page cache."""
 
 
+class LockPages(Data):
+    """Locks the pages of these resident files in memory. Answered by PagesLocked, and perhaps LocksLost."""
+
+    job: int
+    numbers: tuple[int, ...]
+
+
 class UnlockPages(Data):
-    """Follows every Inspect that has `locks`, and outlasts Unmap. It comes before the files are deleted."""
+    """Follows every LockPages, which outlasts Unmap. It comes before the files are deleted."""
 
     job: int
 
@@ -216,8 +223,6 @@ class Inspect(Data):
     """Nobody waits for it: leave the disk and the cores to others."""
     disk_age_s: float | None = None
     """With `from_disk`: leave out the blocks that others have read from there since so long ago."""
-    locks: tuple[str, ...] = ()
-    """Those of `mappings` whose pages are to be locked in memory until UnlockPages."""
 
 
 class CancelInspection(Data):
@@ -326,6 +331,7 @@ Action = (
     | SteerFetch
     | Inspect
     | CancelInspection
+    | LockPages
     | PrepareServer
     | RecordPin
     | PrepareLaunch

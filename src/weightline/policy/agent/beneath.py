@@ -10,9 +10,10 @@ journal/warm-starts.md has the reasons.
 from collections.abc import Collection, Iterable, Mapping
 from math import inf
 
-from weightline.policy.agent.actions import ActionQueue, ReleaseReads, UnlockPages
+from weightline.policy.agent.actions import ActionQueue, ReleaseReads
 from weightline.policy.agent.disk_usage import Copy, HeldFile
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
+from weightline.policy.agent.memory import Memory
 from weightline.policy.agent.pins import Hold
 from weightline.policy.agent.store import Store
 from weightline.policy.agent.verifier import Confirmation, Verifier
@@ -43,14 +44,14 @@ _UNSHIELDED = Reason(
 class Beneath:
     """Says what is to be locked and read for each start, and offers the servers that are ready."""
 
-    def __init__(self, store: Store, verifier: Verifier, actions_due: ActionQueue) -> None:
+    def __init__(self, store: Store, memory: Memory, verifier: Verifier, actions_due: ActionQueue) -> None:
         self.self_checking: Collection[str | None] = ()
         self.cache_only: Collection[str | None] = ()
         self.memory_is_short = False
         self._store = store
         self._verifier = verifier
         self._actions_due = actions_due
-        self._locks = verifier.locks
+        self._memory = memory
 
     def unread(self, hold: Hold) -> list[str]:
         """The versions whose disk has yet to be read for this start."""
@@ -70,12 +71,9 @@ class Beneath:
         most_bytes = READ_FIRST_S * self._verifier.disk_bytes_per_s
         return [copy.version for copy in copies if copy.manifest.bytes <= most_bytes]
 
-    def wants_lock(self, hold: Hold) -> bool:
-        return hold.due and not hold.start.owner and bool(self.unread(hold))
-
     def offer(self, holds: Iterable[Hold], now: float) -> None:
         """Call it before the store's work is ordered, since no locked file may be deleted."""
-        in_use, launching = set(), set()
+        in_use = set()
         for hold in holds:
             if hold.phase not in _SERVING:
                 hold.unconfirmed = []
@@ -88,11 +86,7 @@ class Beneath:
                     hold.reason = _READY
             if hold.phase in ALIVE:
                 in_use.add(hold.page_lock)
-            elif hold.due:
-                launching.add(hold.start.spec.versions)
-        self._verifier.cancel_locking_but(launching)
-        for job in self._locks.release_all_but(in_use):
-            self._actions_due.add(UnlockPages(job))
+        self._memory.locks.release_all_but(in_use)
 
     def read(
         self, holds: Iterable[Hold], first: Mapping[str, float], others: Mapping[str, float], now: float
@@ -101,7 +95,10 @@ class Beneath:
         urgent = {v: Confirmation(since, is_shown=v in first) for v, since in {**others, **first}.items()}
         calm: dict[str, Confirmation] = {}
         for hold in holds:
-            spared = self._locks.files_of(hold.page_lock) if self._may_wait(hold) else ()
+            if not hold.unconfirmed or (hold.holds_reads is None and not hold.start.owner):
+                continue
+            is_pressed = self.memory_is_short or hold.held_since < inf
+            spared = () if is_pressed else self._memory.locks.expected(hold.page_lock)
             for version in hold.unconfirmed:
                 copy = self._store.usage.copies.get(version)
                 if copy and not self._are_locked(copy, hold, spared):
@@ -123,23 +120,21 @@ class Beneath:
             if hold.held_since < inf:
                 hold.deadline += now - hold.held_since
             hold.page_lock, hold.held_since, hold.reason = 0, inf, None
-        elif hold.phase is Phase.READY and not self._is_shielded(hold):
+            return
+        if not hold.page_lock and (hold.holds_reads or hold.start.spec.runtime in self.cache_only):
+            # It goes on beside the server's own start, since small pages take 80 ms for each GB.
+            copies = filter(None, map(self._store.listed, hold.unconfirmed))
+            files = (file for copy in copies for file in copy.files.values())
+            hold.page_lock = self._memory.lock(file for file in files if file.on_disk_at < hold.began_at)
+        if hold.phase is Phase.READY and not self._is_shielded(hold):
             hold.reason = _UNSHIELDED
         elif hold.phase is Phase.STARTING and now >= hold.held_since + EXPLAIN_AFTER_S:
             hold.reason = _HELD
 
-    def _keeps_to_cache(self, hold: Hold) -> bool:
-        return hold.holds_reads or hold.start.spec.runtime in self.cache_only
-
     def _is_shielded(self, hold: Hold) -> bool:
-        locked = self._locks.files_of(hold.page_lock)
+        locked = self._memory.locks.certain(hold.page_lock)
         copies = map(self._store.usage.copies.get, hold.unconfirmed)
-        return self._keeps_to_cache(hold) and all(c and self._are_locked(c, hold, locked) for c in copies)
-
-    def _may_wait(self, hold: Hold) -> bool:
-        """Whether the read of its locked files may take its time."""
-        is_pressed = self.memory_is_short or hold.held_since < inf or self._locks.has_holes(hold.page_lock)
-        return bool(hold.page_lock) and self._keeps_to_cache(hold) and not is_pressed
+        return all(copy and self._are_locked(copy, hold, locked) for copy in copies)
 
     @staticmethod
     def _are_locked(copy: Copy, hold: Hold, locked: Collection[HeldFile]) -> bool:

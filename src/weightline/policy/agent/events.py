@@ -181,8 +181,6 @@ class Inspected(Data):
     """The files that were to be read from the disk, and of which only the cached pages could be."""
     disk_ages: dict[str, float] = {}
     """By path: every block has come from the disk, at most so long before the order. With `from_disk`, 0."""
-    locked: tuple[str, ...] = ()
-    """The sound files of which every page is now locked."""
 
 
 class MemoryLost(Data):
@@ -193,8 +191,14 @@ class MemoryLost(Data):
     """These have lost only a few pages, as when the kernel compacts its memory."""
 
 
+class PagesLocked(Data):
+    job: int
+    numbers: tuple[int, ...]
+    """The files of which every page is locked, and is one that was hashed."""
+
+
 class LocksLost(Data):
-    """The pages that these inspections locked are no longer safe, as when the mapper has died."""
+    """The pages that these jobs locked are no longer safe, as when the mapper has died."""
 
     jobs: tuple[int, ...]
 
@@ -410,6 +414,7 @@ Event = (
     | Inspected
     | InspectionFailed
     | MemoryLost
+    | PagesLocked
     | LocksLost
     | RuntimesLoaded
     | CachesFound

@@ -137,13 +137,12 @@ class Holdings:
         versions: tuple[str, ...],
         incarnation: int,
         private_bytes: int,
-        job: int,
         unread: Callable[[Hold], list[str]],
     ) -> None:
         """Grants the pins and launches that wait for these copies, which have just been verified.
 
         This is the only way to a pin or a launch. `private_bytes` is the size of the main copy if it is still
-        staged. `job` is the check's, and `unread` says which versions have yet to be read from the disk.
+        staged. `unread` says which versions have yet to be read from the disk.
         """
         for hold in self.holds.values():
             if hold.pin.versions != versions:
@@ -161,9 +160,6 @@ class Holdings:
                 hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
                 hold.reason, hold.trouble, hold.deadline = None, None, inf
                 hold.private_bytes, hold.unconfirmed = private_bytes, unread(hold)
-                if hold.unconfirmed:
-                    # Until ServerLaunched says otherwise, so that no read is begun in haste.
-                    hold.page_lock, hold.holds_reads = job, True
                 self._actions_due.add(Launch(hold.start, bool(hold.unconfirmed)))
 
     def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:

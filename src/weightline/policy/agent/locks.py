@@ -1,9 +1,10 @@
 """Which pages are locked in memory, and when the reads that will free them may use the disk."""
 
-from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
 from math import inf
 
+from weightline.policy.agent.actions import ActionQueue, LockPages, UnlockPages
 from weightline.policy.agent.disk_usage import HeldFile
 
 REST_RATIO = 9
@@ -12,51 +13,44 @@ LONGEST_DELAY_S = 120.0
 """After this long such a read no longer gives way to other work, since it keeps memory locked."""
 
 
-@dataclass(slots=True)
-class _Lock:
-    files: Collection[HeldFile]
-    is_pending: bool = True
-    has_holes: bool = False
-
-
-@dataclass(slots=True)
 class Locks:
-    """By the job of the inspection that took them."""
+    """The files whose pages are locked, or are being, by job."""
 
-    _locks: dict[int, _Lock] = field(default_factory=dict)
+    def __init__(self, actions_due: ActionQueue) -> None:
+        self._actions_due = actions_due
+        self._files: dict[int, set[HeldFile]] = {}
+        self._pending: dict[int, Mapping[int, HeldFile]] = {}
 
     def files(self) -> set[HeldFile]:
-        return {file for lock in self._locks.values() for file in lock.files}
+        return set().union(*self._files.values())
 
-    def files_of(self, job: int) -> Collection[HeldFile]:
-        lock = self._locks.get(job)
-        return lock.files if lock and not lock.is_pending else ()
+    def expected(self, job: int) -> Collection[HeldFile]:
+        return self._files.get(job, ())
 
-    def has_holes(self, job: int) -> bool:
-        return job in self._locks and self._locks[job].has_holes
+    def certain(self, job: int) -> Collection[HeldFile]:
+        return () if job in self._pending else self.expected(job)
 
-    def ask(self, job: int, files: Iterable[HeldFile]) -> None:
-        self._locks[job] = _Lock(set(files))
+    def take(self, files: Mapping[int, HeldFile]) -> int:
+        """`files` are by their numbers."""
+        job = self._actions_due.new_job()
+        if files:
+            self._files[job], self._pending[job] = set(files.values()), files
+            self._actions_due.add(LockPages(job, tuple(files)))
+        return job
 
-    def settle(self, job: int, locked: Iterable[HeldFile] = ()) -> None:
-        """Its inspection has ended, in any way."""
-        if (lock := self._locks.get(job)) and lock.is_pending:
-            lock.files, lock.is_pending = {file for file in locked if file in lock.files}, False
+    def taken(self, job: int, numbers: Iterable[int]) -> None:
+        if asked := self._pending.pop(job, None):
+            self._files[job] &= {asked[number] for number in numbers}
 
     def lose(self, jobs: Iterable[int]) -> None:
-        for lock in filter(None, map(self._locks.get, jobs)):
-            lock.files = ()
-
-    def note_holes(self, files: Collection[HeldFile]) -> None:
-        """The kernel may unmap even a locked page, when it splits a large one."""
-        for lock in self._locks.values():
-            lock.has_holes |= any(file in lock.files for file in files)
-
-    def release_all_but(self, in_use: Collection[int]) -> list[int]:
-        jobs = [job for job, lock in self._locks.items() if job not in in_use and not lock.is_pending]
         for job in jobs:
-            del self._locks[job]
-        return jobs
+            self._files.get(job, set()).clear()
+
+    def release_all_but(self, in_use: Collection[int]) -> None:
+        for job in [job for job in self._files if job not in in_use]:
+            del self._files[job]
+            self._pending.pop(job, None)
+            self._actions_due.add(UnlockPages(job))
 
 
 @dataclass(slots=True)

@@ -16,7 +16,7 @@ from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Needs, Store
-from weightline.policy.agent.verifier import Demand, Verifier
+from weightline.policy.agent.verifier import Verifier
 from weightline.policy.agent.vouching import Vouching
 from weightline.records.base import Data
 from weightline.records.guidance import Guidance, Wants
@@ -54,7 +54,7 @@ class AgentState:
         self.verifier = Verifier(self.store, self.memory, self._actions_due, settings.scrub_period_s)
         if settings.disk_bytes_per_s:
             self.verifier.disk_bytes_per_s = settings.disk_bytes_per_s
-        self._beneath = Beneath(self.store, self.verifier, self._actions_due)
+        self._beneath = Beneath(self.store, self.memory, self.verifier, self._actions_due)
         self._vouching = Vouching(settings.machine, self.store, self.verifier, self._actions_due)
         self.holdings = Holdings(self._actions_due)
         self._container_checks = self.holdings.pods.container_checks
@@ -220,16 +220,16 @@ class AgentState:
                 if compared and self.store.has_launch_room(event.free, now):
                     main = self.store.usage.copies[versions[0]]
                     private_bytes = main.manifest.bytes * main.staged
-                    self.holdings.checked(
-                        versions, self.incarnation, private_bytes, event.job, self._beneath.unread
-                    )
+                    self.holdings.checked(versions, self.incarnation, private_bytes, self._beneath.unread)
             case events.InspectionFailed():
                 self.verifier.failed(event, now)
             case events.MemoryLost():
                 self.verifier.lost(event.numbers, now)
                 self.verifier.holed(event.holed, now)
+            case events.PagesLocked():
+                self.memory.locks.taken(event.job, event.numbers)
             case events.LocksLost():
-                self.verifier.locks.lose(event.jobs)
+                self.memory.locks.lose(event.jobs)
             case events.ReadsWaiting():
                 self.holdings.reads_waiting(event.start_id, now)
             case events.RuntimesLoaded():
@@ -308,17 +308,14 @@ class AgentState:
         self.store.failures.clear()
         self.store.refusals.clear()
 
-    def _due(self, now: float) -> dict[tuple[str, ...], Demand]:
+    def _due(self, now: float) -> dict[tuple[str, ...], Loading]:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
-        due: dict[tuple[str, ...], Demand] = {}
+        due: dict[tuple[str, ...], Loading] = {}
         # A mounted copy's own manifest was compared with the saved one before its mount.
         mounted = self._container_checks.pins()
         for pin in (*self._with_manifests(self.holdings.unverified()), *mounted):
-            if not self._to_read_first(hold := self.holdings.holds[pin.id], now):
-                loading, locks = due.get(pin.versions, Demand(Loading.EARLY))
-                due[pin.versions] = Demand(
-                    max(self._loading(pin), loading), locks or self._beneath.wants_lock(hold)
-                )
+            if not self._to_read_first(self.holdings.holds[pin.id], now):
+                due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
         return due
 
     def _to_read_first(self, hold: Hold, now: float) -> list[str]:

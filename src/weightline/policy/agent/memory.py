@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from weightline.policy.agent.actions import ActionQueue
 from weightline.policy.agent.disk_usage import Copy, HeldFile
+from weightline.policy.agent.locks import Locks
 from weightline.policy.agent.store import Store
 
 MAX_MAPPED_FILES = 8192
@@ -25,6 +26,7 @@ class Memory:
     def __init__(self, store: Store, actions_due: ActionQueue, capacity_bytes: int) -> None:
         self.capacity_bytes = capacity_bytes
         self.priorities = Priorities()
+        self.locks = Locks(actions_due)
         self._store = store
         self._actions_due = actions_due
         self._borrowed: set[int] = set()
@@ -76,10 +78,12 @@ class Memory:
             ]
         )
 
-    def lockable(self, files: Collection[HeldFile], locked: set[HeldFile]) -> list[HeldFile]:
-        """Those that may be locked, on top of what is. Locked files count against the capacity."""
-        kept = [file for file in files if file.mapping and file.mapping not in self._borrowed]
-        return kept if _bytes(locked.union(kept)) <= self.capacity_bytes else []
+    def lock(self, files: Iterable[HeldFile]) -> int:
+        """Locks those that are resident within the capacity, and returns the job."""
+        kept = {file.mapping: file for file in files if file.resident and file.mapping not in self._borrowed}
+        # What is locked may have been unmapped since, as for damage.
+        fits = _bytes(self.locks.files().union(kept.values())) <= self.capacity_bytes
+        return self.locks.take(kept if fits else {})
 
     def _number(self, files: Iterable[HeldFile]) -> None:
         for file in files:
@@ -101,8 +105,9 @@ class Memory:
             return copy.version in pinned, ranks.get(copy.version, len(ranks)), copy.used_at, copy.version
 
         groups: dict[Copy, list[HeldFile]] = {}
+        locked = self.locks.files()
         for file in self._kept():
-            if not any(copy.version in spared for copy in file.holders):
+            if file not in locked and not any(copy.version in spared for copy in file.holders):
                 groups.setdefault(max(file.holders, key=worth), []).append(file)
         return (groups[copy] for copy in sorted(groups, key=worth))
 

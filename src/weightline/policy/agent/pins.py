@@ -44,9 +44,9 @@ class Hold:
     ready_at: float = inf
     """When its server became ready. It is offered once nothing is unconfirmed, or while it is shielded."""
     page_lock: int = 0
-    """The job that locked its pages, in its launch's last check."""
-    holds_reads: bool = False
-    """Its keeper holds its direct reads while anything is unconfirmed."""
+    """The job that locks its pages while anything is unconfirmed."""
+    holds_reads: bool | None = None
+    """Its keeper holds its direct reads for as long. It is None until the launcher has said."""
     held_since: float = inf
     """Since when its server has stood still for that."""
     unchecked: bool = False

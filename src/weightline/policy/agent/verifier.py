@@ -9,7 +9,7 @@ from weightline.policy.agent import layout
 from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect, Touch
 from weightline.policy.agent.disk_usage import Copy, HeldFile, Stage
 from weightline.policy.agent.events import Inspected, InspectionFailed, Loading, Stamp, VerifyAsked
-from weightline.policy.agent.locks import LONGEST_DELAY_S, Locks, Rest
+from weightline.policy.agent.locks import LONGEST_DELAY_S, Rest
 from weightline.policy.agent.memory import Memory
 from weightline.policy.agent.scrub import Scrub
 from weightline.policy.agent.store import Condition, Store
@@ -40,13 +40,6 @@ Versions = tuple[str, ...]
 """The versions of one pin, or a single version. They are inspected in one pass."""
 
 
-class Demand(NamedTuple):
-    """What the pins and launches that wait for the same versions ask of their check."""
-
-    loading: Loading
-    locks: bool = False
-
-
 class Confirmation(NamedTuple):
     """A wish to have a copy read from the disk itself."""
 
@@ -74,8 +67,6 @@ class _Inspection:
     """It began because the scheduler expected starts."""
     asked: bool = False
     """It is for a verification."""
-    locks: bool = False
-    """It was to lock what it could."""
     since: float = inf
     """It leaves out what has been read from the disk since then."""
 
@@ -106,7 +97,6 @@ class Verifier:
         self.read_bytes_per_s = 0.0
         self.disk_bytes_per_s = ASSUMED_DISK_BYTES_PER_S
         self.read_bytes = 0
-        self.locks = Locks()
         self._store = store
         self._memory = memory
         self._actions_due = actions_due
@@ -123,7 +113,7 @@ class Verifier:
         self._yield_until = inf
         self._crowded_until = -inf
         """The kernel has taken memory back, so nothing is read ahead of a start for a while."""
-        self._awaited: Mapping[Versions, Demand] = {}
+        self._awaited: Mapping[Versions, Loading] = {}
 
     def is_resident(self, copy: Copy) -> bool:
         return bool(self._memory.capacity_bytes) and copy.resident and copy.read_at > -inf
@@ -170,12 +160,6 @@ class Verifier:
             version = min(calm, key=lambda version: calm[version].asked_at)
             self._begin_confirming(copies[version], calm[version], now, gently=True)
 
-    def cancel_locking_but(self, launching: Collection[Versions]) -> None:
-        """The copies of a start that has ended may be evicted at once, so no check may still lock them."""
-        self.note_damage()
-        for versions in [v for v, running in self._running.items() if running.locks and v not in launching]:
-            self._cancel(versions)
-
     def admit_fetch(
         self, awaited: Collection[str], expected: Collection[str], copy: Copy, files: Collection[HeldFile]
     ) -> None:
@@ -190,7 +174,6 @@ class Verifier:
 
     def lost(self, numbers: Collection[int], now: float) -> None:
         mapped = self._store.usage.mapped
-        self.locks.note_holes([mapped[number] for number in numbers if number in mapped])
         if files := [mapped[number] for number in numbers if number in mapped and mapped[number].resident]:
             self._store.unmap(files)
             self._crowded_until = now + RELOAD_S
@@ -200,8 +183,7 @@ class Verifier:
                     self._cancel(versions)
 
     def holed(self, numbers: Collection[int], now: float) -> None:
-        self.locks.note_holes(files := [*filter(None, map(self._store.usage.mapped.get, numbers))])
-        for file in files:
+        for file in filter(None, map(self._store.usage.mapped.get, numbers)):
             for copy in file.holders if file.resident else ():
                 copy.mend_at = min(copy.mend_at, now + MEND_AFTER_S)
 
@@ -240,7 +222,7 @@ class Verifier:
             if running.since < inf and done and now >= running.began_at + _MIN_TIMED_S:
                 self.disk_bytes_per_s = running.bytes_per_s
 
-    def inspected(self, event: Inspected, awaited: Mapping[Versions, Demand], now: float) -> Versions:
+    def inspected(self, event: Inspected, awaited: Mapping[Versions, Loading], now: float) -> Versions:
         """Returns the versions if they may all be pinned at this very moment, and otherwise none."""
         running = self._finish(event.job, now)
         if running is None:
@@ -255,8 +237,6 @@ class Verifier:
                 self._accept(file, path, running, event, now)
             else:
                 self._condemn(file, copy, event.stamps.get(path))
-        locked = set(event.locked)
-        self.locks.settle(event.job, (file for file, (_, path) in running.files.items() if path in locked))
         self._store.offer(running.files)
         is_fresh = not any(event.disk_ages.values())
         for copy in copies:
@@ -290,7 +270,6 @@ class Verifier:
 
     def failed(self, event: InspectionFailed, now: float) -> None:
         if running := self._finish(event.job, now):
-            self.locks.settle(event.job)
             reason = Reason(Code.DISK_ERROR, event.message)
             for copy in running.copies:
                 copy.load_at = inf
@@ -314,7 +293,7 @@ class Verifier:
                 elif copy.stage is Stage.WITHDRAWN:
                     self._settle(verification, version, damaged=True)
 
-    def advance(self, awaited: Mapping[Versions, Demand], expected: Collection[str], now: float) -> None:
+    def advance(self, awaited: Mapping[Versions, Loading], expected: Collection[str], now: float) -> None:
         self._awaited = awaited
         if self._store.condition is not Condition.SOUND:
             self._refuse_all(_TAKING_STOCK)
@@ -324,13 +303,13 @@ class Verifier:
         for versions, running in list(self._running.items()):
             if running.ahead and versions[0] not in expected and not any(versions[0] in v for v in awaited):
                 self._cancel(versions)
-        for versions, demand in awaited.items():
+        for versions, loading in awaited.items():
             for alone in ((version,) for version in versions):
                 if alone in self._running and self._running[alone].order.gently:
                     self._cancel(alone)
-            copies = self._whole_copies(versions, demand.loading)
+            copies = self._whole_copies(versions, loading)
             if len(copies) == len(versions) and versions not in self._running:
-                self._check(copies, demand, now)
+                self._check(copies, loading, now)
         for verification in [v for v in self._verifications if not v.pending]:
             self._verifications.remove(verification)
             checked, damaged = tuple(verification.checked), tuple(verification.damaged)
@@ -395,26 +374,20 @@ class Verifier:
                 self._rest.begin(now)
         return running
 
-    def _check(self, copies: Sequence[Copy], demand: Demand, now: float) -> None:
+    def _check(self, copies: Sequence[Copy], loading: Loading, now: float) -> None:
         files = _files_of(copies)
-        if is_direct := demand.loading is Loading.DIRECT:
+        if loading is Loading.DIRECT:
             # Otherwise their mappings would have to be checked too.
             self._store.unmap(files)
-        self._inspect(copies, files, now, from_disk=is_direct, locks=demand.locks)
+        self._inspect(copies, files, now, from_disk=loading is Loading.DIRECT)
 
-    def _suffices(self, done: _Inspection, demand: Demand | None) -> bool:
+    def _suffices(self, done: _Inspection, loading: Loading | None) -> bool:
         """Whether an inspection that has just ended allows a pin or a launch."""
         versions = tuple(copy.version for copy in done.copies)
-        if (
-            not demand
-            or done.order.gently
-            or self._whole_copies(versions, demand.loading) != list(done.copies)
-        ):
-            return False
-        if demand.locks and not done.locks and done.order.mappings and not done.order.from_disk:
+        if loading is None or done.order.gently or self._whole_copies(versions, loading) != list(done.copies):
             return False
         looked_at = set() if done.order.from_disk else {*done.order.mappings.values()}
-        return done.order.from_disk == (demand.loading is Loading.DIRECT) and all(
+        return done.order.from_disk == (loading is Loading.DIRECT) and all(
             file in done.files and file.read_at > -inf and (file.mapping in looked_at or not file.resident)
             for file in _files_of(done.copies)
         )
@@ -504,8 +477,7 @@ class Verifier:
             copy.load_at = inf
 
     def _in_use(self) -> set[str]:
-        locked = (copy.version for file in self.locks.files() for copy in file.holders)
-        return {*locked, *(version for versions in (*self._running, *self._awaited) for version in versions)}
+        return {version for versions in (*self._running, *self._awaited) for version in versions}
 
     def _inspect(
         self,
@@ -515,12 +487,11 @@ class Verifier:
         from_disk: bool = False,
         gently: bool = False,
         spared: Collection[str] = (),
-        locks: bool = False,
     ) -> None:
         """Takes the place of any inspection of the same copies."""
         versions = tuple(copy.version for copy in copies)
         self._cancel(versions)
-        self._running[versions] = self._order(copies, files, now, from_disk, gently, spared, locks)
+        self._running[versions] = self._order(copies, files, now, from_disk, gently, spared)
 
     def _order(
         self,
@@ -530,7 +501,6 @@ class Verifier:
         from_disk: bool,
         gently: bool = False,
         spared: Collection[str] = (),
-        locks: bool = False,
         since: float = inf,
     ) -> _Inspection:
         """The copies in `spared` do not give up their memory for it."""
@@ -541,15 +511,12 @@ class Verifier:
         mappings = {path: file.mapping for file, (_, path) in places.items() if file.mapping}
         folders = {copy.folder: copy.manifest for copy in copies}
         job, age_s = self._actions_due.new_job(), now - since if since < inf else None
-        if locked := self._memory.lockable(places, self.locks.files()) if locks and not from_disk else []:
-            self.locks.ask(job, locked)
-        paths = tuple(places[file][1] for file in locked)
-        order = Inspect(job, folders, entries, mappings, from_disk, gently, age_s, paths)
+        order = Inspect(job, folders, entries, mappings, from_disk, gently, age_s)
         read = [file for file in places if from_disk or not file.resident]
         is_routine = not from_disk and _are_few_and_small(read) and all(f.read_at > -inf for f in read)
         total = 0 if is_routine else sum(file.entry.bytes for file in read)
         self._actions_due.add(order)
-        return _Inspection(copies, places, order, now, now, total, locks=locks, since=since)
+        return _Inspection(copies, places, order, now, now, total, since=since)
 
     def _finish(self, job: int, now: float) -> _Inspection | None:
         self.note_damage()
@@ -562,7 +529,6 @@ class Verifier:
     def _cancel(self, versions: Versions) -> None:
         if running := self._running.pop(versions, None):
             self._actions_due.add(CancelInspection(running.order.job))
-            self.locks.settle(running.order.job)
 
     @staticmethod
     def _settle(verification: _Verification, version: str, damaged: bool, shadowed: bool = False) -> None:
