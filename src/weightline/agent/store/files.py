@@ -192,7 +192,7 @@ def save_chunk_list(path: str, hashes: bytes) -> None:
 def uncache(path: str) -> None:
     """Sound pages in the cache would hide from a repair what has rotted beneath them.
 
-    It opens the file as a writer, and so waits until an earlier agent's mapper has let go of its locked pages.
+    It opens the file as a writer, and so waits until an earlier agent's mapper has unlocked its pages.
     """
     with suppress(OSError), open(os.open(path, os.O_RDWR | os.O_NOFOLLOW), "r+b", buffering=0) as file:
         # A write that failed earlier must not fail the repair too. Its pages go now.
