@@ -19,6 +19,7 @@ from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.messages import HEARTBEAT_S, Manifests, ToAgent, Welcome
+from weightline.records.custody import CustodyOrders, CustodyReport
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
@@ -60,12 +61,15 @@ class LightAgent:
         self._beat_at = time.monotonic()
         rack = f"r{index // share.rack_size}"
         spec = MachineSpec(rack, 8, DISK_BYTES, DISK_BYTES, "127.0.0.1:1", {"checksum": ()}, "checksum")
-        if share.kubernetes:
-            spec = replace(spec, kubernetes=True, level=LEVEL)
+        spec = replace(spec, kubernetes=share.kubernetes, level=LEVEL)
         context = authority.issue(share.configs / name, Role.AGENT, name).client_context()
         self.link = ControllerConnection(
             share.controllers, context, network, spec, self._hear, Random(), self._advance
         )
+
+    @property
+    def _custody(self) -> CustodyOrders:
+        return (self._orders and self._orders.custody) or CustodyOrders()
 
     def _hear(self, message: ToAgent) -> None:
         match message:
@@ -97,6 +101,7 @@ class LightAgent:
 
     def _store(self, version: str) -> None:
         pinned = {start.spec.version for start in self._orders.starts} if self._orders else set()
+        pinned.update(self._custody.held)
         self._used_bytes += self._sizes[version]
         for victim in (*self._wants.evict, *self._copies):
             if self._used_bytes > DISK_BYTES and victim in self._copies and victim not in pinned:
@@ -119,8 +124,19 @@ class LightAgent:
                 for start in orders.starts
             )
             position = self._incarnation, next(self._sequence), orders.generation, orders.revision
+            custody = CustodyReport(
+                read={version: read.number for version, read in self._custody.reads.items()}
+            )
             self.link.send(
-                Report(self._name, *position, holdings, work, used_bytes=self._used_bytes, remains=())
+                Report(
+                    self._name,
+                    *position,
+                    holdings,
+                    work,
+                    used_bytes=self._used_bytes,
+                    remains=(),
+                    custody=custody,
+                )
             )
 
     def _work(self, version: str, done_bytes: int, rate: float) -> CopyWork:

@@ -1,4 +1,4 @@
-"""What an agent makes of the holders' and the origin's answers about a copy that it would evict."""
+"""What an agent makes of a controller's and the origin's answers about a copy that it would evict."""
 
 import asyncio
 from types import SimpleNamespace
@@ -10,34 +10,36 @@ from tests.support.fake_agent import manifest_of
 from weightline.agent.store import confirming
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, LookedElsewhere
-from weightline.protocol.messages import HoldersReading, Needed, Vouched
+from weightline.protocol.messages import Needed, Vouched
 
 MODEL = manifest_of("m:1", w=140 * 10**9)
 
 
 @pytest.fixture
 async def agent(monkeypatch):
-    monkeypatch.setattr(confirming, "HEAD_START_S", 0)
     monkeypatch.setattr(confirming, "REPORT_EVERY_S", 0.01)
-    monkeypatch.setattr(confirming, "READING_S", 60)
     origin = SimpleNamespace(lost_among=AsyncMock(return_value=()), claimed=AsyncMock(return_value=MODEL))
-    origin.proof_bytes, origin.ranges_proved = 0, lambda files: 0
+    origin.proof_bytes, origin.ranges_proved, origin.proof_counts_s = 0, lambda _: 0, lambda _: 0.0
     events, tasks = asyncio.Queue(), []
 
-    def send(asked) -> None:
-        confirmations.hear(Needed(asked.id, MODEL.files, holders=3))
+    def send(asked) -> bool:
+        if scene.controller:
+            confirmations.hear(scene.controller(asked.id))
+        return bool(scene.controller)
 
     async def first(wanted):
         if not tasks:
-            tasks.append(asyncio.create_task(confirmations.confirm(ConfirmElsewhere("m:1", MODEL))))
+            group = SimpleNamespace(create_task=lambda work: tasks.append(asyncio.create_task(work)))
+            confirmations.begin(ConfirmElsewhere("m:1", MODEL), group)
         async with asyncio.timeout(20):
             while not wanted(event := await events.get()):
                 pass
         return event
 
     confirmations = confirming.Confirmations(origin, send, events.put_nowait)
-    confirmations.welcomed(helped=True)
-    yield SimpleNamespace(origin=origin, confirmations=confirmations, first=first)
+    scene = SimpleNamespace(origin=origin, confirmations=confirmations, first=first)
+    scene.controller = lambda number: Needed(number, MODEL.files)
+    yield scene
     tasks[0].cancel()
 
 
@@ -45,23 +47,20 @@ def is_answer(event) -> bool:
     return isinstance(event, LookedElsewhere)
 
 
-@pytest.mark.parametrize("outage", [None, OSError("it does not answer")])
-async def test_a_holders_read_is_progress(agent, outage):
-    agent.origin.lost_among.side_effect = outage
-    await agent.first(bool)
-    for read in (5, 9):
-        agent.confirmations.hear(HoldersReading(0, read))
-        await agent.first(Confirming("m:1", read, holders_bytes=read).__eq__)
+async def test_if_no_version_needs_its_files_the_origin_is_asked_nothing(agent):
+    agent.controller = lambda number: Needed(number, ())
+    assert await agent.first(is_answer) == LookedElsewhere("m:1") and not agent.origin.lost_among.called
 
 
-async def test_holders_that_do_not_read_keep_nobody_from_the_origin_for_long(agent, monkeypatch):
-    monkeypatch.setattr(confirming, "HOLDERS_IDLE_S", 0.05)
-    assert await agent.first(is_answer) == LookedElsewhere("m:1")
+async def test_a_holders_word_from_an_older_controller_counts_for_nothing(agent):
+    agent.controller = lambda number: Vouched(number, "m1")
+    agent.origin.lost_among.side_effect = OSError("it does not answer")
+    assert (await agent.first(is_answer)).problem == "it does not answer"
 
 
 @pytest.mark.parametrize("purged", [False, True])
 async def test_without_a_controller_the_files_of_a_purged_version_are_not_called_lost(agent, purged):
-    agent.confirmations.welcomed(helped=False)
+    agent.controller = None
     agent.origin.lost_among.return_value, agent.origin.has_purged = ("w",), AsyncMock(return_value=purged)
     answer = await agent.first(is_answer)
     assert (bool(answer.lost), "was purged" in (answer.problem or "")) == (not purged, purged)
@@ -75,7 +74,7 @@ async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):
 
     agent.origin.lost_among = look_for_ever
     event = await agent.first(bool)
-    assert event.read_bytes and not event.problem
+    assert isinstance(event, Confirming) and event.read_bytes
 
 
 async def test_what_earlier_tries_have_read_is_no_part_of_the_progress(agent):
@@ -91,23 +90,28 @@ async def test_what_earlier_tries_have_read_is_no_part_of_the_progress(agent):
 async def test_a_word_that_has_waited_for_a_paused_agent_does_not_count(agent, monkeypatch, paused_s):
     clock = [0.0]
     monkeypatch.setattr(confirming, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    read = asyncio.Event()
+
+    async def lost_among(*_, **options):
+        return await read.wait() and () if options["read"] else ()
+
+    agent.origin.lost_among = lost_among
     await agent.first(bool)
     clock[0] += paused_s
-    agent.confirmations.hear(Vouched(0, "m1"))
-    expected = LookedElsewhere("m:1", called_off=True) if paused_s else LookedElsewhere("m:1", holder="m1")
-    assert await agent.first(is_answer) == expected
+    read.set()
+    assert await agent.first(is_answer) == LookedElsewhere("m:1", called_off=bool(paused_s))
 
 
 async def test_no_news_follows_the_answer_of_an_agent_that_was_paused(agent, monkeypatch):
     clock, heard = [0.0], []
     monkeypatch.setattr(confirming, "time", SimpleNamespace(monotonic=lambda: clock[0]))
 
-    async def report_at_every_turn(self, version, *_):
+    async def report_at_every_turn(self, order, *_):
         while True:
-            self._emit(Confirming(version))
+            self._emit(Confirming(order.version))
             await asyncio.sleep(0)
 
-    monkeypatch.setattr(confirming.Confirmations, "_ask_origin", report_at_every_turn)
+    monkeypatch.setattr(confirming.Confirmations, "_read", report_at_every_turn)
     await agent.first(bool)
     monkeypatch.setattr(agent.confirmations, "_emit", heard.append)
     clock[0] += 40
@@ -116,12 +120,3 @@ async def test_no_news_follows_the_answer_of_an_agent_that_was_paused(agent, mon
             await asyncio.sleep(0.01)
     await asyncio.sleep(0.01)
     assert heard[-1] == LookedElsewhere("m:1", called_off=True)
-
-
-@pytest.mark.xfail(
-    strict=True, reason="purged_copy_stays_without_a_controller: it may have another's last file"
-)
-async def test_without_a_controller_a_purged_version_may_go(agent):
-    agent.confirmations.welcomed(helped=False)
-    agent.origin.lost_among.return_value, agent.origin.has_purged = ("w",), AsyncMock(return_value=True)
-    assert await agent.first(is_answer) == LookedElsewhere("m:1")

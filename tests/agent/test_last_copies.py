@@ -1,15 +1,12 @@
-"""Any copy may be the last, and is evicted only once its files are confirmed to be elsewhere."""
+"""A copy that no orders mark as evictable may be the last, and goes only once the origin has been read."""
 
 import pytest
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import events, layout
-from weightline.policy.keepers import keeper_rank
-from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
-from weightline.records.versions import Archived
 
 OLD, NEWER, WANTED = (manifest_of(f"{name}:1", **{name: 400 * MB}) for name in ("old", "newer", "wanted"))
 
@@ -39,7 +36,6 @@ def pass_time(scene: Scene, seconds: float) -> None:
 
 
 def test_it_stays_until_the_origin_has_answered(scene, asked):
-    scene.want(last=("old:1",))
     start = scene.queue(WANTED)
     pass_time(scene, 1)
     assert (asked, scene.inventory) == (["old:1"], ("newer:1", "old:1"))
@@ -48,7 +44,6 @@ def test_it_stays_until_the_origin_has_answered(scene, asked):
 
 
 def test_what_the_origin_has_lost_is_kept_and_reported(scene):
-    scene.want(last=("old:1",))
     scene.queue(WANTED)
     scene.settle()
     answer(scene, "old:1", lost=("old",))
@@ -57,15 +52,13 @@ def test_what_the_origin_has_lost_is_kept_and_reported(scene):
 
 
 def test_while_the_origin_is_silent_another_copy_goes(scene):
-    scene.want(last=("old:1",))
     scene.queue(WANTED)
     pass_time(scene, 2)
-    answer(scene, "newer:1", holder="m1")
+    answer(scene, "newer:1")
     assert scene.inventory == ("old:1", "wanted:1")
 
 
 def test_a_start_that_only_last_copies_could_make_room_for_says_why_it_waits(scene, asked):
-    scene.want(last=("old:1", "newer:1"))
     start = scene.queue(WANTED)
     scene.settle()
     answer(scene, "old:1", problem="it answered 403")
@@ -80,7 +73,6 @@ def test_a_start_that_only_last_copies_could_make_room_for_says_why_it_waits(sce
 
 
 def test_an_old_confirmation_does_not_count(scene, asked):
-    scene.want(last=("old:1",))
     start = scene.queue(WANTED)
     scene.settle()
     scene.drop(start)
@@ -101,7 +93,6 @@ def test_with_no_guidance_any_copy_may_be_the_last(scene, asked):
 
 
 def test_a_lowered_cap_waits_for_the_origin_too(scene):
-    scene.want(last=("old:1", "newer:1"))
     scene.agent.tell(events.CapChanged(600 * MB))
     scene.settle()
     answer(scene, "old:1", lost=("old",))
@@ -110,16 +101,7 @@ def test_a_lowered_cap_waits_for_the_origin_too(scene):
     assert scene.inventory == ("old:1",)
 
 
-def test_a_copy_waits_for_an_answer_although_another_holder_was_named_as_the_last(scene, asked):
-    scene.queue(WANTED)
-    scene.settle()
-    assert (asked, scene.inventory) == (["old:1"], ("newer:1", "old:1"))
-    answer(scene, "old:1", holder="m1")
-    assert scene.inventory == ("newer:1", "wanted:1")
-
-
 def test_a_long_read_shows_as_progress_and_begins_no_read_of_another_last_copy(scene, asked):
-    scene.want(last=("old:1", "newer:1"))
     scene.queue(WANTED)
     scene.settle()
     for read in (0, 5, 9):
@@ -191,35 +173,6 @@ def test_a_file_that_any_fetch_finds_changed_at_the_origin_is_reported():
     assert scene.report.lost_files == ("b",)
 
 
-def vouches(scene: Scene, manifest: Manifest, asker: str = "a") -> bool:
-    scene.agent.tell(events.VouchAsked(1, manifest.version, Archived.of(manifest).identity, asker))
-    scene.settle()
-    given = scene.agent.answers.pop()
-    return manifest.version in given.checked and not given.damaged
-
-
-def test_a_holder_reads_its_copy_before_it_vouches_unless_it_has_lately():
-    scene, model = Scene(), manifest_of("m:1", weights=400 * MB, config=100)
-    scene.stop(scene.run(model))
-    scene.agent.hashed.clear()
-    assert vouches(scene, model) and scene.agent.hashed == ["config"]
-    assert not vouches(scene, manifest_of("m:1", others=MB))
-    scene.wait(7 * 3600)
-    assert vouches(scene, model) and "weights" in scene.agent.hashed
-    scene.agent.corrupt("weights")
-    assert not vouches(scene, model)
-
-
-def test_two_holders_do_not_rely_on_each_other(scene, asked):
-    scene.queue(WANTED)
-    scene.settle()
-    lowest, *_, highest = sorted((f"m{n}" for n in range(99)), key=lambda name: keeper_rank(name, "old:1"))
-    assert not vouches(scene, OLD, asker=highest)
-    assert vouches(scene, OLD, asker=lowest)
-    answer(scene, "old:1", holder=lowest)
-    assert (asked, scene.inventory) == (["old:1", "old:1"], ("newer:1", "old:1"))
-
-
 def test_victims_that_are_confirmed_one_after_another_all_go(asked):
     scene = Scene()
     scene.cache(*(manifest_of(f"small{n}:1", **{f"w{n}": 90 * MB}) for n in range(10)))
@@ -253,18 +206,9 @@ def test_a_read_that_no_eviction_needs_ends_unless_its_copy_is_next_in_line(scen
     scene.queue(WANTED)
     for version in ("old:1", "newer:1"):
         scene.agent.tell(events.Confirming(version))
-        pass_time(scene, 2)
+        pass_time(scene, 10 if version == "old:1" else 2)
     answer(scene, first)
     assert (asked, scene.agent.called_off) == (["old:1", "newer:1"], ended)
-
-
-def test_a_holder_does_not_vouch_for_a_disk_that_has_rotted_since_it_was_last_read():
-    scene, model = Scene(), manifest_of("m:1", weights=400 * MB, config=100)
-    scene.cache(model)
-    assert vouches(scene, model)
-    scene.agent.rot_beneath("weights")
-    scene.wait(1)
-    assert not vouches(scene, model)
 
 
 def test_a_victim_that_is_confirmed_early_keeps_the_file_that_the_newcomer_shares(asked):
@@ -315,8 +259,7 @@ def test_a_try_that_repeats_a_failed_read_is_no_progress_until_it_gets_further(a
     assert [*map(shown_after, (5, 9, 10))] == [(Code.ORIGIN_UNAVAILABLE, 0)] * 2 + [(Code.STALLED, 10)]
 
 
-@pytest.mark.parametrize("news", [{"ranges": 4}, {"holders_bytes": 1}])
-def test_a_try_that_goes_on_from_a_failed_read_is_progress_at_once(asked, news):
+def test_a_try_that_goes_on_from_a_failed_read_is_progress_at_once(asked):
     scene = Scene(500 * MB)
     scene.cache(OLD)
     scene.agent.look_elsewhere = asked.append
@@ -324,7 +267,7 @@ def test_a_try_that_goes_on_from_a_failed_read_is_progress_at_once(asked, news):
     scene.agent.tell(events.Confirming("old:1", 9, ranges=3))
     answer(scene, "old:1", problem="it answered 503")
     pass_time(scene, 1)
-    scene.agent.tell(events.Confirming("old:1", 1, **news))
+    scene.agent.tell(events.Confirming("old:1", 1, ranges=4))
     pass_time(scene, 2)
     assert [(work.reason.code, work.proof_bytes) for work in scene.report.work] == [(Code.STALLED, 1)]
 
@@ -346,7 +289,6 @@ def test_no_start_is_refused_for_a_loss_that_was_found_before_it_came(asked, is_
 
 @pytest.mark.parametrize(("read", "others"), [(50_000, ["newer:1"]), (50 * MB, [])])
 def test_another_last_copy_is_asked_about_beside_a_read_that_crawls(scene, asked, read, others):
-    scene.want(last=("old:1", "newer:1"))
     scene.queue(WANTED)
     scene.agent.tell(events.Confirming("old:1", read))
     pass_time(scene, 10)

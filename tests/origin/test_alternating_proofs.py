@@ -50,7 +50,6 @@ async def test_a_part_does_not_age_while_another_version_is_read(scene, range_s)
     assert proved == [False] * 4 + [True] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="alternating_proofs_never_end: each bucket has a clock of its own")
 async def test_a_part_does_not_age_while_a_version_in_another_bucket_is_read(scene):
     scene.range_s = 20
     scene.buckets.update({file.sha256: "s3://other" for file in scene.versions[1]})

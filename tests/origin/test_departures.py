@@ -20,6 +20,7 @@ from weightline.origin.layout import purged_key
 from weightline.policy.scheduler import machines
 from weightline.protocol.messages import Answer, GivingUp, HoldersReading, Needed, Vouched
 from weightline.records.commands import ForgetMachines, SetDuty
+from weightline.records.custody import Custodian, Custody
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine, MachineSpec
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import CopyWork, Phase, Presence, Report
@@ -39,12 +40,13 @@ class Fleet(Controllers):
             barrier=AsyncMock(),
             cluster="a",
             generation=1,
+            format=3,
         )
         telemetry = SimpleNamespace(reports=self.reports, presence=self._presence)
         self.holders = Holders(self.catalog, telemetry, self._ask, origin)
         self.examiner = Examiner(origin.bucket, origin.copies)
         self.departures = Departures(
-            self.catalog, self.holders, self.leader, self.examiner, self.reports, time.monotonic
+            self.catalog, self.holders, self.leader, self.examiner, self.reports, time.monotonic, AsyncMock()
         )
         self.cache.listen(Machine, lambda old, new: self.departures.catalog_changed([(old, new)]))
 
@@ -218,7 +220,7 @@ async def test_before_a_restore_that_holds_for_a_version_that_the_new_cluster_pu
     await fleet.refusal("m0")
 
 
-async def test_only_a_list_that_was_made_since_its_purge_lets_a_copy_go_without_the_origin(fleet, tmp_path):
+async def test_any_list_of_this_catalog_lets_a_purged_copy_go_without_the_origin(fleet, tmp_path):
     async def purge(name: str, content: bytes) -> None:
         version = replace(await fleet.publish(name, w=content), retired=True, purged=True)
         fleet.cache.write(version)
@@ -238,19 +240,25 @@ async def test_only_a_list_that_was_made_since_its_purge_lets_a_copy_go_without_
     await purge("later:1", b"later")
     assert await answer("shares:1") == Needed(1, shared)
     assert await answer("alone:1") == Needed(1, ())
-    assert await answer("later:1") == Vouched(1, None)
-    del fleet.origin.claims_beyond
     assert await answer("later:1") == Needed(1, ())
     running.cancel()
 
 
-@pytest.mark.xfail(strict=True, reason="purged_copy_blocks_a_start_in_an_outage: there is no list yet")
-async def test_a_purged_copy_can_go_although_the_origin_has_been_away_since_the_purge(fleet):
-    fleet.cache.write(replace(fleet.cache.state.versions["m:1"], retired=True, purged=True))
+@pytest.mark.parametrize("has_answered", [False, True])
+async def test_a_purged_copy_can_go_although_the_origin_has_been_away_since_the_purge(
+    fleet, tmp_path, has_answered
+):
+    """With no list at all, the copy may have the last file of a lost cluster's version."""
+    others = fleet.holders.other_versions
+    others.catalog_changed([])
+    running = asyncio.create_task(others.run(tmp_path / "note") if has_answered else asyncio.sleep(0))
+    await until(lambda: others._latest.cluster or not has_answered)
     fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
+    fleet.cache.write(replace(fleet.cache.state.versions["m:1"], retired=True, purged=True))
     answers = []
     await fleet.holders.answer("m0", GivingUp(1, "m:1", None), answers.append)
-    assert answers[0] == Needed(1, ())
+    assert answers[0] == (Needed(1, ()) if has_answered else Vouched(1, None))
+    running.cancel()
 
 
 @pytest.mark.parametrize(
@@ -290,9 +298,10 @@ async def test_that_list_outlasts_a_restart_if_it_is_whole_and_of_this_catalog(f
     fleet.cache.write(Version("later:1", manifest, 1, 0.0, retired=True, purged=True))
     others, running = await start()
     if trouble in ("", "restored"):
-        assert await others.beside("shares:1") == [manifest]
-    with pytest.raises(WeightlineError, match="it is away"):
-        await others.beside("later:1" if trouble in ("", "restored") else "shares:1")
+        assert await others.beside("shares:1") == await others.beside("later:1") == [manifest]
+    else:
+        with pytest.raises(WeightlineError, match="it is away"):
+            await others.beside("shares:1")
     running.cancel()
 
 
@@ -340,6 +349,18 @@ async def test_a_machine_vouches_for_nobody_once_its_last_check_has_begun(fleet)
     fleet.add("m0", "m:1")
     assert await fleet.departures.confirm(["m0"], fleet.drain) == ()
     assert await fleet.holders.find(fleet.cache.version("m:1"), ["m1"], asker="m1") is None
+
+
+@pytest.mark.parametrize("custody", ["none", "unanswered", "restored", "sound"])
+async def test_an_upgraded_holder_is_relied_on_only_in_custody(fleet, custody):
+    fleet.add("m1", "m:1")
+    machine = fleet.cache.state.machines["m1"]
+    fleet.cache.write(replace(machine, spec=replace(machine.spec, level=3)))
+    if custody != "none":
+        custodian = Custodian("m1", sound=custody != "unanswered")
+        fleet.cache.write(Custody("m:1", 1 - (custody == "restored"), (custodian,)))
+    holder = await fleet.holders.find(fleet.cache.version("m:1"), ["m0"], asker="m0")
+    assert holder == ("m1" if custody == "sound" else None)
 
 
 async def test_a_holder_reads_once_for_a_drain_and_counts_only_while_it_answers(origin, fleet):

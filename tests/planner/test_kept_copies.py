@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.planning import GB, Bench
+from tests.support.scheduling import Fleet
+from weightline.records.commands import WarmVersion
 from weightline.records.guidance import Wants
 from weightline.records.machines import Duty
 from weightline.records.reports import Report
@@ -105,3 +107,19 @@ def test_a_new_leader_tells_a_machine_that_it_need_no_longer_keep_a_copy():
     bench.planner.heard(Report("m0", 1, 1, 0, 0, protected=("a:1",)), bench.now)
     bench.planner.lead(bench.now)
     assert bench.planner.wants(bench.now).get("m0") == Wants()
+
+
+def test_a_new_leader_tells_no_machine_anything_before_it_has_looked_at_its_copies(monkeypatch):
+    fleet = Fleet(8)
+    fleet.publish("a:1")
+    fleet.start("a:1", 8)
+    fleet.submit(WarmVersion("a:1", 3, keep=True))
+    fleet.run(2)
+    monkeypatch.setattr("weightline.policy.planner.advice.EFFORT_PER_CALL", 1)
+    fleet.fail_over()
+    for name in fleet.catalog.machines:
+        fleet.scheduler.reconnected(name)
+    first_told = {}
+    for _ in range(20):
+        first_told = fleet.scheduler.step(fleet.now).guidance | first_told
+    assert sorted(guidance.wants.protect for guidance in first_told.values()) == [()] * 5 + [("a:1",)] * 3

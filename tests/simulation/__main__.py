@@ -13,6 +13,7 @@ from multiprocessing import Pool
 
 from tests.simulation.contests import simulate_contest
 from tests.simulation.disasters import simulate_disasters
+from tests.simulation.losses import simulate_losses
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.world import simulate
@@ -36,6 +37,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     for option, play, about in (
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
+        ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),

@@ -1,6 +1,7 @@
 """The real controller and the real agent logic, each as a process of the simulation."""
 
 import asyncio
+import math
 from copy import deepcopy
 from functools import partial
 from random import Random
@@ -22,6 +23,7 @@ from weightline.policy.agent import events
 from weightline.policy.agent.layout import DiskBudget
 from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.messages import Manifests, ToAgent, Welcome
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Report
@@ -58,7 +60,7 @@ class IdleReplica:
         await asyncio.Event().wait()
 
     def describe(self) -> ReplicaNews:
-        return ReplicaNews(next(iter(ReplicaPhase)), "", Membership(0, MEMBERS))
+        return ReplicaNews(next(iter(ReplicaPhase)), "", Membership(0, MEMBERS), level=LEVEL)
 
     def hear(self, name: str, news: ReplicaNews) -> None:
         pass
@@ -136,7 +138,14 @@ class Machine:
         self.agent.restart()
         room = DiskBudget.of_cap(DISK_BYTES).store_bytes
         spec = MachineSpec(
-            f"r{self.name[-1] in '024'}", GPUS, room, DISK_BYTES, "-", {"checksum": ()}, "checksum"
+            f"r{self.name[-1] in '024'}",
+            GPUS,
+            room,
+            DISK_BYTES,
+            "-",
+            {"checksum": ()},
+            "checksum",
+            level=LEVEL,
         )
         addresses = [member.address for member in self.members]
         self.link = ControllerConnection(
@@ -183,7 +192,7 @@ class Machine:
                 self.tell(message)
 
     def _beat(self) -> None:
-        self.tell(events.Tick({}, {}, 0))
+        self.tell(events.Tick(orders_age_s=self.link.orders_age_s if self.link else math.inf))
 
     def _send(self, message: Inventory | Report) -> None:
         if isinstance(message, Report):

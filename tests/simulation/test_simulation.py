@@ -7,6 +7,7 @@ import pytest
 
 SEEDS = 240
 DISASTER_SEEDS = 40
+LOSS_SEEDS = 24
 
 BREAKAGES = {
     "the fence is not compared": """
@@ -26,6 +27,12 @@ apply_once = Term._apply_once
 Term._apply_once = lambda self, submit, used, changes: apply_once(self, submit, {}, [])
 """,
 }
+
+LOSS_BREAKAGES = {
+    "no custodian of": "Handover._firm = lambda self: list(self._custodians)",
+    "was given up": "LastCopies._is_confirmed = lambda self, version: version in self._checks",
+}
+"""By the invariant that each breaks."""
 
 ROLLOUT_BREAKAGES = {
     "silence": "Census._examine = lambda self, start: Condition.PROVEN",
@@ -72,6 +79,23 @@ def test_no_invariant_breaks_and_every_run_converges():
     assert counts["seeds"] == SEEDS
     # The runs reach the rare paths that they are meant for.
     assert min(counts["lost"], counts["failed"], counts["terms"] - SEEDS) > SEEDS / 2
+
+
+def test_no_last_sound_bytes_are_given_up():
+    counts, failures = run("--losses", "--seeds", LOSS_SEEDS)
+    assert "failures" not in counts, failures
+    assert min(counts[rare] for rare in ("guarded", "forgotten", "refused", "restores")) > LOSS_SEEDS / 2
+    assert counts["purges"] and counts["evictions"] > counts["origin reads"] / 2
+
+
+@pytest.mark.parametrize("breakage", LOSS_BREAKAGES)
+def test_the_simulation_of_losses_notices(breakage):
+    imports = (
+        "from weightline.policy.scheduler.handover import Handover\n"
+        "from weightline.policy.agent.last_copies import LastCopies"
+    )
+    _, failures = run("--losses", "--seeds", 24, before=f"{imports}\n{LOSS_BREAKAGES[breakage]}")
+    assert breakage in failures
 
 
 def test_deployments_keep_their_invariants():

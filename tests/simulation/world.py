@@ -13,6 +13,7 @@ from tests.simulation.network import Network, NetworkLoop
 from tests.simulation.nodes import MEMBERS, Controller, Machine
 from tests.simulation.referee import Referee
 from tests.support.fake_agent import manifest_of
+from weightline.policy.orders import custody_for
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty
@@ -236,9 +237,18 @@ class World:
                 state.machines[name].dead
                 or state.starts_on[name].keys() != agent.servers.keys()
                 or not listed
+                or not self._knows_its_leases(machine)
             ):
                 return False
         return True
+
+    def _knows_its_leases(self, machine: Machine) -> bool:
+        """And whether each of its copies is in custody, marked, or next to go."""
+        told, spare = machine.agent.state.store.leases.orders, machine.agent.state.store.last_copies.spare
+        settled = {*told.held, *told.evictable, *spare} >= {
+            *self.referee.state.inventories[machine.name].versions
+        }
+        return settled and told == custody_for(self.referee.state, machine.name, 1, told.room_bytes)
 
     async def _until(self, goal: str, reached: Callable[[], bool]) -> None:
         for _ in range(round(CALM_S / 0.25)):

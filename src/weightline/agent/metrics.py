@@ -29,9 +29,12 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
     yield "starts", "Starts on this machine", {phase: phases[phase] for phase in Phase}
     yield (
         "copy_work",
-        "Fetches and re-reads",
-        {p: work[p] for p in (Phase.WAITING, Phase.FETCHING, Phase.VERIFYING)},
+        "Fetches, re-reads, and the reads that custody is waiting for",
+        {p: work[p] for p in (Phase.WAITING, Phase.FETCHING, Phase.VERIFYING)}
+        | {"custody": state.custodian.reads_due + state.store.unready},
     )
+    yield "custody_copies", "Copies that the fleet relies on", len(state.store.leases.custody)
+    yield "room_ready", "Whether the largest version fits without a read", state.store.ready_bytes is None
     yield "fetched_bytes_total", "Received from peers and the origin", fetched_bytes
     yield "wire_bytes_total", "What those bytes took on the link", state.wire_bytes
     yield "evictions_total", "Copies given up for space", state.store.evictions

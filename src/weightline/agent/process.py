@@ -193,7 +193,7 @@ class Agent:
     def _perform(self, action: actions.Action) -> None:
         match action:
             case actions.ConfirmElsewhere():
-                self._tasks.create_task(self._confirmations.confirm(action))
+                self._confirmations.begin(action, self._tasks)
             case actions.CallOffConfirmation():
                 self._confirmations.call_off(action.version)
             case actions.SteerFetch():
@@ -245,17 +245,14 @@ class Agent:
                 self._transfers.set_revoked(self._link.revoked)
             case messages.Welcome():
                 self._transfers.set_revoked(self._link.revoked)
-                self._confirmations.welcomed(message.finds_holders)
                 self._emit(events.Welcomed(message.generation, message.incarnation))
                 self._remember(message)
             case messages.ClaimRefused():
                 self._emit(events.ClaimRefused(message.uid, message.reason))
-            case messages.Needed() | messages.HoldersReading() | messages.Vouched():
+            case messages.Needed() | messages.Vouched():
                 self._confirmations.hear(message)
-            case messages.Question(ask=messages.VerifyCopies(str(version), str(identity), asker)):
-                self._emit(events.VouchAsked(message.id, version, identity, asker))
-            case messages.Question(ask=messages.VerifyCopies(version=version)):
-                self._emit(events.VerifyAsked(message.id, version))
+            case messages.Question(ask=messages.VerifyCopies(version, vouch_for)):
+                self._emit(events.VerifyAsked(message.id, version, vouch_for))
             case messages.Question(ask=messages.ReadMetrics()):
                 self._link.send(messages.Answer(message.id, metrics.render(self._samples()).decode()))
             case messages.Question(ask=messages.ReadLogs() as ask):
@@ -306,7 +303,7 @@ class Agent:
         tick, now = self._storage.tick(), time.monotonic()
         is_quiet = not (tick.fetches or tick.done_bytes or tick.shortage) and tick.disk_delay_s < 0.1
         if not is_quiet or now >= self._idle_until:
-            self._emit(tick)
+            self._emit(replace(tick, orders_age_s=self._link.orders_age_s))
             self._idle_until = now + IDLE_TICK_S * (is_quiet and self._state.is_idle)
 
     def _announce_runtimes(self) -> None:

@@ -95,7 +95,13 @@ class Core:
         self._other_versions = holders.other_versions
         examiner = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         self.departures = Departures(
-            catalog, holders, self.audit, examiner, self.telemetry.reports, clock.monotonic
+            catalog,
+            holders,
+            self.audit,
+            examiner,
+            self.telemetry.reports,
+            clock.monotonic,
+            self._submitter.submit,
         )
 
         self.now = clock.now

@@ -7,12 +7,13 @@ from dataclasses import dataclass, field
 
 from weightline.catalog.catalog import Catalog
 from weightline.controller.leader.audit import Audit
-from weightline.controller.sessions.holders import Holders
+from weightline.controller.sessions.holders import PATIENCE_S, SLOWEST_BYTES_PER_S, Holders
 from weightline.origin.examiner import Examiner
 from weightline.origin.proof import Prover
 from weightline.origin.tasks import in_parallel
 from weightline.policy.scheduler.machines import check_idle, is_unheard, last_copy_refusal, stays
 from weightline.policy.state import Transition
+from weightline.records.commands import Command, EndCustody, Outcome
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Report
@@ -22,6 +23,7 @@ WAIT_S = 3.0
 COUNTS_FOR_S = 10.0
 ABANDONED_S = 30.0
 VERSIONS_AT_ONCE = 16
+HANDOVER_POLL_S = 0.05
 
 _Verdict = str | WeightlineError | None
 """The holder that has vouched for a version, or why it is at risk. None if the origin has it."""
@@ -59,7 +61,9 @@ class Departures:
         examiner: Examiner,
         reports: Mapping[str, Report],
         monotonic: Callable[[], float],
+        submit: Callable[[Command], Awaitable[Outcome]],
     ) -> None:
+        self._submit = submit
         self._catalog = catalog
         self._holders = holders
         self._audit = audit
@@ -98,7 +102,15 @@ class Departures:
                 and self._held_on(leaving).keys() <= verdicts.keys()
                 and all(self._holders.still_counts(holder, name) for name, holder in holders.items())
             ):
+                await self._end_custody(leaving, verdicts)
                 return tuple(sorted({*holders.values()}))
+
+    async def _end_custody(self, leaving: Collection[str], confirmed: Collection[str]) -> None:
+        """The leader hands custody to other holders by itself. This ends what it could not hand on."""
+        state = self._catalog.state
+        draining = [name for name in sorted(leaving) if state.custody_on.get(name) and not stays(state, name)]
+        if versions := {v: None for name in draining for v in state.custody_on[name] if v in confirmed}:
+            await self._submit(EndCustody(tuple(draining), tuple(versions)))
 
     def _require_listed(self, leaving: Collection[str]) -> None:
         """What a machine has not been able to list cannot be confirmed to be elsewhere."""
@@ -185,6 +197,8 @@ class Departures:
     async def _check_version(
         self, name: str, machine: str, leaving: frozenset[str], departure: _Departure
     ) -> _Verdict:
+        if custodian := await self._await_handover(name, leaving):
+            return custodian
         version: Version | None = self._catalog.state.versions.get(name)
         if self._catalog.recovering and (version is None or version.purged):
             message = (
@@ -221,6 +235,21 @@ class Departures:
             return None
         await self._audit.look_into({each.sha256 for each in damage})
         return last_copy_refusal(machine, version)
+
+    async def _await_handover(self, name: str, leaving: Collection[str]) -> str | None:
+        """Waits while a holder is taking over from these machines, and returns one that has."""
+        state, version = self._catalog.state, self._catalog.state.versions.get(name)
+        until = (
+            self._monotonic() + PATIENCE_S + (version.manifest.bytes if version else 0) / SLOWEST_BYTES_PER_S
+        )
+        while (record := state.custody.get(name)) and not self._staying(leaving):
+            own = [each for each in record.machines if each in leaving]
+            if not own and record.covered:
+                return self._holders.custodian_of(name)
+            if all(each in record.proving for each in own) or self._monotonic() >= until:
+                break
+            await asyncio.sleep(HANDOVER_POLL_S)
+        return None
 
     def _held_on(self, leaving: Collection[str]) -> dict[str, str]:
         """With a machine for each version. A dead machine's copies have been given up."""

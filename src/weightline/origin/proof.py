@@ -14,6 +14,11 @@ from weightline.records.versions import Damage
 
 REREAD_BYTES_PER_S = 10_000_000
 """A read counts for a second for each so many bytes of it, which is four hours for 140 GB."""
+AHEAD = (100, 4 * 3600.0)
+"""A read ahead of need counts for at least so many times as long as it took, up to this long.
+
+Keeping it fresh then takes a hundredth of the time, however slow the origin is.
+"""
 SMALL_BYTES = 8 * 1024 * 1024
 LOOK_AGAIN_AFTER_S = 1.0
 RESUME_WITHIN_S = 600.0
@@ -23,48 +28,62 @@ NEXT_TRY_S = 15.0
 
 
 @dataclass
+class _Clock:
+    """Stands still while any large read is under way."""
+
+    reads: int = 0
+    stopped_at: float = math.inf
+    stopped_s: float = 0.0
+
+    def now(self) -> float:
+        return min(time.monotonic(), self.stopped_at) - self.stopped_s
+
+    @contextmanager
+    def stopped(self) -> Iterator[None]:
+        self.reads, self.stopped_at = self.reads + 1, min(self.stopped_at, time.monotonic())
+        try:
+            yield
+        finally:
+            self.reads -= 1
+            if not self.reads:
+                self.stopped_s, self.stopped_at = (
+                    self.stopped_s + time.monotonic() - self.stopped_at,
+                    math.inf,
+                )
+
+
+@dataclass
 class _Lane:
     """The reads of the versions that lie in the same buckets."""
 
     reading: asyncio.Lock = field(default_factory=asyncio.Lock)
     counts_until: dict[str, float] = field(default_factory=dict)
     """By SHA-256."""
-    turn_began_at: float = math.inf
-    turns_s: float = 0.0
-
-    def idle_s(self) -> float:
-        """A clock that stands still during each turn."""
-        return min(time.monotonic(), self.turn_began_at) - self.turns_s
 
     def unread(self, files: Sequence[FileEntry]) -> set[str]:
         now = time.monotonic()
         return {file.sha256 for file in files if self.counts_until.get(file.sha256, -math.inf) <= now}
 
     @asynccontextmanager
-    async def turn(self) -> AsyncIterator[None]:
+    async def turn(self, clock: _Clock) -> AsyncIterator[None]:
         """Reads do not age during others, so that one which ended early is still of use."""
         async with self.reading:
-            began_at = self.turn_began_at = time.monotonic()
+            began_at = time.monotonic()
             try:
-                yield
+                with clock.stopped():
+                    yield
             finally:
                 took_s, earlier = time.monotonic() - began_at, self.counts_until.items()
                 self.counts_until = {sha256: at + took_s for sha256, at in earlier if at > began_at}
-                self.turn_began_at, self.turns_s = math.inf, self.turns_s + took_s
 
 
 @dataclass
 class _Begun:
-    """Its times are on its lane's clock, or two reads that keep breaking off would each outlast the other."""
+    """Its times are on the `_Clock`, or two reads that keep breaking off would each outlast the other."""
 
-    lane: _Lane
     ranges: Proved = field(default_factory=set)
     resumes_until: float = math.inf
     counts_until: float = math.inf
-
-    @property
-    def is_stale(self) -> bool:
-        return min(self.resumes_until, self.counts_until) <= self.lane.idle_s()
 
 
 class Prover:
@@ -77,6 +96,7 @@ class Prover:
         self._examiner = examiner
         self._reads_age = reads_age
         self._lanes = defaultdict[frozenset[str | None], _Lane](_Lane)
+        self._clock = _Clock()
         self._begun: dict[str, _Begun] = {}
         """By SHA-256."""
 
@@ -84,25 +104,34 @@ class Prover:
         """How far the read of these has got, over all its tries. Any thread may call it."""
         return sum(len(each.ranges) for file in files if (each := self._begun.get(file.sha256)))
 
+    def counts_for_s(self, files: Sequence[FileEntry]) -> float:
+        """For how much longer these files need not be read again. Any thread may call it."""
+        lane = self._lanes.get(self._buckets_of(files)) or _Lane()
+        return max(0.0, min(lane.counts_until.get(file.sha256, 0.0) for file in files) - time.monotonic())
+
     async def look(self, files: Sequence[FileEntry]) -> list[Damage]:
         """The damage that shows without reading large files. Finding none proves nothing."""
         with self._trying(files):
             return await self._damage_in(files, {})
 
-    async def damage_in(self, files: Sequence[FileEntry]) -> list[Damage]:
+    async def damage_in(self, files: Sequence[FileEntry], ahead: bool = False) -> list[Damage]:
         """If there is none, every file has lately been read right, and is still there just now."""
         asked_at, size = time.monotonic(), sum(file.bytes for file in files)
-        lane = self._lanes[frozenset(self._examiner.linked_in.get(file.sha256) for file in files)]
+        lane = self._lanes[self._buckets_of(files)]
         if not lane.unread(files):
             return await self.look(files)
-        async with lane.turn() if size > SMALL_BYTES else nullcontext():
-            unread = lane.unread(files)
+        async with lane.turn(self._clock) if size > SMALL_BYTES else nullcontext():
+            began_at, unread = time.monotonic(), lane.unread(files)
             with self._trying(files):
-                if damage := await self._read_on(lane, files, unread):
+                if damage := await self._read_on(files, unread):
                     return damage
         ended_at = time.monotonic()
-        lane.counts_until |= dict.fromkeys(unread, ended_at + self._counts_s(files))
+        least_s = min(AHEAD[0] * (ended_at - began_at), AHEAD[1]) if ahead else 0.0
+        lane.counts_until |= dict.fromkeys(unread, ended_at + max(self._counts_s(files), least_s))
         return await self.look(files) if ended_at - asked_at > LOOK_AGAIN_AFTER_S else []
+
+    def _buckets_of(self, files: Sequence[FileEntry]) -> frozenset[str | None]:
+        return frozenset(self._examiner.linked_in.get(file.sha256) for file in files)
 
     def _counts_s(self, files: Sequence[FileEntry]) -> float:
         return sum(file.bytes for file in files) / REREAD_BYTES_PER_S if self._reads_age else math.inf
@@ -110,8 +139,9 @@ class Prover:
     @contextmanager
     def _trying(self, files: Sequence[FileEntry]) -> Iterator[None]:
         """Drops the unfinished reads that are too old, and keeps this one for the next try."""
-        for sha256 in [key for key, each in self._begun.items() if each.is_stale]:
-            del self._begun[sha256]
+        for sha256, each in list(self._begun.items()):
+            if min(each.resumes_until, each.counts_until) <= self._clock.now():
+                del self._begun[sha256]
         self._keep(files, math.inf)
         try:
             yield
@@ -120,11 +150,11 @@ class Prover:
 
     def _keep(self, files: Sequence[FileEntry], for_s: float) -> None:
         for each in filter(None, (self._begun.get(file.sha256) for file in files)):
-            each.counts_until = each.lane.idle_s() + for_s
+            each.counts_until = self._clock.now() + for_s
 
-    async def _read_on(self, lane: _Lane, files: Sequence[FileEntry], unread: set[str]) -> list[Damage]:
-        ours = {sha256: self._begun.setdefault(sha256, _Begun(lane)) for sha256 in unread}
-        left_s = min((each.resumes_until - each.lane.idle_s() for each in ours.values()), default=0.0)
+    async def _read_on(self, files: Sequence[FileEntry], unread: set[str]) -> list[Damage]:
+        ours = {sha256: self._begun.setdefault(sha256, _Begun()) for sha256 in unread}
+        left_s = min((each.resumes_until - self._clock.now() for each in ours.values()), default=0.0)
         before, until = self.ranges_read(files), time.monotonic() + left_s
         for each in ours.values():
             each.resumes_until = math.inf
@@ -133,7 +163,7 @@ class Prover:
         except BaseException:
             left_s = math.inf if self.ranges_read(files) > before else until - time.monotonic()
             for each in ours.values():
-                each.resumes_until = each.lane.idle_s() + min(left_s, RESUME_WITHIN_S)
+                each.resumes_until = self._clock.now() + min(left_s, RESUME_WITHIN_S)
             raise
         for sha256 in ours:
             self._begun.pop(sha256, None)

@@ -1,20 +1,113 @@
 """An agent's orders, and what it holds beyond them."""
 
-from weightline.policy.state import CatalogState
+from collections.abc import Iterable
+
+from weightline.policy.footprint import BLOCK_BYTES
+from weightline.policy.state import CatalogState, Transition
 from weightline.records.commands import AdoptServers
-from weightline.records.machines import Machine
+from weightline.records.custody import Custody, CustodyOrders, Read
+from weightline.records.leases import Lease
+from weightline.records.machines import Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.reports import Phase, Report
+from weightline.records.versions import Version
 
 
-def orders_for(state: CatalogState, machine: Machine, generation: int, revision: int) -> Orders:
+def orders_for(
+    state: CatalogState,
+    machine: Machine,
+    generation: int,
+    revision: int,
+    custody: CustodyOrders | None = None,
+) -> Orders:
     starts = tuple(state.starts_on[machine.name].values())
     unmountable = {
         start.name: reason
         for start in starts
         if start.owner and (reason := state.pod_access.objection(generation, start.owner, start.spec))
     }
-    return Orders(generation, revision, machine, starts, unmountable)
+    leases = tuple(state.leases_on.get(machine.name, {}).values())
+    return Orders(generation, revision, machine, starts, unmountable, leases, custody)
+
+
+def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: int) -> CustodyOrders:
+    """It takes time in proportion to the machine's copies, so keep it until `leases_changed` names that."""
+    inventory = state.inventories.get(machine)
+    names = dict.fromkeys((*inventory.versions, *inventory.remains) if inventory else ())
+    held, last, evictable, guarded, prove = [], [], [], [], []
+    reads: dict[str, Read] = {}
+    for record in filter(None, map(state.custody.get, names | state.custody_on.get(machine, {}))):
+        name, is_current = record.name, record.generation == generation
+        if own := record.of(machine):
+            held.append(name)
+            last += [name] * (len(record.custodians) == 1)
+            if own.read and is_current:
+                reads[name] = own.read
+        elif record.covered and is_current:
+            evictable.append(name)
+        else:
+            guarded.append(name)
+        if machine in record.proving:
+            prove.append(name)
+    purged = (name for name in names if name in state.versions and state.versions[name].purged)
+    return CustodyOrders(
+        tuple(held),
+        tuple(last),
+        reads,
+        tuple(evictable),
+        tuple(guarded),
+        tuple(prove),
+        tuple(purged),
+        room_bytes,
+    )
+
+
+def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> dict[str, None]:
+    """The machines whose leases or marks may be other than they were."""
+    machines: dict[str, None] = {}
+    for old, new in transitions:
+        record, concerns_all = new or old, False
+        if isinstance(record, Inventory):
+            machines[record.name] = None
+        elif isinstance(record, Lease):
+            machines[record.machine] = None
+        elif isinstance(record, Version):
+            concerns_all = record.purged or (isinstance(old, Version) and old.purged)
+        elif isinstance(record, Custody):
+            both = [each for each in (old, new) if isinstance(each, Custody)]
+            machines |= {name: None for each in both for name in (*each.machines, *each.proving)}
+            concerns_all = len(both) == 1 or len({(each.covered, each.generation) for each in both}) > 1
+        if record and concerns_all:
+            machines |= state.holders.get(record.name, {}) | state.remains_on.get(record.name, {})
+    return machines
+
+
+class LargestVersion:
+    """The room that machines keep ready."""
+
+    def __init__(self) -> None:
+        self.bytes = 0
+        self._sizes: dict[str, int] = {}
+
+    def follow(self, transitions: Iterable[Transition]) -> bool:
+        """Says whether it has changed."""
+        before, may_have_shrunk = self.bytes, False
+        for old, new in transitions:
+            if isinstance(new, Version) and not new.retired:
+                if new.name not in self._sizes:
+                    self._sizes[new.name] = _room_of(new)
+                    self.bytes = max(self.bytes, self._sizes[new.name])
+            elif isinstance(old, Version):
+                may_have_shrunk |= self._sizes.pop(old.name, 0) == self.bytes
+        if may_have_shrunk:
+            self.bytes = max(self._sizes.values(), default=0)
+        return self.bytes != before
+
+
+def _room_of(version: Version) -> int:
+    """No less than its `footprint` as a rule, and far quicker to work out for a whole catalog."""
+    size, files = version.manifest.bytes, len(version.manifest.files)
+    return size + size // 1000 + (files + 1) * 3 * BLOCK_BYTES
 
 
 def adoption_for(report: Report, orders: Orders) -> AdoptServers | None:

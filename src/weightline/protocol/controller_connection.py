@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+from collections import deque
 from collections.abc import Callable, Sequence
 from random import Random
 from ssl import SSLContext
@@ -24,6 +26,7 @@ from weightline.protocol.messages import (
     Welcome,
 )
 from weightline.records.machines import MachineSpec
+from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
 
 log = logging.getLogger(__name__)
@@ -97,14 +100,24 @@ class ControllerConnection:
         self._turned_away = 0
         self._mute = 0
         self._unanswered = 0
+        self._beats_sent_at: deque[float] = deque()
+        """Those that the active connection has yet to echo."""
+        self._has_orders = False
+        self._orders_current_at = -math.inf
         self._failures = 0
         self._rejection: Reason | None = None
         self._name_refused_at: float | None = None
         self._complaint = ""
 
-    def send(self, *messages: FromAgent) -> None:
+    @property
+    def orders_age_s(self) -> float:
+        """Timed from the sending of a heartbeat, so an echo that has waited for a paused agent is old."""
+        return asyncio.get_running_loop().time() - self._orders_current_at
+
+    def send(self, *messages: FromAgent) -> bool:
         if self._active and self.welcomed:
             self._active.channel.send(*messages)
+        return self.welcomed
 
     def set_spec(self, spec: MachineSpec) -> None:
         if spec != self._spec:
@@ -204,6 +217,8 @@ class ControllerConnection:
 
     async def _converse(self, active: _Connection) -> None:
         self._rejection, self._invited_to, self._unanswered = None, None, 0
+        self._beats_sent_at.clear()
+        self._has_orders = False
         self._failures += 1
         active.channel.on_message = self._hear
         self._say_hello()
@@ -224,6 +239,9 @@ class ControllerConnection:
         match message:
             case Heartbeat():
                 self._unanswered, self._invited_to, self._crowded = 0, message.move_to, message.crowded
+                sent_at = self._beats_sent_at.popleft() if self._beats_sent_at else -math.inf
+                if self._has_orders and not message.stale:
+                    self._orders_current_at = max(self._orders_current_at, sent_at)
                 if message.move_to:
                     # Afresh, since a standby connection from before that controller's fault may be dead.
                     self._start_dialling(message.move_to)
@@ -244,6 +262,7 @@ class ControllerConnection:
                 self.revoked, self._revoked_digest = {*kept, *message.added}, message.digest
                 self._on_message(message)
             case _ if self.welcomed:
+                self._has_orders |= isinstance(message, Orders)
                 self._on_message(message)
 
     def _bar(self, names: tuple[str, ...]) -> None:
@@ -260,6 +279,7 @@ class ControllerConnection:
                 self._hang_up()
             self._unanswered += 1
             if self._active:
+                self._beats_sent_at.append(asyncio.get_running_loop().time())
                 self._active.channel.send(Heartbeat())
             asyncio.get_running_loop().call_soon(self._on_beat)
             await asyncio.sleep(HEARTBEAT_S)

@@ -33,6 +33,8 @@ class Heartbeat(Data, tag="beat"):
     """In an echo: the address of a controller with fewer agents. The agent goes once it has reached it."""
     crowded: bool = False
     """In an echo: many agents are arriving, so a standby connection should wait."""
+    stale: bool = False
+    """In an echo: no leader has committed lately, so marks that should be withdrawn may not have been."""
 
 
 class Welcome(Data, tag="welcome"):
@@ -46,7 +48,7 @@ class Welcome(Data, tag="welcome"):
     api: tuple[str, ...] = ()
     """The controllers' URLs, where the agent renews its certificate."""
     finds_holders: bool = False
-    """Whether it understands GivingUp."""
+    """Always set, since an agent of 0.6.0 sends no GivingUp without it."""
 
 
 class Revoked(Data, tag="revoked"):
@@ -124,7 +126,10 @@ class ClaimRefused(Data, tag="claim_refused"):
 
 
 class GivingUp(Data, tag="giving_up"):
-    """The agent wants to delete its files of a version. Answered by Needed, and later by Vouched."""
+    """The agent wants to delete its files of a version. Answered by Needed, and later by Vouched.
+
+    A holder is looked for only if the agent is of level 2.
+    """
 
     id: int
     version: str

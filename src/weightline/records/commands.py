@@ -111,6 +111,13 @@ class ForgetMachines(Data, tag=True):
     """As for `DeclareDead`."""
 
 
+class EndCustody(Data, tag=True):
+    """These draining machines' copies of these versions have just been found elsewhere. Needs format 3."""
+
+    machines: tuple[str, ...]
+    versions: tuple[str, ...]
+
+
 class EnrolMachine(Data, tag=True):
     machine: str
     credential: str
@@ -185,6 +192,7 @@ Command = (
     | SetDuty
     | DeclareDead
     | ForgetMachines
+    | EndCustody
     | EnrolMachine
     | RegisterAgent
     | AdoptServers

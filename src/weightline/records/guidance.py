@@ -18,9 +18,7 @@ class Wants(Data):
     evict_for_warming: int = 0
     """How many of `evict` a fetch that no start waits for may take."""
     protect: tuple[str, ...] = ()
-    """Copies that are never evicted: kept by an operator, or the last of a version with a broken origin."""
-    last: tuple[str, ...] = ()
-    """Copies that may be the last. Each is evicted only after the origin is confirmed to have its files."""
+    """The copies that have leases of `Purpose.KEEP`, for agents whose orders cannot name those yet."""
 
 
 class Guidance(Data, tag="guidance"):

@@ -86,6 +86,7 @@ class OriginReader:
         examiner.on_read = self._count_proof
         self._prover = Prover(examiner)
         self.ranges_proved = self._prover.ranges_read
+        self.proof_counts_s = self._prover.counts_for_s
         self.proof_bytes = 0
         """What has been read only to prove that the origin has it."""
         self.link_bytes_per_s = link_bytes_per_s or math.inf
@@ -111,9 +112,11 @@ class OriginReader:
     def submit(self, read: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(read, self._loop)
 
-    async def lost_among(self, files: Sequence[FileEntry], read: bool) -> tuple[str, ...]:
+    async def lost_among(
+        self, files: Sequence[FileEntry], read: bool, ahead: bool = False
+    ) -> tuple[str, ...]:
         """The SHA-256s that are missing or wrong at the origin. Call it from any event loop."""
-        examination = self._prover.damage_in(files) if read else self._prover.look(files)
+        examination = self._prover.damage_in(files, ahead) if read else self._prover.look(files)
         return tuple(each.sha256 for each in await asyncio.wrap_future(self.submit(examination)))
 
     async def claimed(self, version: str) -> Manifest | None:

@@ -95,11 +95,28 @@ def test_it_does_not_try_for_ever_if_the_holder_never_feeds_it():
     assert (start.state, start.attempt) == (State.FAILED, MAX_REJECTIONS)
 
 
-@pytest.mark.xfail(strict=True, reason="start_fails_as_its_holder_returns: a Pod's start cannot move")
-def test_a_start_that_a_pod_has_claimed_tries_again_too():
-    fleet, start = sent_beside_a_cordoned_holder()
+def claim(fleet: Fleet, start: Start, machine: str) -> None:
     start = fleet.latest(start)
-    spec = replace(start.spec, machine=start.machine)
-    fleet.catalog.apply(replace(start, spec=spec, owner=Owner("serving", "chat", "uid")))
+    spec = replace(start.spec, machine=machine)
+    fleet.catalog.apply(replace(start, spec=spec, machine=machine, owner=Owner("serving", "chat", "uid")))
     fleet.fail_over()
-    assert run_without_origin(fleet, start, 1).state is State.QUEUED
+
+
+@pytest.mark.parametrize(("seconds", "state"), [(1, State.QUEUED), (20, State.FAILED)])
+def test_a_start_that_a_pod_has_claimed_tries_again_too_but_not_for_ever(seconds, state):
+    fleet, start = sent_beside_a_cordoned_holder()
+    claim(fleet, start, start.machine)
+    assert run_without_origin(fleet, start, seconds).state is state
+
+
+def test_it_waits_on_its_own_node_for_a_holder_that_is_away():
+    fleet, start, holder = waiting_for_holder()
+    claim(fleet, start, node := min(fleet.catalog.machines.keys() - {holder}))
+    start = run_without_origin(fleet, start, 20)
+    assert (start.state, start.machine) == (State.QUEUED, node) and holder in start.reason.message
+    fleet.restore(holder)
+    fleet.run(2)
+    assert fleet.latest(start).attempt == start.attempt + 1
+    fleet.stuck.clear()
+    fleet.run(2)
+    assert fleet.latest(start).state is State.RUNNING

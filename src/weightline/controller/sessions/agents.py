@@ -17,7 +17,7 @@ from weightline.controller.sessions.relay import Relay
 from weightline.controller.sessions.revocations import Revocations
 from weightline.controller.sessions.tls_proxy import HEARTBEAT
 from weightline.net.channel import Channel, frame
-from weightline.policy.orders import adoption_for, orders_for
+from weightline.policy.orders import LargestVersion, adoption_for, custody_for, leases_changed, orders_for
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.messages import (
     Answer,
@@ -35,14 +35,15 @@ from weightline.protocol.messages import (
 )
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import AdoptServers, ClaimPod, Command, Outcome, RegisterAgent
+from weightline.records.custody import CustodyOrders
 from weightline.records.guidance import Guidance
-from weightline.records.levels import too_old
+from weightline.records.levels import LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence, Report
-from weightline.records.starts import EndedStart
+from weightline.records.starts import EndedStart, Start
 from weightline.records.versions import Version
 
 SILENT_AFTER_S = 2.0
@@ -58,7 +59,9 @@ CROWD = 50
 INVITATION_S = 3.0
 """How long an agent has to move. One that has not by then cannot reach the other controller."""
 
-_CROWDED = frame(Heartbeat(crowded=True))
+STALE_AFTER_S = 3.0
+"""With no commit for this long, agents are told that their orders may be out of date."""
+
 DECODER: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)
 log = logging.getLogger(__name__)
 
@@ -69,6 +72,8 @@ class _Session:
     channel: Channel[FromAgent]
     incarnation: int = 0
     orders: Orders | None = None
+    custody: CustodyOrders | None = None
+    """As last worked out. It changes far less often than the starts do."""
     versions_in_orders: set[str] = field(default_factory=set)
     versions_in_guidance: set[str] = field(default_factory=set)
     unsaved_versions: set[str] = field(default_factory=set)
@@ -119,6 +124,8 @@ class AgentSessions:
         self._directory: tuple[tuple[str, ...], ...] = ((), (), ())
         """The controllers' addresses, the barred ones and their URLs, as agents were last told."""
         self._revocations = Revocations()
+        self._largest = LargestVersion()
+        self._has_custody = False
         self._tasks: set[asyncio.Task[None]] = set()
 
     def __len__(self) -> int:
@@ -182,9 +189,17 @@ class AgentSessions:
             changed += [name for name, each in self._sessions.items() if each.unsaved_versions & saved]
         if any(type(new) is PodAccess for _, new in transitions):
             changed += [start.machine or "" for start in self._catalog.state.start_of_pod.values()]
-        for name in dict.fromkeys(changed):
+        leased = self._leases_changed([pair for pair in transitions if type(pair[0] or pair[1]) is not Start])
+        for name in dict.fromkeys(changed) | leased:
             if session := self._sessions.get(name):
+                session.custody = None if name in leased else session.custody
                 self._send_orders(session)
+
+    def _leases_changed(self, transitions: list[Transition]) -> dict[str, None]:
+        had_custody, self._has_custody = self._has_custody, self._catalog.format >= LEVEL
+        if self._largest.follow(transitions) or had_custody != self._has_custody:
+            return dict.fromkeys(self._sessions)
+        return leases_changed(self._catalog.state, transitions) if self._has_custody else {}
 
     def tick(self) -> None:
         awake_s, listening_s = self._clock.awake_s, self._clock.listening_s
@@ -243,8 +258,9 @@ class AgentSessions:
                 self.on_answer(session.name, message)
 
     def _echo_for(self, session: _Session, active: bool) -> bytes:
-        if self.crowded:
-            return _CROWDED
+        is_stale = self._health.still_s > STALE_AFTER_S or session.orders_due
+        if self.crowded or is_stale:
+            return frame(Heartbeat(crowded=self.crowded, stale=is_stale))
         leaving = self._leaving
         if active and self._invitations_left > 0 and session not in leaving and not session.open_questions:
             self._invitations_left -= 1
@@ -338,7 +354,11 @@ class AgentSessions:
                 session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}")
             )
         else:
-            orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision)
+            if session.custody is None and catalog.format >= LEVEL and machine.spec.level >= LEVEL:
+                session.custody = custody_for(
+                    catalog.state, machine.name, catalog.generation, self._largest.bytes
+                )
+            orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision, session.custody)
             versions = {version for start in orders.starts for version in start.spec.versions}
             session.unsaved_versions = {name for name in versions if name not in catalog.state.versions}
             versions -= session.unsaved_versions

@@ -1,4 +1,7 @@
-"""Finding a machine that vouches for its copy of a version, so that another may give up its own."""
+"""Which of a copy's files any version needs, and finding a holder that vouches for them.
+
+Custody makes vouching needless, except for agents of 0.6.0: as those that evict or leave, and as holders.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
@@ -22,11 +25,13 @@ from weightline.protocol.messages import (
     VerifyCopies,
     Vouched,
 )
+from weightline.records.levels import LEVEL
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase, Presence
 from weightline.records.versions import Archived, PurgedManifest, Version
 
+VERSIONS_A_TURN = 50
 MOST_ASKED = 8
 ASKED_AT_ONCE = 3
 ASK_NEXT_S = 1.0
@@ -65,9 +70,9 @@ class Holders:
                 files = saved.files if saved else await self.needed_among(hashes, version)
             except WeightlineError:
                 return send(Vouched(asked.id, None))
-            others = len(self._candidates(asked.version, [machine], machine))
+            others = 0 if self._is_upgraded(machine) else len(self._candidates(asked.version, [machine]))
             send(Needed(asked.id, files, saved if asked.hashes is None else None, others))
-            if version and files and hashes <= own:
+            if version and files and others and hashes <= own:
                 holder = await self.find(
                     version, [machine], machine, lambda read: send(HoldersReading(asked.id, read))
                 )
@@ -89,18 +94,23 @@ class Holders:
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
 
     async def needed_among(self, hashes: Collection[str], held: Version | None) -> tuple[FileEntry, ...]:
-        """Those of a copy's files that some version has which is not purged.
+        """Those of a copy's files that some version has which is not purged, and that no custodian keeps.
 
         Versions that only the origin remembers count too, so it may raise if that is away.
         """
-        needed: dict[str, FileEntry] = {}
+        state, needed, kept = self._catalog.state, dict[str, FileEntry](), set[str]()
         for manifest in await self._beyond_catalog(held) if held and hashes else ():
             needed |= {file.sha256: file for file in manifest.files if file.sha256 in hashes}
-        for version in list(self._catalog.state.versions.values()) if hashes else ():
-            if not version.purged:
-                needed |= {file.sha256: file for file in version.manifest.files if file.sha256 in hashes}
+        for count, version in enumerate(list(state.versions.values()) if hashes else ()):
+            shared = (
+                {} if version.purged else {f.sha256: f for f in version.manifest.files if f.sha256 in hashes}
+            )
+            needed |= shared
+            if shared and self.custodian_of(version.name):
+                kept.update(shared)
+            if not count % VERSIONS_A_TURN:
                 await asyncio.sleep(0)
-        return tuple(needed.values())
+        return tuple(file for file in needed.values() if file.sha256 not in kept)
 
     async def _beyond_catalog(self, held: Version) -> list[Manifest]:
         versions = self._catalog.state.versions
@@ -132,7 +142,7 @@ class Holders:
                     return machine if self.still_counts(machine, version.name) else None
             return None
 
-        waiting, asked = self._candidates(version.name, leaving, asker), set[asyncio.Task[str | None]]()
+        waiting, asked = self._candidates(version.name, leaving), set[asyncio.Task[str | None]]()
         read_bytes, seen, now = 0, dict[str, int](), asyncio.get_running_loop().time
         give_up_at = now() + PATIENCE_S + version.manifest.bytes / SLOWEST_BYTES_PER_S
         try:
@@ -154,10 +164,26 @@ class Holders:
                 task.cancel()
         return None
 
+    def custodian_of(self, version: str) -> str | None:
+        """One on whose word the version's other copies are marked as evictable, if they are."""
+        record = self._catalog.state.custody.get(version)
+        custodians = record.machines if record and record.covered else ()
+        return next((name for name in custodians if self.still_counts(name, version)), None)
+
     def still_counts(self, holder: str, version: str) -> bool:
-        """Whether its word holds. It gives up its copy only on a confirmation of its own."""
-        state = self._catalog.state
-        return self.is_heard(holder) and holder in state.holders.get(version, ()) and stays(state, holder)
+        """Whether its word holds. It gives up its copy only on another's read, or after one of its own."""
+        catalog, state = self._catalog, self._catalog.state
+        if not (self.is_heard(holder) and holder in state.holders.get(version, ()) and stays(state, holder)):
+            return False
+        if catalog.format < LEVEL or not self._is_upgraded(holder):
+            return True
+        record = state.custody.get(version)
+        custodian = record.of(holder) if record and record.generation == catalog.generation else None
+        return custodian is not None and custodian.sound
+
+    def _is_upgraded(self, name: str) -> bool:
+        machine = self._catalog.state.machines.get(name)
+        return machine is not None and machine.spec.level >= LEVEL
 
     def is_heard(self, machine: str) -> bool:
         return self._telemetry.presence(machine) is Presence.HEARD
@@ -166,16 +192,13 @@ class Holders:
         works = report.work if (report := self._telemetry.reports.get(machine)) else ()
         return sum(work.done_bytes for work in works if work.phase is Phase.VERIFYING)
 
-    def _candidates(self, version: str, leaving: Collection[str], asker: str) -> list[str]:
+    def _candidates(self, version: str, leaving: Collection[str]) -> list[str]:
         """Always in one order, so that machines which ask together share a read."""
         reports = self._telemetry.reports
         able = (
             name
             for name in self._catalog.state.holders.get(version, ())
-            if name not in leaving
-            and self.still_counts(name, version)
-            # An agent of 0.5.0 answers too, but may evict its copy in reliance on the asker's.
-            and (name in reports and (reports[name].remains is not None or not asker))
+            if name not in leaving and self.still_counts(name, version) and name in reports
         )
         return nlargest(
             MOST_ASKED, able, key=lambda name: (not reports[name].slow_disk, keeper_rank(name, version))

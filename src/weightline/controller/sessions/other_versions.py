@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 from pathlib import Path
 
 from weightline.catalog.catalog import Catalog
@@ -16,6 +17,7 @@ from weightline.records.versions import Version
 
 PAUSE_S = 1.0
 RETRY_S = 5.0
+NEWER_LIST_S = 1.0
 log = logging.getLogger(__name__)
 
 
@@ -30,9 +32,9 @@ class Listing(Data):
 
 
 class OtherVersions:
-    """Lists them after each purge, so that the purged version's copies can go while the origin is away.
+    """Lists them at the start and after each purge, so that purged copies can go while the origin is away.
 
-    They are a lost cluster's, so a list that was begun after a purge stays good for that version.
+    They are a lost cluster's, so any list that was made for this catalog will do if no newer can be had.
     """
 
     def __init__(self, catalog: Catalog, origin: Origin) -> None:
@@ -43,7 +45,7 @@ class OtherVersions:
         self._due = asyncio.Event()
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
-        is_outdated = self._latest.good_for and not self._is_of_this_catalog(self._latest)
+        is_outdated = not self._is_of_this_catalog(self._latest)
         if is_outdated or any(type(new) is Version and new.purged for _, new in transitions):
             self._due.set()
 
@@ -64,20 +66,15 @@ class OtherVersions:
                 await asyncio.sleep(PAUSE_S)
 
     async def beside(self, purged: str) -> list[Manifest]:
-        """Raises if the origin has not answered since the catalog has had that version as purged."""
-        versions = self._catalog.state.versions
-        while (listing := self._listing_for(purged)) is None:
-            if purged not in versions or not versions[purged].purged:
-                raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored meanwhile; retry")
+        """Raises only if the origin has never answered since the catalog was founded or restored."""
+        known = next(filter(self._is_of_this_catalog, (self._latest, self._recalled)), None)
+        if known is None:
             await self._list()
-        return [each for each in listing.manifests if each.version not in versions]
-
-    def _listing_for(self, purged: str) -> Listing | None:
-        if purged in self._latest.good_for:
-            return self._latest
-        if purged in self._recalled.good_for and self._is_of_this_catalog(self._recalled):
-            return self._recalled
-        return None
+        elif purged not in known.good_for:
+            with suppress(WeightlineError, TimeoutError):
+                await asyncio.wait_for(self._list(), NEWER_LIST_S)
+        listing = self._latest if known is None or self._is_of_this_catalog(self._latest) else known
+        return [each for each in listing.manifests if each.version not in self._catalog.state.versions]
 
     def _is_of_this_catalog(self, listing: Listing) -> bool:
         catalog = self._catalog

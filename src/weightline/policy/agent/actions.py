@@ -187,13 +187,15 @@ class CallOffConfirmation(Data):
 
 
 class ConfirmElsewhere(Data):
-    """Asks whether the origin or another holder has a version's files.
+    """Asks whether the origin has a version's files.
 
     Answered by any number of Confirming, and in the end always by LookedElsewhere.
     """
 
     version: str
     manifest: Manifest | None
+    ahead: bool = False
+    """No eviction waits for it."""
 
 
 StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap | UnlockPages

@@ -127,6 +127,7 @@ class Copy:
     """When it was fetched or last read whole from the disk. Its manifest's record has that time stamp."""
     scrubbed_at: float = -inf
     """When its last scrub began."""
+    in_custody: bool = False
     oldest_read: float | None = None
     all_resident: bool | None = None
     load_at: float = inf
@@ -348,6 +349,12 @@ class DiskUsage:
             + sum(room.bytes for digest, room in shared.items() if not self.shareable_file(digest))
             - sum(self.leftovers.get(copy_folder(version), Room()).bytes for version in newcomers)
         )
+
+    def freed_by(self, copies: Collection[Copy]) -> int:
+        """The bytes that evicting them all would free."""
+        going = set(copies)
+        shared = {file for copy in copies for file in copy.shared if file.holders.keys() <= going}
+        return sum(copy.own.bytes for copy in copies) + sum(file.room.bytes for file in shared)
 
     def linked_by(self, newcomers: dict[str, Footprint]) -> set[HeldFile]:
         """The files that these versions would link to."""

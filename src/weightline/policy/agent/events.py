@@ -95,6 +95,8 @@ class ManifestsArrived(Data):
 class VerifyAsked(Data):
     question: int
     version: str | None
+    vouch_for: str | None = None
+    """The identity of the saved files, if another copy will be given up on the strength of the answer."""
 
 
 class Tick(Data):
@@ -230,10 +232,6 @@ class Confirming(Data):
     version: str
     read_bytes: int = 0
     """It grows while the origin is being read."""
-    problem: str | None = None
-    """Why the origin cannot say, while a holder still may."""
-    holders_bytes: int = 0
-    """The holders' part of `read_bytes`."""
     ranges: int = 0
     """How many have been read right at the origin. A later try does not repeat them."""
 
@@ -246,22 +244,12 @@ class LookedElsewhere(Data):
     """The SHA-256s that the origin lacks."""
     problem: str | None = None
     """Why it could not be found out."""
-    holder: str | None = None
-    """The machine that has vouched for its copy. Without one, the origin has all that is needed."""
     saved: Manifest | None = None
     """The catalog's, if the question had none."""
     called_off: bool = False
     """It says nothing."""
-
-
-class VouchAsked(Data):
-    """Another copy will be given up if this one is sound. Answered by AnswerVerify."""
-
-    question: int
-    version: str
-    identity: str
-    """Of the saved files."""
-    asker: str
+    counts_s: float = 0.0
+    """For how long the read counts. Until then a repeat takes only a quick look."""
 
 
 class LaunchPrepared(Data):
@@ -424,7 +412,6 @@ Event = (
     | CopyMissed
     | Confirming
     | LookedElsewhere
-    | VouchAsked
     | LaunchPrepared
     | ServerLaunched
     | ReadsWaiting

@@ -1,12 +1,13 @@
-"""Any copy may be a version's last, so none is given up until its bytes are confirmed to be elsewhere."""
+"""Whether a copy's bytes are elsewhere: recent orders mark it as evictable, or the origin has been read."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
 from weightline.policy.agent.actions import ActionQueue, CallOffConfirmation, ConfirmElsewhere, Note
 from weightline.policy.agent.disk_usage import Copy
 from weightline.policy.agent.events import Confirming, LookedElsewhere
+from weightline.policy.agent.leases import Leases
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
@@ -18,6 +19,12 @@ OVERDUE_S = 2.0
 RETRY_S = 1.0
 CRAWL = (10.0, 10e6, 600.0)
 """After so many seconds, a read crawls if it is below this rate and would take over so many in all."""
+RELIEF = (10.0, 100e6)
+"""A custodian that is not relieved within so long, plus a read's time at this rate, reads the origin too."""
+WORTH_KEEPING_S = 60.0
+"""A read of the origin that counts for less is so quick that it is left until the room is needed."""
+LAST_COPIES_WAIT_S = 3600.0
+"""A last copy goes last until it has been idle for this long. Or old versions would fill the disk."""
 
 Doubtful = Mapping[str, Manifest | None]
 """The versions whose files an eviction would delete. A leftover may have no manifest."""
@@ -25,17 +32,15 @@ Doubtful = Mapping[str, Manifest | None]
 
 @dataclass(slots=True)
 class _Check:
-    """The question whether one version's bytes are elsewhere, and the latest news of it."""
+    """The question whether the origin has one version's bytes, and the latest news of it."""
 
     asked_at: float
     news: LookedElsewhere | Confirming | None = None
     answered_at: float = inf
     """Infinite while the question is out."""
-    relied_on: bool = False
-    """Another machine has been promised this copy since the question, so its promise would be circular."""
     called_off: bool = False
-    furthest: tuple[int, ...] = (0, 0, 0)
-    """The most that any try has reached: of all bytes, of the holders' bytes, and of the origin's ranges."""
+    furthest: tuple[int, ...] = (0, 0)
+    """The most that any try has reached: of bytes, and of ranges."""
 
     @property
     def lost(self) -> bool:
@@ -47,13 +52,12 @@ class _Check:
 
     def problem(self, now: float) -> str | None:
         if self.news:
-            return self.news.problem
+            return self.news.problem if isinstance(self.news, LookedElsewhere) else None
         return "it has not finished answering" if now >= self.asked_at + OVERDUE_S else None
 
     def is_reading(self, now: float) -> bool:
         """Whether it is overdue only because many bytes are being read."""
-        under_way = isinstance(self.news, Confirming) and not self.news.problem
-        return under_way and now >= self.asked_at + OVERDUE_S
+        return isinstance(self.news, Confirming) and now >= self.asked_at + OVERDUE_S
 
     def crawls(self, total_bytes: int, now: float) -> bool:
         after_s, bytes_per_s, longest_s = CRAWL
@@ -68,34 +72,60 @@ class _Check:
 
 
 class LastCopies:
-    """Asks about each copy that is chosen for eviction, and remembers the answer briefly.
+    """Holds back each eviction that is not marked, asks the leader for it, and reads the origin if told to.
 
-    Either the origin is read, or another holder vouches for its own copy. A holder that vouches gives up
-    every promise that it has asked of others, so no circle of machines can rely on each other.
+    A read of the origin is safe whatever others do. So only the marks rest on the leader.
     """
 
-    def __init__(self, actions_due: ActionQueue) -> None:
+    def __init__(self, leases: Leases, actions_due: ActionQueue) -> None:
+        self.spare: tuple[str, ...] = ()
+        self._leases = leases
         self._actions_due = actions_due
         self._checks: dict[str, _Check] = {}
-        self._awaited = False
+        self._pressing: dict[str, float] = {}
+        """The versions for which an eviction waits, and since when."""
+        self._pressed: set[str] = set()
+        """Those that have been asked for since the last `settle`."""
+        self._ahead: str | None = None
+        """The version that is being read at the origin ahead of need."""
+        self._proved_until: dict[str, float] = {}
+        """While such a read counts, a quick look at the origin is enough."""
+        self._quick: set[str] = set()
+        self._resting: dict[str, float] = {}
+        """Versions for which such a read has failed, and until when no other is asked for."""
         self._lost_files: dict[str, float] = {}
         """By SHA-256: when the origin was found to lack it."""
 
     def hear(self, news: LookedElsewhere | Confirming, now: float) -> None:
+        if news.version == self._ahead:
+            if isinstance(news, LookedElsewhere):
+                self._read_ahead(news, now)
+            return
         check = self._checks[news.version]
         if isinstance(news, Confirming):
             # A try that only repeats what a failed one had read is no progress, and leaves the trouble shown.
-            furthest = tuple(map(max, check.furthest, (news.read_bytes, news.holders_bytes, news.ranges)))
-            if news.problem or furthest != check.furthest or not (check.news and check.news.problem):
+            furthest = tuple(map(max, check.furthest, (news.read_bytes, news.ranges)))
+            if furthest != check.furthest or not (check.news and check.problem(now)):
                 check.news, check.furthest = news, furthest
             return
         check.news, check.answered_at = news, now
-        if news.called_off or (news.holder and check.relied_on):
+        if news.called_off:
             del self._checks[news.version]
         elif news.lost:
+            self._proved_until.pop(news.version, None)
             self.found_lost(news.lost, now)
             text = f"keeping the copy of {news.version}, since the origin has lost or damaged its files"
             self._actions_due.add(Note(text, alarming=True))
+
+    def _read_ahead(self, answer: LookedElsewhere, now: float) -> None:
+        version, self._ahead = answer.version, None
+        if answer.lost or answer.problem:
+            self._resting[version] = now + REMEMBER_TROUBLE_S
+            self.found_lost(answer.lost, now)
+        elif answer.counts_s >= WORTH_KEEPING_S:
+            self._proved_until[version] = now + answer.counts_s
+        elif not answer.called_off:
+            self._quick.add(version)
 
     def found_lost(self, hashes: Iterable[str], now: float) -> None:
         self._lost_files |= dict.fromkeys(hashes, now)
@@ -107,17 +137,6 @@ class LastCopies:
             del self._checks[version]
         return bool(stale)
 
-    def is_leaving(self, version: str) -> bool:
-        check = self._checks.get(version)
-        return check is not None and (check.confirmed or check.answered_at == inf) and not check.relied_on
-
-    def promise(self, version: str) -> None:
-        """Another machine is about to rely on this one's copy."""
-        if check := self._checks.get(version):
-            check.relied_on = True
-            if isinstance(check.news, LookedElsewhere) and check.news.holder:
-                del self._checks[version]
-
     def expire(self, now: float) -> None:
         self._checks = {
             version: check
@@ -127,6 +146,8 @@ class LastCopies:
         self._lost_files = {
             file: at for file, at in self._lost_files.items() if now < at + REMEMBER_TROUBLE_S
         }
+        self._proved_until = {v: until for v, until in self._proved_until.items() if now < until}
+        self._resting = {v: until for v, until in self._resting.items() if now < until}
 
     def lost(self) -> tuple[str, ...]:
         return tuple(version for version, check in self._checks.items() if check.lost)
@@ -135,10 +156,32 @@ class LastCopies:
         """Only some, since a controller that hears of one looks at the whole version."""
         return tuple(self._lost_files)[-MAX_DAMAGE:]
 
+    def pressing(self) -> tuple[str, ...]:
+        return tuple(self._pressing)
+
+    def proved(self) -> tuple[str, ...]:
+        return tuple(
+            v for v in (*self._pressing, *self.spare) if self._is_confirmed(v) or v in self._proved_until
+        )
+
+    def may_go(self, version: str, now: float, alone: bool = False) -> bool:
+        """`alone`: no controller is there to end a custody, and the disk cannot wait for one."""
+        if self._leases.is_evictable(version, now):
+            return True
+        return self._is_confirmed(version) and (alone or version not in self._leases.custody)
+
+    def is_ready(self, copy: Copy, now: float) -> bool:
+        """Whether it could go without a read that is worth speaking of."""
+        if not copy.precious or self.may_go(copy.version, now):
+            return True
+        is_read = copy.version in self._proved_until or copy.version in self._quick
+        return is_read and not any(check.problem(now) for check in self._checks.values())
+
     def is_ripe(self, version: str, now: float) -> bool:
-        """Whether it is confirmed, and half of the time for which that counts has passed."""
-        check = self._checks.get(version)
-        return check is not None and check.confirmed and now >= check.answered_at + CONFIRMED_FOR_S / 2
+        """Whether it may go, but could lose that while other victims are awaited."""
+        if self._leases.is_evictable(version, now):
+            return version in self._pressing
+        return self.may_go(version, now) and now >= self._checks[version].answered_at + CONFIRMED_FOR_S / 2
 
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
@@ -147,71 +190,108 @@ class LastCopies:
         """When the latest question about any of them was put."""
         return max((self._checks[v].asked_at for v in versions if v in self._checks), default=-inf)
 
-    def order(self, victims: Iterable[Copy], last: Collection[str], now: float) -> Iterable[Copy]:
-        """Reorders victims for eviction, and leaves out those whose files the origin has lost.
+    def order(self, victims: Iterable[Copy], now: float, ahead: bool = False) -> list[Copy]:
+        """Puts first the victims that can go soonest, and leaves out those whose files the origin has lost.
 
-        While an answer is late, copies that may get a quicker one go first. `last` probably get none.
+        `ahead` of need there is time, so a copy that has long been idle keeps its place.
         """
-        if not self._checks:
-            return victims
 
         def rank(copy: Copy) -> tuple[int, float]:
-            check = self._checks.get(copy.version)
-            if not copy.precious or (check and check.confirmed):
+            version, check = copy.version, self._checks.get(copy.version)
+            is_old = now >= copy.used_at + LAST_COPIES_WAIT_S
+            if not copy.precious or self.may_go(version, now):
                 return 0, 0.0
             if check and check.is_late(now):
                 # One version's bucket may refuse us or crawl for good, so the others get their turn.
                 is_poor = check.problem(now) or check.crawls(copy.manifest.bytes, now)
-                return 4 if is_poor else 2, check.asked_at
-            return 3 if copy.version in last else 1, 0.0
+                return 5 if is_poor else 3, check.asked_at
+            if self.is_ready(copy, now) or self._is_confirmed(version) or (ahead and is_old):
+                return 0 if is_old else 1, 0.0
+            return 2 if self._leases.has_other_custodian(version) else 4, 0.0
 
         lost = set(self.lost())
-        victims = (copy for copy in victims if not (copy.version in lost and copy.precious))
-        return sorted(victims, key=rank) if self.late(now) else victims
+        return sorted((copy for copy in victims if not (copy.version in lost and copy.precious)), key=rank)
 
-    def unconfirmed(self, doubtful: Doubtful, now: float) -> list[str]:
+    def unconfirmed(self, doubtful: Doubtful, now: float, alone: bool = False) -> list[str]:
         """Those that may not go yet. It asks about each of them."""
-        waiting = []
-        for version, manifest in doubtful.items():
-            check = self._checks.get(version)
-            if not (check and check.confirmed):
-                waiting.append(version)
-                self._awaited = True
-                if check is None or now >= check.answered_at + RETRY_S:
-                    again = _Check(now, check.news, furthest=check.furthest) if check else None
-                    self._checks[version] = again or _Check(now)
-                    self._actions_due.add(ConfirmElsewhere(version, manifest))
+        waiting = [version for version in doubtful if not self.may_go(version, now, alone)]
+        if waiting:
+            self._pressed.update(self._pressing.keys() & doubtful.keys(), waiting)
+        for version in waiting:
+            since = self._pressing.setdefault(version, now)
+            check, manifest = self._checks.get(version), doubtful[version]
+            if not (alone or self._turns_to_origin(version, manifest, now - since)):
+                self._call_off(version)
+            elif version == self._ahead:
+                self._checks[version], self._ahead = _Check(now), None
+            elif check is None or (now >= check.answered_at + RETRY_S and not check.confirmed):
+                again = _Check(now, check.news, furthest=check.furthest) if check else None
+                self._checks[version] = again or _Check(now)
+                self._actions_due.add(ConfirmElsewhere(version, manifest))
         return waiting
 
-    def call_off_needless(self) -> None:
+    def _turns_to_origin(self, version: str, manifest: Manifest | None, waited_s: float) -> bool:
+        if not self._leases.awaits_leader(version) or version in self._proved_until or version in self._quick:
+            return True
+        least_s, bytes_per_s = RELIEF
+        patience_s = least_s + (manifest.bytes if manifest else 0) / bytes_per_s
+        return version in self._leases.custody and waited_s >= patience_s
+
+    def settle(self) -> None:
         """Ends the open questions, unless an eviction has waited for one since the last call.
 
         The oldest goes on if a later one has overtaken it, since its copy is first in line for the next.
         """
-        awaited, self._awaited = self._awaited, False
+        pressed, self._pressed = self._pressed, set()
+        self._pressing = {version: since for version, since in self._pressing.items() if version in pressed}
         by_age = sorted(self._checks.items(), key=lambda item: item[1].asked_at)
-        in_line = [
-            (version, check) for version, check in by_age if check.confirmed or check.answered_at == inf
-        ]
-        for version, check in () if awaited else in_line[1:]:
-            if check.answered_at == inf and not check.called_off:
-                check.called_off = True
-                self._actions_due.add(CallOffConfirmation(version))
+        in_line = [version for version, check in by_age if check.confirmed or check.answered_at == inf]
+        for version in () if pressed else in_line[1:]:
+            self._call_off(version)
+
+    def look_ahead(self, next_victims: Doubtful, now: float) -> None:
+        """Tells the leader which copies will go next, and reads the origin for one if the leader says so."""
+        self._quick &= self._leases.custody
+        self.spare = tuple(v for v in next_victims if v not in self._quick and v not in self._resting)
+        unread = (v for v in self.spare if v not in self._proved_until and v not in self._checks)
+        due = [version for version in unread if self._leases.is_told_to_prove(version)]
+        if self._ahead is None and due:
+            self._ahead = due[0]
+            self._actions_due.add(ConfirmElsewhere(due[0], next_victims[due[0]], ahead=True))
+        elif self._ahead and self._ahead not in due:
+            self._actions_due.add(CallOffConfirmation(self._ahead))
 
     def wait_for(self, unconfirmed: Iterable[str], wanted: Manifest, now: float) -> CopyWork | None:
         """What to report of a fetch that needs their room. It is None until an answer is late."""
-        checks = {version: self._checks[version] for version in unconfirmed} | self._checks
-        preamble = "making room would evict what may be the last copy of"
+
+        def waiting(code: Code, version: str, why: str, read: int = 0) -> CopyWork:
+            reason = Reason(
+                code, f"making room would evict what may be the last copy of {version}, {why}", "last_copy"
+            )
+            return CopyWork(wanted.version, Phase.WAITING, 0, wanted.bytes, reason=reason, proof_bytes=read)
+
+        checks = {v: self._checks[v] for v in unconfirmed if v in self._checks} | self._checks
         for version, check in checks.items():
             if isinstance(check.news, Confirming) and check.is_reading(now):
-                message = f"{preamble} {version}, which is first being read at the origin or another machine"
-                reason, read = Reason(Code.STALLED, message, "last_copy"), check.news.read_bytes
-                return CopyWork(
-                    wanted.version, Phase.WAITING, 0, wanted.bytes, reason=reason, proof_bytes=read
+                return waiting(
+                    Code.STALLED, version, "which is first being read at the origin", check.news.read_bytes
                 )
+        for version in unconfirmed:
+            if version not in checks and now >= self._pressing[version] + OVERDUE_S:
+                return waiting(Code.STALLED, version, "which is first being read on another machine")
         for version, check in checks.items():
             if problem := check.problem(now):
-                message = f"{preamble} {version}, and the origin has not confirmed that it has it: {problem}"
-                reason = Reason(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
-                return CopyWork(wanted.version, Phase.WAITING, 0, wanted.bytes, reason=reason)
+                return waiting(
+                    Code.ORIGIN_UNAVAILABLE,
+                    version,
+                    f"and the origin has not confirmed that it has it: {problem}",
+                )
         return None
+
+    def _is_confirmed(self, version: str) -> bool:
+        return version in self._checks and self._checks[version].confirmed
+
+    def _call_off(self, version: str) -> None:
+        if (check := self._checks.get(version)) and check.answered_at == inf and not check.called_off:
+            check.called_off = True
+            self._actions_due.add(CallOffConfirmation(version))

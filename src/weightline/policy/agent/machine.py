@@ -7,8 +7,9 @@ from math import inf
 from msgspec import structs
 
 from weightline.policy.agent import events
-from weightline.policy.agent.actions import Action, ActionQueue
+from weightline.policy.agent.actions import Action, ActionQueue, AnswerVerify
 from weightline.policy.agent.beneath import Beneath
+from weightline.policy.agent.custodian import Custodian
 from weightline.policy.agent.disk_usage import Stage
 from weightline.policy.agent.events import Loading
 from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
@@ -17,13 +18,14 @@ from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Needs, Store
 from weightline.policy.agent.verifier import Verifier
-from weightline.policy.agent.vouching import Vouching
 from weightline.records.base import Data
+from weightline.records.custody import CustodyReport
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 from weightline.records.reports import Phase, Report
+from weightline.records.versions import Archived
 
 KEEP_MANIFESTS_S = 60.0
 _NO_GUIDANCE = Guidance(0, 0, Wants(), {})
@@ -55,7 +57,7 @@ class AgentState:
         if settings.disk_bytes_per_s:
             self.verifier.disk_bytes_per_s = settings.disk_bytes_per_s
         self._beneath = Beneath(self.store, self.memory, self.verifier, self._actions_due)
-        self._vouching = Vouching(settings.machine, self.store, self.verifier, self._actions_due)
+        self.custodian = Custodian(self.store, self.verifier, self._actions_due)
         self.holdings = Holdings(self._actions_due)
         self._container_checks = self.holdings.pods.container_checks
         self.generation = 0
@@ -128,12 +130,28 @@ class AgentState:
             roomless=self.holdings.pods.roomless(),
             awaiting_repair=self.holdings.pods.awaiting_repair(),
             wrong_bytes=self.holdings.pods.wrong_bytes(self.store.damage.versions),
+            custody=self._custody_report(now),
         )
         if report != self._sent_report:
             self._sent_report = report
             self._sequence += 1
             news.append(structs.replace(report, sequence=self._sequence))
         return news
+
+    def _custody_report(self, now: float) -> CustodyReport:
+        custodian, last_copies = self.custodian, self.store.last_copies
+        return CustodyReport(
+            hung=custodian.is_hung(now),
+            read={
+                version: number for version, number in custodian.read.items() if self.store.listed(version)
+            },
+            doubted=tuple(custodian.doubted),
+            read_bytes=custodian.urgent_bytes,
+            spare=last_copies.spare,
+            pressing=last_copies.pressing(),
+            proved=last_copies.proved(),
+            ready_bytes=self.store.ready_bytes,
+        )
 
     @property
     def is_idle(self) -> bool:
@@ -148,7 +166,9 @@ class AgentState:
     @property
     def kept(self) -> tuple[str, ...] | None:
         """The copies that must never be evicted, or None before the scheduler has said."""
-        return None if self._guidance is _NO_GUIDANCE else self._guidance.wants.protect
+        if self._guidance is _NO_GUIDANCE and not self.store.leases.are_committed:
+            return None
+        return tuple(sorted({*self._guidance.wants.protect, *self.store.leases.versions}))
 
     @property
     def _wants(self) -> Wants:
@@ -163,6 +183,8 @@ class AgentState:
                 self.store.progressed(event, now)
                 self.verifier.progressed(event.done_bytes, now)
                 self._beneath.memory_is_short = event.memory_is_short
+                self.custodian.progressed(event.done_bytes, now)
+                self.store.leases.orders_were_current_at(now - event.orders_age_s)
                 self._fetched_bytes, self.wire_bytes = event.fetched_bytes, event.wire_bytes
             case events.Booted():
                 self.holdings.boot(event, now)
@@ -173,6 +195,7 @@ class AgentState:
                 if event.generation != self.generation:
                     self._kept_before = self._wants.protect
                     self._guidance, self._guided_from = _NO_GUIDANCE, inf
+                    self.custodian.read.clear()
                 self.generation, self.incarnation = event.generation, event.incarnation
                 self._sent_versions = self._sent_report = None
             case events.ManifestsArrived():
@@ -183,19 +206,18 @@ class AgentState:
                     self._position = (event.generation, event.revision)
                     self._guided_from = min(self._guided_from, now + GUIDANCE_WAIT_S)
                     self.holdings.obey(event)
+                    self._obey_leases(event, now)
             case Guidance():
                 self._last_named[Guidance] = set(event.wants.fetch)
                 if (event.epoch, event.sequence) >= (self._guidance.epoch, self._guidance.sequence):
                     self._guidance, self._guided_from = event, now
+            case events.VerifyAsked() if event.vouch_for and not self._may_vouch(event):
+                self._actions_due.add(AnswerVerify(event.question, (), ()))
             case events.VerifyAsked():
-                # A controller of 0.5.0 passes a request to vouch on as a plain one.
-                self.store.last_copies.promise(event.version or "")
                 self.verifier.verify(event)
                 self._verify_asked_at = now
-            case events.VouchAsked():
-                self._vouching.asked(event, now)
-            case events.Inspected() | events.InspectionFailed() if self._vouching.owns(event.job):
-                self._vouching.looked(event)
+            case events.Inspected() | events.InspectionFailed() if self.custodian.owns(event.job):
+                self.custodian.inspected(event, now)
             case events.Inspected() | events.InspectionFailed() if self._container_checks.owns(event.job):
                 self._container_checks.looked(event, self.store.listed, now)
             case events.DiskScanned():
@@ -263,6 +285,20 @@ class AgentState:
             case _:
                 self.holdings.pods.handle(event)
 
+    def _obey_leases(self, orders: Orders, now: float) -> None:
+        self.store.obey(orders, now)
+        self.custodian.obey(self.store.leases.orders, now)
+        if self.store.leases.are_committed:
+            # These orders name the kept copies themselves.
+            self._kept_before, self._guided_from = (), min(self._guided_from, now)
+
+    def _may_vouch(self, asked: events.VerifyAsked) -> bool:
+        """Any copy but one in custody may go without a question, so nobody may rely on it."""
+        leases = self.store.leases
+        copy = self.store.listed(version := asked.version or "")
+        is_saved_version = copy is not None and Archived.of(copy.manifest).identity == asked.vouch_for
+        return is_saved_version and (version in leases.custody or not leases.are_committed)
+
     def _advance(self, now: float) -> None:
         wants = self._wants
         blind, damaged = self.store.condition is Condition.BROKEN, self.store.damage.versions
@@ -290,6 +326,7 @@ class AgentState:
         elif now >= self._alone_from:
             alone = Needs({}, pinned | self.holdings.recorded(), {}, wants, {})
             self.store.give_way(alone, now)
+        self.custodian.advance(now)
         self._container_checks.advance(blind, self.store.listed, now)
         self.memory.give_back(self.holdings.versions(UNLAUNCHED))
         first = {version: hold.began_at for hold in holds for version in self._to_read_first(hold, now)}

@@ -14,7 +14,10 @@ class Turn(NamedTuple):
 
 
 class Scrub:
-    """Spreads the copies over the period, and catches up on those that restarts have made late."""
+    """Spreads the copies over the period, and catches up on those that restarts have made late.
+
+    Those in custody come first, as if they had been read half a period earlier.
+    """
 
     def __init__(self, period_s: float) -> None:
         self.period_s = period_s or inf
@@ -30,7 +33,7 @@ class Scrub:
         if last and not last.insists and last.copy in copies and last.copy.checked_at < last.copy.scrubbed_at:
             self._last = Turn(last.copy, insists=True)
             return self._last
-        copy = min(copies, key=_tried_at)
+        copy = min(copies, key=lambda copy: _tried_at(copy) - copy.in_custody * self.period_s / 2)
         if now - self._turn_at >= self.period_s / len(copies) or now - _tried_at(copy) >= self.period_s:
             self._turn_at, copy.scrubbed_at, self._last = now, now, Turn(copy)
         return self._last

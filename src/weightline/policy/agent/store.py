@@ -21,6 +21,8 @@ from weightline.policy.agent.events import (
 )
 from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.last_copies import LastCopies
+from weightline.policy.agent.layout import version_in
+from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.recovery import recover
 from weightline.policy.agent.stages import Admit, Stages
@@ -28,6 +30,7 @@ from weightline.policy.footprint import Footprint, Room, footprint, total_of
 from weightline.records.guidance import Wants
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
+from weightline.records.orders import Orders
 from weightline.records.plans import FetchPlan
 from weightline.records.pods import AWAITS_REPAIR
 from weightline.records.reasons import Code, Reason
@@ -44,6 +47,11 @@ MAX_DISK_FAILURES = 4
 """A version fails at this many disk errors. Earlier ones may be down to a file that vanished."""
 LAUNCH_ROOM = Room(128 * 1024, 8)
 """What the file system should have free for a server's log."""
+LOOK_AHEAD_S = 1.0
+READY_SHARE = 0.5
+"""Room is kept ready for the largest version, but for no more than this share of the disk."""
+SETTLED_S = 5.0
+"""A copy that was used more recently than this keeps its custody until the room is needed."""
 
 
 class Needs(NamedTuple):
@@ -95,7 +103,12 @@ class Store:
     def __init__(self, capacity_bytes: int, actions_due: ActionQueue) -> None:
         self.condition = Condition.SURVEYING
         self.health = DiskHealth()
-        self.last_copies = LastCopies(actions_due)
+        self.leases = Leases()
+        self.last_copies = LastCopies(self.leases, actions_due)
+        self.ready_bytes: int | None = None
+        """The room that can be had without a read, if that is too little for the largest version."""
+        self.unready = 0
+        """How many of its next victims have yet to be offered for release, or read at the origin."""
         self.damage = KnownDamage(actions_due)
         self.failures: dict[str, Reason] = {}
         """Versions that cannot be had. The caller rejects the pins that wait for them, and clears this."""
@@ -116,7 +129,7 @@ class Store:
         self._survey_failure = (Reason(Code.DISK_ERROR, ""), -inf)
         self._launch_lack: Room | None = None
         self._launch_job = 0
-        self._cramped_until = -inf
+        self._cramped_until = self._look_ahead_at = -inf
 
     @property
     def usage(self) -> DiskUsage:
@@ -304,8 +317,25 @@ class Store:
             self._review(needs)
             self._reserve_all(needs, now)
             self._shrink(needs, now)
-            self.last_copies.call_off_needless()
+            self._discard_purged(needs, now)
+            self.last_copies.settle()
             self._stages.advance(needs.awaited, needs.plans, admit, now)
+            if now >= self._look_ahead_at:
+                self._look_ahead(needs, now)
+
+    def obey(self, orders: Orders, now: float) -> None:
+        before = self.leases.orders
+        self.leases.obey(orders, now)
+        if self.leases.orders.prove != before.prove:
+            self._look_ahead_at = now
+
+    def has_lease(self, version: str, needs: Needs) -> bool:
+        """A copy with a lease never goes. For one in custody, `LastCopies` asks for the lease to end.
+
+        A start's lease lasts until its server has gone. `wants.protect` stands in during an upgrade.
+        """
+        of_start = version in needs.pinned or version in needs.awaited
+        return of_start or version in self.leases.versions or version in needs.wants.protect
 
     def give_way(self, needs: Needs, now: float) -> None:
         """Keeps within the cap, and does nothing else."""
@@ -430,6 +460,7 @@ class Store:
                 for attempt in attempts:
                     attempt.lack, attempt.freed = None, attempt.freed.plus(freed)
                 self._release(eviction, needs)
+                self._look_ahead_at = min(self._look_ahead_at, now)
                 self._repairs |= {manifest.version: manifest for manifest in kin}
                 copies = {
                     Copy(group[v].manifest, now, advanced_at=now): room for v, room in newcomers.items()
@@ -493,7 +524,7 @@ class Store:
             leftovers = sorted(self.usage.leftovers.keys() - self._kept_leftovers(needs))
             chosen = eviction or Eviction(leftovers, list(self._victims(needs, True, now)))
             doubtful = self.usage.at_stake(chosen)
-            unconfirmed = self.last_copies.unconfirmed(doubtful, now)
+            unconfirmed = self.last_copies.unconfirmed(doubtful, now, self.leases.is_alone(now))
             if not (eviction and unconfirmed) and (needs.guided or not doubtful):
                 self._release(chosen := chosen.where(lambda version: version not in unconfirmed), needs)
                 self._stages.evict(chosen)
@@ -505,6 +536,53 @@ class Store:
             else:
                 self._evict_ripe(chosen, needs, now)
 
+    def _discard_purged(self, needs: Needs, now: float) -> None:
+        free = [
+            v
+            for v in self.leases.orders.purged
+            if not self._must_stay(v, needs) and v not in self.last_copies.lost()
+        ]
+        copies, leftovers = self.usage.copies, self.usage.leftovers
+        purged = Eviction(
+            [name for name in map(copy_folder, free) if name in leftovers],
+            [copies[v] for v in free if v in copies],
+        )
+        if purged.leftovers or purged.copies:
+            unconfirmed = set(self.last_copies.unconfirmed(self.usage.at_stake(purged), now))
+            self._release(going := purged.where(lambda version: version not in unconfirmed), needs)
+            self._stages.evict(going)
+
+    def _look_ahead(self, needs: Needs, now: float) -> None:
+        """Works out which copies the next fetch would evict, so that they can be freed of their custody."""
+        usage, leases, last_copies = self.usage, self.leases, self.last_copies
+        free, largest = usage.capacity_bytes - usage.used_bytes, leases.orders.room_bytes
+        self._look_ahead_at, self.ready_bytes, self.unready = now + LOOK_AHEAD_S, None, 0
+        for version, copy in usage.copies.items():
+            copy.in_custody = version in leases.custody
+        if free >= largest or not largest:
+            return last_copies.look_ahead({}, now)
+        victims = last_copies.order(self._unleased(needs, urgent=True), now, ahead=True)
+        ready = free + usage.freed_by([copy for copy in victims if last_copies.is_ready(copy, now)])
+        ready += sum(
+            room.bytes
+            for name, room in usage.leftovers.items()
+            if not usage.is_precious(name) or last_copies.may_go(version_in(name), now)
+        )
+        self.ready_bytes = max(0, ready) if ready < largest else None
+        lack = Room(min(largest, int(READY_SHARE * usage.capacity_bytes)) - free)
+        plan = usage.plan_eviction({}, victims, self._kept_leftovers(needs), lack)
+        going = [
+            c
+            for c in (plan.copies if plan else victims)
+            if c.stage is Stage.LISTED and (leases.expects_starts or not c.in_custody)
+        ]
+        unready = (copy for copy in going if not last_copies.is_ready(copy, now))
+        self.unready = sum(
+            now < c.used_at + SETTLED_S or not leases.has_other_custodian(c.version) for c in unready
+        )
+        settled = (copy for copy in going if now >= copy.used_at + SETTLED_S)
+        return last_copies.look_ahead({copy.version: copy.manifest for copy in settled}, now)
+
     def _evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
         """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
         ripe = eviction.where(lambda version: needs.guided and self.last_copies.is_ripe(version, now))
@@ -513,11 +591,19 @@ class Store:
         return total_of(copy.own for copy in ripe.copies)
 
     def _kept_leftovers(self, needs: Needs) -> set[str]:
-        """The leftovers that must stay: stuck, protected, or the last of what the origin has lost."""
+        """The leftovers that must stay: stuck, leased, or the last of what the origin has lost."""
         lost = filter(self.usage.is_precious, map(copy_folder, self.last_copies.lost()))
-        return {*self._stuck, *map(copy_folder, needs.wants.protect), *lost}
+        leased = (name for name in self.usage.leftovers if self.has_lease(version_in(name), needs))
+        return {*self._stuck, *leased, *lost}
 
-    def _victims(self, needs: Needs, urgent: bool, now: float) -> Iterable[Copy]:
+    def _must_stay(self, version: str, needs: Needs) -> bool:
+        return self.has_lease(version, needs) or copy_folder(version) in self._stuck
+
+    def _victims(self, needs: Needs, urgent: bool, now: float) -> Iterator[Copy]:
+        """Nothing is sorted until the first is needed."""
+        yield from self.last_copies.order(self._unleased(needs, urgent), now)
+
+    def _unleased(self, needs: Needs, urgent: bool) -> list[Copy]:
         wants, copies = needs.wants, self.usage.copies
         if urgent:
             # After the scheduler's list come the least recently used copies, and last those that are wanted
@@ -526,17 +612,11 @@ class Store:
             order = [*wants.evict, *sorted(copies, key=lambda v: (v in expected, copies[v].used_at))]
         else:
             order = [v for v in wants.evict[: wants.evict_for_warming] if v not in needs.ahead]
-        held = {*needs.pinned, *needs.awaited, *wants.protect}
-        victims = (
-            copies[version]
-            for version in dict.fromkeys(order)
-            if version in copies and version not in held and copy_folder(version) not in self._stuck
-        )
-        return self.last_copies.order(victims, wants.last, now)
+        return [copies[v] for v in dict.fromkeys(order) if v in copies and not self._must_stay(v, needs)]
 
     def _release(self, eviction: Eviction, needs: Needs) -> None:
-        if pinned := [copy.version for copy in eviction.copies if copy.version in needs.pinned]:
-            raise RuntimeError(f"{pinned} were chosen for eviction while pinned")
+        if leased := [copy.version for copy in eviction.copies if self.has_lease(copy.version, needs)]:
+            raise RuntimeError(f"{leased} were chosen for eviction although they have leases")
         for copy in eviction.copies:
             self.evictions += copy.committed
             self._repairs.pop(copy.version, None)

@@ -45,7 +45,4 @@ class Advisor:
             evict=tuple([version.name for version in evict if version not in host.protected]),
             evict_for_warming=for_warming,
             protect=tuple([version.name for version in host.protected]),
-            last=tuple(
-                [v.name for v in host.held if v.last_holder is host and v.record and not v.record.purged]
-            ),
         )

@@ -18,7 +18,7 @@ from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
 from weightline.policy.planner.index.gpus import free_gpus, gpus_of, pick_soundest
-from weightline.policy.planner.index.masks import members, without
+from weightline.policy.planner.index.masks import assign, members, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
@@ -27,9 +27,11 @@ from weightline.policy.planner.placement.placer import Assignment, Moves, Placer
 from weightline.policy.planner.placement.soonest import ChooserFactory, SoonestReady
 from weightline.policy.planner.settings import Feature, PlannerSettings
 from weightline.policy.state import CatalogState
+from weightline.records import leases
 from weightline.records.catalog import MirroredRecord
 from weightline.records.demand import Demand
 from weightline.records.guidance import Wants
+from weightline.records.leases import Lease
 from weightline.records.limits import MAX_REPLICAS
 from weightline.records.machines import Inventory, Machine
 from weightline.records.pods import PodGroup
@@ -86,10 +88,7 @@ class Planner:
             if new is None:
                 self._forget_if_gone(host, now)
         elif isinstance(record, Machine):
-            host, before = self._fleet.host(record.name), (self._fleet.staying, self._fleet.alive)
-            self._fleet.describe(host, record if new else None)
-            for version in host.held if before != (self._fleet.staying, self._fleet.alive) else ():
-                index.review_last_holder(version, host)
+            self._fleet.describe(host := self._fleet.host(record.name), record if new else None)
             index.review_warm(host)
             self._placer.spreading.review(host, self._state.starts_on.get(host.name, {}).values())
             index.dirty_versions |= self._requests.in_force
@@ -105,6 +104,10 @@ class Planner:
                 self._fleet.thinned[version] = None
             if version in self._requests.in_force or version.fetches:
                 index.dirty_versions[version] = None
+        elif isinstance(record, Lease) and record.purpose is leases.Purpose.KEEP:
+            if known := (self._fleet.host if new else self._fleet.by_name.get)(record.machine):
+                version = index.version(record.version)
+                version.leased = assign(version.leased, known.bit, new is not None)
         elif isinstance(record, PodGroup):
             self._fleet.set_group(record.name, record.machines if new else ())
         elif isinstance(new, Demand) and not index.leading:
@@ -331,6 +334,17 @@ class Planner:
         index.effort = EFFORT_PER_CALL
         return self._advisor.changes(now)
 
+    def take_kept(self) -> list[tuple[str, str, bool]]:
+        """Machines and versions whose lease may be out of date, each with whether the copy is to be kept."""
+        changes, self._index.kept_changes = self._index.kept_changes, {}
+        hosts, version = self._fleet.by_name, self._index.version
+        return [(name, v, name in hosts and version(v) in hosts[name].protected) for name, v in changes]
+
+    def origin_is_awaited(self) -> bool:
+        """Whether a start waits for a version that only the origin has."""
+        cold = (version for version in self._index.in_flight if not version.holders)
+        return any(fetch.waiting for version in cold for fetch in version.fetches.values())
+
     def owes_wants(self, machine: str) -> bool:
         """Whether a later call of `wants` has yet to look at that machine."""
         return self._fleet.by_name.get(machine) in self._index.dirty_machines
@@ -347,6 +361,11 @@ class Planner:
         # No machine may be told anything before its protected copies are known.
         self._requests.protect_on_standby()
         index.leading = True
+        kept = (each for each in self._state.leases.values() if each.purpose is leases.Purpose.KEEP)
+        index.kept_changes = {(lease.machine, lease.version): None for lease in kept}
+        index.kept_changes |= {
+            (h.name, v.name): None for h in self._fleet.by_name.values() for v in h.protected
+        }
         index.dirty_versions |= index.in_flight | self._requests.in_force
         for fetch in [fetch for version in index.in_flight for fetch in version.fetches.values()]:
             fetch.advanced_at = now

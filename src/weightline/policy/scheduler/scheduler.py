@@ -10,6 +10,7 @@ from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines, versions
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.custody import Custodies, end_custody
 from weightline.policy.scheduler.deployments import Context, Deployments
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
@@ -81,7 +82,8 @@ class Scheduler:
         self._registrations = Registrations(cache)
         self._faulty = FaultyMachines(cache)
         self._starts = Starts(cache, self.planner, self._faulty)
-        self._waiting = Waiting(cache, self._starts, self.liveness, settings.stall_timeout_s)
+        self._custodies = Custodies(cache, self.planner, self.liveness)
+        self._waiting = Waiting(cache, self._starts, self.liveness, self._custodies, settings.stall_timeout_s)
         self._lifecycle = Lifecycle(cache, self._starts, self._waiting, self._faulty)
         self._pods = Pods(cache, self.planner, self._starts)
         self._drains = Drains(cache)
@@ -122,6 +124,7 @@ class Scheduler:
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_s = cache.working_s + SAVE_DEMAND_S
         self.planner.lead(now)
+        self._custodies.lead()
         self._waiting.lead()
         self._deployments.lead()
 
@@ -129,6 +132,7 @@ class Scheduler:
         self._cache.now = now
         self._guide = None
         self.planner.follow()
+        self._custodies.follow()
         self._cache.reset_to(committed)
 
     def continue_drains_of(self, earlier: "Scheduler") -> None:
@@ -193,7 +197,9 @@ class Scheduler:
         self._health.publish()
         self._deployments.reconcile()
         guidance = self._guide.step()
-        return Step(cache.take_batch(), guidance, self._guide.unfinished)
+        self._custodies.commit_kept()
+        self._custodies.step()
+        return Step(cache.take_batch(), guidance, self._guide.unfinished or self._custodies.unfinished)
 
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""
@@ -241,6 +247,8 @@ class Scheduler:
                 self._declare_dead(command.machines)
             case commands.ForgetMachines():
                 machines.forget(cache, command)
+            case commands.EndCustody():
+                end_custody(cache, command.machines, command.versions)
             case commands.EnrolMachine():
                 machines.enrol(cache, command)
             case commands.RegisterAgent():
@@ -315,6 +323,7 @@ class Scheduler:
                 if name in known:
                     self._lifecycle.reconcile(known[name])
                     self._health.review(known[name])
+                self._custodies.review(name)
                 if self._guide:
                     self._guide.review(name)
 
@@ -349,7 +358,7 @@ def _is_only_progress(old: Report, new: Report) -> bool:
     """Most reports during a burst are. They change no start, and the sweeps read them soon enough."""
     return (
         (old.incarnation, old.generation, old.revision) == (new.incarnation, new.generation, new.revision)
-        and old.holdings == new.holdings
+        and (old.holdings, old.custody) == (new.holdings, new.custody)
         and [(work.version, work.phase) for work in old.work]
         == [(work.version, work.phase) for work in new.work]
     )

@@ -3,9 +3,12 @@
 from dataclasses import dataclass, field
 from itertools import islice
 
+from msgspec.structs import replace
+
 from weightline.policy.planner import Assignment
 from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.custody import Custodies
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import note_delay
@@ -36,11 +39,17 @@ class Waiting:
     """Watches every queued start for progress."""
 
     def __init__(
-        self, cache: SchedulerCache, starts: Starts, liveness: Liveness, stall_timeout_s: float
+        self,
+        cache: SchedulerCache,
+        starts: Starts,
+        liveness: Liveness,
+        custodies: Custodies,
+        stall_timeout_s: float,
     ) -> None:
         self._cache = cache
         self._starts = starts
         self._liveness = liveness
+        self._custodies = custodies
         self._stall_timeout_s = stall_timeout_s
         self._queued: dict[str, _Wait] = {}
         cache.listen(Start, self._changed)
@@ -59,7 +68,7 @@ class Waiting:
         if origin_changed:
             versions.suspect_among(self._cache, start.spec.versions, reason)
         if start.claimed:
-            self._cache.end(start, State.FAILED, reason)
+            self._retry_in_place(start, machine, reason)
             return
         if origin_changed and (silence := self._silent_holder(start)):
             self._starts.unassign(start, silence)
@@ -80,6 +89,20 @@ class Waiting:
             self._cache.end(start, State.FAILED, reason)
         else:
             self._starts.attempt(start, spot, f"{machine} answered {reason.code}")
+
+    def _retry_in_place(self, start: Start, machine: str, reason: Reason) -> None:
+        """A Pod's start cannot move. It tries again if a holder may feed it, or once one is back."""
+        wait = self._queued[start.name]
+        if reason.code is Code.ORIGIN_CHANGED and (silence := self._silent_holder(start)):
+            if start.reason != silence:
+                self._cache.write(replace(start, reason=silence))
+            return
+        wait.rejections += 1
+        wait.rejected_by[machine] = reason.code
+        if wait.rejections < MAX_REJECTIONS and self._forgive_unfed(start, wait):
+            self._cache.write(replace(start, attempt=start.attempt + 1, reason=None))
+        else:
+            self._cache.end(start, State.FAILED, reason)
 
     def _forgive_unfed(self, start: Start, wait: _Wait) -> bool:
         """Lets machines that found no source try again if there is a holder, which may have been away."""
@@ -109,6 +132,8 @@ class Waiting:
             if machine is None or machine.dead:
                 reason = Reason(Code.MACHINE_DEAD, f"machine {start.machine} was declared dead")
                 self._cache.end(start, State.FAILED, reason)
+            elif start.reason and start.reason.cause == "last_copy" and not self._silent_holder(start):
+                self._cache.write(replace(start, attempt=start.attempt + 1, reason=None))
         elif machine is None and (silence := self._silent_holder(start)):
             self._starts.unassign(start, silence)
         elif machine is None:
@@ -138,6 +163,8 @@ class Waiting:
         report = cache.reports.get(start.machine or "")
         works = work_for(report, start)
         mark = [(work.phase, done) for work in works if (done := work.done_bytes or work.proof_bytes)]
+        if works and (read_for_it := self._custodies.progress_for(start.machine or "")):
+            mark.append((Phase.WAITING, read_for_it))
         if mark and mark != wait.mark:
             wait.mark, wait.advanced_s = mark, cache.working_s
         known_cause = start.reason or next((work.reason for work in works if work.reason), None)

@@ -142,7 +142,7 @@ class Requests:
     def _protect(self, version: VersionState) -> None:
         """Copies on machines that are leaving count for nothing, unless they are among the last."""
         fleet, (keep, _, last) = self._fleet, self._counts(version)
-        protected = version.protected if self._index.leading else version.reported_protected
+        protected = version.protected if self._index.leading else version.leased or version.reported_protected
         staying = version.holders & fleet.staying
         leaving = without(version.holders, staying) if last or not staying else 0
         silent = staying & fleet.silent if last else 0

@@ -83,10 +83,14 @@ class Values:
     def evictable(
         self, host: MachineEntry, now: float, forced: bool, spared: Spared = NONE_SPARED
     ) -> list[VersionState]:
-        """Its idle copies. The least started for each copy that their version has come first."""
+        """Its idle copies. The least started for each copy that their version has come first.
+
+        Those in custody come last, since each would cost a read.
+        """
         kept = {*host.live, *host.protected, *(() if forced else self.asked)}
         idle = [other for other in host.held if other not in kept and not spared.get(other, 0) & host.bit]
-        return sorted(idle, key=lambda other: (other in self.asked, self.starts_a_copy(other, now)))
+        custody = self._index.custody_on(host)
+        return sorted(idle, key=lambda v: (v in self.asked, v.name in custody, self.starts_a_copy(v, now)))
 
     def starts_a_copy(self, version: VersionState, now: float) -> float:
         history = self.histories.get(version)

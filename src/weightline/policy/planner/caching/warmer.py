@@ -8,7 +8,7 @@ from weightline.policy.planner.caching.demand import HOUR_S
 from weightline.policy.planner.caching.value import NONE_SPARED, Spared, Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, VersionState
-from weightline.policy.planner.index.masks import Mask, prefer, without
+from weightline.policy.planner.index.masks import Mask, prefer, shun, without
 from weightline.records.starts import StartSpec
 
 PRICE = 1.0
@@ -72,7 +72,7 @@ class Warmer:
         index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL), []
         for relative, _ in index.shared_files.relatives(version):
             others = prefer(others, relative.holders)
-        for host in index.some_of(others):
+        for host in index.some_of(shun(others, self._fleet.unready(version))):
             if (victims := self.values.disk_victims(host, version, now, asked, spared)) is not None:
                 offers.append((self.values.loss(host, version, victims, now), host, victims))
         if not offers or (best := min(offers, key=itemgetter(0)))[0] > worth:

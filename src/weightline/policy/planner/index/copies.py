@@ -2,12 +2,12 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Collection
 from random import Random
 
-from weightline.policy.keepers import keeper_rank
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, Spread, VersionState
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
-from weightline.policy.planner.index.masks import Mask, assign, members, sample, without
+from weightline.policy.planner.index.masks import Mask, assign, sample, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.index.shared_files import SharedFiles
 from weightline.policy.state import CatalogState
@@ -42,6 +42,8 @@ class CopyIndex:
         self.in_flight: dict[VersionState, None] = {}
         self.dirty_machines: dict[MachineEntry, None] = {}
         """Those whose agents may have to be told of a change."""
+        self.kept_changes: dict[tuple[str, str], None] = {}
+        """Machines and versions whose lease may have to be written or deleted."""
         self.dirty_versions: dict[VersionState, None] = {}
         """Those whose fetches should be looked at again."""
 
@@ -77,7 +79,6 @@ class CopyIndex:
         before, host.held = host.held, dict.fromkeys(map(self.version, names))
         for version in [v for v in host.held if v not in before] + [v for v in before if v not in host.held]:
             version.holders ^= host.bit
-            self.review_last_holder(version, host)
             self.shared_files.review(version)
             version.footprint = version.footprint if version.holders else None
             if version.fetches or (version.record and (version.record.keep or version.record.origin_broken)):
@@ -89,31 +90,16 @@ class CopyIndex:
                     self._await_copy(host, version, start, now)
         self.set_load(host, host.load if host.load in host.held else None)
 
-    def review_last_holder(self, version: VersionState, changed: MachineEntry) -> None:
-        """Call it when `changed` has gained or lost the version, or holds it and has a new record.
-
-        An agent of 0.5.0 asks the origin before an eviction only if it is the last holder. Later ones always
-        ask, and only evict such a copy last while answers are slow.
-        """
-        fleet, before = self.fleet, version.last_holder
-
-        def rank(host: MachineEntry) -> tuple[bool, bool, tuple[int, str]]:
-            stays, lives = bool(fleet.staying & host.bit), bool(fleet.alive & host.bit)
-            return stays, lives, keeper_rank(host.name, version.name)
-
-        if before is None or before is changed:
-            rivals = [fleet.hosts[index] for index in members(version.holders)]
-        else:
-            rivals = [before, changed] if version in changed.held else [before]
-        version.last_holder = max(rivals, key=rank, default=None)
-        if version.last_holder is not before:
-            self.dirty_machines |= dict.fromkeys(filter(None, (before, version.last_holder)))
+    def custody_on(self, host: MachineEntry) -> Collection[str]:
+        return self._state.custody_on.get(host.name, ())
 
     def forget(self, host: MachineEntry, now: float) -> None:
         """Takes a machine that has no record, copy or start out of every set, so its bit can be reused."""
         for fetch in list(host.fetches.values()):
             self.end_fetch(fetch, now)
         self.hear(Report(host.name, 0, 0, 0, 0), now)
+        for lease in self._state.leases_on.get(host.name, {}).values():
+            self.version(lease.version).leased = without(self.version(lease.version).leased, host.bit)
         for version in list(host.protected):
             self.set_protected(host, version, False)
         for version in self.in_flight:
@@ -216,6 +202,8 @@ class CopyIndex:
 
     def set_protected(self, host: MachineEntry, version: VersionState, wanted: bool) -> None:
         version.protected = assign(version.protected, host.bit, wanted)
+        if self.leading:
+            self.kept_changes[host.name, version.name] = None
         host.protected = {v: None for v in (*host.protected, version) if v.protected & host.bit}
         self.dirty_machines[host] = None
         self.fleet.room_changed(host)
@@ -226,6 +214,7 @@ class CopyIndex:
         if report.slow_disk != last.slow_disk:
             self.fleet.slow_disks ^= host.bit
             self.dirty_versions |= dict.fromkeys(host.fetches)
+        self.fleet.set_ready_bytes(host, report.custody.ready_bytes if report.custody else None)
         if report.read_bytes_per_s not in (0.0, last.read_bytes_per_s):
             mattered = self.rates.reads_matter
             self.rates.saw_read(host.name, report.read_bytes_per_s)
@@ -254,6 +243,9 @@ class CopyIndex:
                 self.dirty_versions[version] = None
         for version, fetch in list(host.fetches.items()):
             work = shown.get(version.name)
+            fetch.roomless = bool(work and work.reason and work.reason.cause == "last_copy")
+            if fetch.roomless and fetch.waiting:
+                self.dirty_versions[version] = None
             if work is None:
                 if not fetch.waiting and (fetch.purpose is Purpose.ADOPTED or not self.leading):
                     self.end_fetch(fetch, now)

@@ -50,6 +50,8 @@ class Fetch:
     first_done_bytes: int | None = None
     """What the machine had already: shared files, or an earlier try."""
     blocked: bool = False
+    roomless: bool = False
+    """It has waited for a last copy to be read, so that that can make room."""
     waiting: dict[str, Start] = field(default_factory=dict)
 
     def remaining_s(self, now: float) -> float:
@@ -67,6 +69,8 @@ class MachineEntry:
     spec: MachineSpec = UNREGISTERED
     report: Report = field(default_factory=lambda: Report("", 0, 0, 0, 0))
     usable: bool = False
+    ready_bytes: int | None = None
+    """The room that it can have without a read, if that is too little for some version."""
     level: int | None = None
     """Its free GPUs as the fleet's index has them; None while it takes no work."""
     busy_gpus: Mask = 0
@@ -183,9 +187,9 @@ class VersionState:
     slow: Mask = 0
     protected: Mask = 0
     reported_protected: Mask = 0
-    """As agents say. From this a standby knows the leader's choice."""
-    last_holder: MachineEntry | None = None
-    """The one that asks the origin before it evicts its copy."""
+    """As agents say. From this a standby knows the leader's choice until that can be committed."""
+    leased: Mask = 0
+    """The machines on which a leader has committed it as kept."""
     fetches: dict[MachineEntry, Fetch] = field(default_factory=dict)
     spread: Spread | None = None
     """Its live starts by rack, if it has any."""

@@ -82,6 +82,8 @@ class Fleet:
         self._taken: Mask = 0
         self._cramped: dict[Versions, Mask] = {}
         self._disk_digits = 0
+        self._short: Mask = 0
+        """The machines that have `ready_bytes`."""
         self._uncounted: dict[MachineEntry, None] = {}
 
     @property
@@ -226,11 +228,25 @@ class Fleet:
         levels = self.by_free_gpus
         return sum([(levels[n] & machines).bit_count() * (n // gpus) for n in range(gpus, len(levels))])
 
+    def set_ready_bytes(self, host: MachineEntry, size: int | None) -> None:
+        if size != host.ready_bytes:
+            for digit in members((size or 0) ^ (host.ready_bytes or 0)):
+                self._toggle(("ready", digit), host.bit)
+            host.ready_bytes, self._short = size, assign(self._short, host.bit, size is not None)
+
+    def unready(self, version: VersionState) -> Mask:
+        """The machines that lack it, and where its room would have to wait for a last copy to be read."""
+        short = without(self._short, version.holders)
+        return short and without(short, self._at_least("ready", version.room_bytes, short))
+
     def large_enough(self, size: int) -> Mask:
-        """Compares every disk with `size` at once, one binary digit at a time from the highest."""
-        larger, equal = 0, self.registered
+        return self._at_least("disk", size, self.registered)
+
+    def _at_least(self, trait: str, size: int, among: Mask) -> Mask:
+        """Compares all their figures with `size` at once, one binary digit at a time from the highest."""
+        larger, equal = 0, among
         for digit in reversed(range(max(size.bit_length(), self._disk_digits))):
-            ones = equal & self.having("disk", digit)
+            ones = equal & self.having(trait, digit)
             larger, equal = (larger, ones) if size >> digit & 1 else (larger | ones, equal ^ ones)
             if not equal:
                 break

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from weightline.policy.planner.index.copies import CopyIndex
-from weightline.policy.planner.index.entities import VersionState
+from weightline.policy.planner.index.entities import Fetch, VersionState
 from weightline.policy.planner.index.gpus import free_gpus, pick
 from weightline.policy.planner.index.masks import Mask, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
@@ -80,6 +80,9 @@ class Placer:
         awaited.sort(key=lambda fetch: (not slow_ones & fetch.host.bit, -fetch.remaining_s(now)))
         settled: list[tuple[StartSpec, str | None]] = []
         for fetch in awaited:
+            if fetch.roomless:
+                yield from self._to_ready_room(fetch, need_of, now)
+                continue
             remaining_s, slow = fetch.remaining_s(now), slow_ones & fetch.host.bit
             # Only a start on a slow machine begins again from nothing.
             within = without(
@@ -100,6 +103,20 @@ class Placer:
                     yield start, assignment(need, choice._replace(why=why))
                 elif not need.avoided:
                     settled_here.append((start.spec, start.deployment))
+
+    def _to_ready_room(self, fetch: Fetch, need_of: Callable[[Start], Need | Reason], now: float) -> Moves:
+        """Moves the starts of a machine that cannot make room to any that can."""
+        version, fleet = fetch.version, self._fleet
+        stuck = sum([other.host.bit for other in version.fetches.values() if other.roomless])
+        avoided = stuck | without(fleet.unready(version), version.incoming) | version.slow | fleet.slow_disks
+        for start in list(fetch.waiting.values()):
+            if isinstance(need := need_of(start), Need) and not start.claimed:
+                self.spreading.count(start, -1)
+                choice = self.choose(need._replace(avoided=need.avoided | avoided), fleet.usable, now)
+                self.spreading.count(start, 1)
+                if choice:
+                    why = f"{choice.why} (moved because {fetch.host.name} cannot make room yet)"
+                    yield start, assignment(need, choice._replace(why=why))
 
 
 def assignment(need: Need, choice: Choice) -> Assignment:

@@ -93,6 +93,9 @@ class SoonestReady:
             share = shared / version.bytes
             seconds = fetch_s * (1 - share) + read_s * share
             yield seconds, clear & other.holders, f"holds {share:.0%} of it in {other.name}"
-        yield fetch_s, clear, "fits best; no machine with free GPUs has a copy ready"
+        if roomy := without(clear, fleet.unready(version)):
+            yield fetch_s, roomy, "fits best; no machine with free GPUs has a copy ready"
+        else:
+            yield 2 * fetch_s, clear, "fits best, although a last copy must be read before it can make room"
         if not (clear or holders or arriving):
             yield 2 * fetch_s, shun(candidates, version.slow), "has room, although its link is busy or slow"

@@ -1,0 +1,171 @@
+"""A custodian's duties: reading its copies when the leader asks, and showing that its disk answers."""
+
+from dataclasses import dataclass
+from math import inf
+
+from weightline.policy.agent.actions import ActionQueue, CancelInspection, Inspect
+from weightline.policy.agent.disk_usage import Copy, HeldFile
+from weightline.policy.agent.events import Inspected, InspectionFailed
+from weightline.policy.agent.store import Condition, Store
+from weightline.policy.agent.verifier import Verifier
+from weightline.policy.footprint import SMALL_FILE_BYTES
+from weightline.records.custody import CustodyOrders, Read
+from weightline.records.versions import Archived
+
+RECENT = (60.0, 500e6)
+"""Unless a fresh read is asked for, a fetch or a read counts for so long, plus a read's time at this rate."""
+LOOK_EVERY_S = 5.0
+LOOK_PAUSE_S_A_FILE = 0.01
+HUNG_AFTER_S = 5.0
+DOUBT_S = 60.0
+"""A copy that could not be read, or that looks changed, is reported for this long before the next try."""
+
+
+@dataclass(slots=True)
+class _Job:
+    number: int
+    copy: Copy
+    files: list[HeldFile]
+    advanced_at: float
+    read: Read | None = None
+    done_bytes: int = 0
+
+
+class Custodian:
+    """Reads one copy at a time. Beside that it looks at its copies in turn, which reads one small file."""
+
+    def __init__(self, store: Store, verifier: Verifier, actions_due: ActionQueue) -> None:
+        self.read: dict[str, int] = {}
+        """By version: the number of the read that found it sound."""
+        self.doubted: dict[str, float] = {}
+        """Until when."""
+        self.urgent_bytes = 0
+        self._store = store
+        self._verifier = verifier
+        self._actions_due = actions_due
+        self._orders = CustodyOrders()
+        self._due: dict[str, Read] = {}
+        self._reading: _Job | None = None
+        self._looking: _Job | None = None
+        self._looks = 0
+        self._look_at = -inf
+
+    @property
+    def reads_due(self) -> int:
+        return len(self._due)
+
+    def is_hung(self, now: float) -> bool:
+        if self._store.condition is not Condition.SOUND:
+            return True
+        return any(job and now >= job.advanced_at + HUNG_AFTER_S for job in (self._reading, self._looking))
+
+    def obey(self, orders: CustodyOrders, now: float) -> None:
+        before, self._orders = self._orders, orders
+        if orders.held != before.held:
+            held = set(orders.held)
+            self.doubted = {version: until for version, until in self.doubted.items() if version in held}
+            self._look_at = self._look_at if before.held else now + LOOK_EVERY_S
+        asked = orders.reads
+        self.read = {v: number for v, number in self.read.items() if v in asked and asked[v].number == number}
+        self._due = {version: read for version, read in asked.items() if version not in self.read}
+        for version, read in list(self._due.items()):
+            copy = self._store.listed(version)
+            if copy and not _unread(copy, read, now) and _is_saved_version(copy, read):
+                self.read[version] = self._due.pop(version).number
+
+    def owns(self, job: int) -> bool:
+        return any(each and each.number == job for each in (self._reading, self._looking))
+
+    def progressed(self, done_bytes: dict[int, int], now: float) -> None:
+        if (job := self._reading) and (more := done_bytes.get(job.number, 0) - job.done_bytes) > 0:
+            job.done_bytes, job.advanced_at = job.done_bytes + more, now
+            self.urgent_bytes += more if job.read and job.read.urgent else 0
+
+    def inspected(self, event: Inspected | InspectionFailed, now: float) -> None:
+        if self._reading and self._reading.number == event.job:
+            job, self._reading = self._reading, None
+        elif self._looking:
+            job, self._looking = self._looking, None
+        copy, version = job.copy, job.copy.version
+        if self._store.listed(version) is not copy:
+            return
+        if isinstance(event, InspectionFailed):
+            self._doubt(version, now)
+        elif job.read is None:
+            if not _looks_unchanged(job, event):
+                self._doubt(version, now)
+        else:
+            self._verifier.read_bytes += event.read_bytes
+            if not _looks_unchanged(job, event):
+                self._doubt(version, now)
+                self._verifier.look_for(version, now)
+            elif event.shadowed:
+                self._doubt(version, now)
+            else:
+                self.read[version] = self._due.pop(version).number
+                if len(job.files) == len(copy.files):
+                    copy.checked_at = now
+
+    def advance(self, now: float) -> None:
+        for version in [v for v, until in self.doubted.items() if now >= until or not self._store.listed(v)]:
+            del self.doubted[version]
+            self._verifier.look_for(version, now)
+        if job := self._reading:
+            is_wanted = self._due.get(job.copy.version) == job.read and self._is_listed(job)
+            gives_way = not (job.read and job.read.urgent) and any(read.urgent for read in self._due.values())
+            if gives_way or not is_wanted:
+                self._actions_due.add(CancelInspection(job.number))
+                self._reading = None
+        if self._reading is None and self._due:
+            self._read_next(now)
+        if self._looking is None and now >= self._look_at and (held := self._orders.held):
+            self._looks += 1
+            self._look_at = now + LOOK_EVERY_S
+            if copy := self._store.listed(held[self._looks % len(held)]):
+                self._look_at += LOOK_PAUSE_S_A_FILE * len(copy.files)
+                small = [file for file in copy.files.values() if 0 < file.entry.bytes <= SMALL_FILE_BYTES]
+                self._looking = self._inspect(copy, small[:1], None, now)
+
+    def _read_next(self, now: float) -> None:
+        for version, read in sorted(self._due.items(), key=lambda each: (not each[1].urgent, each[1].number)):
+            if (copy := self._store.listed(version)) and version not in self.doubted:
+                if _is_saved_version(copy, read):
+                    self._reading = self._inspect(copy, _unread(copy, read, now), read, now)
+                    return
+                self._doubt(version, now)
+
+    def _inspect(self, copy: Copy, files: list[HeldFile], read: Read | None, now: float) -> _Job:
+        number, gently = self._actions_due.new_job(), read is not None and not read.urgent
+        entries = {f"{copy.folder}/{file.holders[copy]}": file.entry for file in files}
+        self._actions_due.add(Inspect(number, {copy.folder: copy.manifest}, entries, {}, True, gently))
+        return _Job(number, copy, files, now, read)
+
+    def _is_listed(self, job: _Job) -> bool:
+        return self._store.listed(job.copy.version) is job.copy
+
+    def _doubt(self, version: str, now: float) -> None:
+        self.doubted.setdefault(version, now + DOUBT_S)
+
+
+def _is_saved_version(copy: Copy, read: Read) -> bool:
+    return Archived.of(copy.manifest).identity == read.identity
+
+
+def _unread(copy: Copy, read: Read, now: float) -> list[HeldFile]:
+    least_s, bytes_per_s = RECENT
+    since = inf if read.fresh else now - least_s - copy.manifest.bytes / bytes_per_s
+    return [file for file in copy.files.values() if file.on_disk_at < since]
+
+
+def _looks_unchanged(job: _Job, event: Inspected) -> bool:
+    """Whether what was read is right, and the rest is there and has not been written since its own read."""
+    read = set(job.files)
+    for path, file in job.copy.files.items():
+        stamp = event.stamps.get(f"{job.copy.folder}/{path}")
+        known = event.sound.get(f"{job.copy.folder}/{file.holders[job.copy]}") if file in read else file.stamp
+        if stamp is None or stamp.bytes != file.entry.bytes or (file in read and known is None):
+            return False
+        # Links come and go as other copies do, which moves only the time of change.
+        if known and (known.inode, known.modified_ns) != (stamp.inode, stamp.modified_ns):
+            return False
+    return not event.folder_faults

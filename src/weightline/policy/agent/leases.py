@@ -1,0 +1,60 @@
+"""The leases that the latest orders name, and the marks that let other copies go."""
+
+from math import inf
+
+from weightline.records.custody import CustodyOrders
+from weightline.records.machines import Duty
+from weightline.records.orders import Orders
+
+RECENT_S = 10.0
+"""A mark counts for this long after a controller has last shown that it had no newer orders."""
+_NONE = CustodyOrders()
+
+
+class Leases:
+    """A copy with a lease never goes. Of the leases, only custody can be asked to end."""
+
+    def __init__(self) -> None:
+        self.orders = _NONE
+        self.are_committed = False
+        """False before the first orders, and until every controller has level 3."""
+        self.versions: frozenset[str] = frozenset()
+        """Those with a lease other than a start's or custody."""
+        self.custody: frozenset[str] = frozenset()
+        self.expects_starts = False
+        """Whether a start could come, so that room is worth having ready."""
+        self._evictable: frozenset[str] = frozenset()
+        self._guarded: frozenset[str] = frozenset()
+        self._last: frozenset[str] = frozenset()
+        self._recent_until = self._heard_at = -inf
+
+    def obey(self, orders: Orders, now: float) -> None:
+        self._heard_at, self.are_committed = now, orders.custody is not None
+        self.versions = frozenset(lease.version for lease in orders.leases)
+        machine, busy_gpus = orders.machine, sum(len(start.gpus) for start in orders.starts)
+        self.expects_starts = machine.duty is Duty.ACTIVE and busy_gpus < max(1, machine.spec.gpus)
+        if (custody := orders.custody or _NONE) != self.orders:
+            self.orders = custody
+            self.custody = frozenset(custody.held)
+            self._evictable, self._last = frozenset(custody.evictable), frozenset(custody.last)
+            self._guarded = frozenset(custody.guarded)
+
+    def orders_were_current_at(self, then: float) -> None:
+        self._recent_until = then + RECENT_S
+
+    def is_alone(self, now: float) -> bool:
+        return now >= max(self._recent_until, self._heard_at + RECENT_S)
+
+    def is_evictable(self, version: str, now: float) -> bool:
+        return version in self._evictable and now < self._recent_until
+
+    def has_other_custodian(self, version: str) -> bool:
+        return self.awaits_leader(version) and version not in self._last
+
+    def is_told_to_prove(self, version: str) -> bool:
+        return version in self.orders.prove
+
+    def awaits_leader(self, version: str) -> bool:
+        """Whether the leader may yet find a holder to rely on, so that the origin need not be read."""
+        has_custodian = version in self.custody or version in self._guarded or version in self._evictable
+        return has_custodian and not self.is_told_to_prove(version)

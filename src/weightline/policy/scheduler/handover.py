@@ -1,0 +1,214 @@
+"""The rules of custody for one version: who takes it, who is let go, and who must read.
+
+Custody ends when three others have it, when another custodian has just read its copy, or when the origin has
+been read. A custodian counts only once it has answered the order that made it one, so no two machines can
+rely on each other.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from weightline.policy.keepers import keeper_rank
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.custody import CUSTODIANS, Custodian, Custody, CustodyReport, Read
+from weightline.records.leases import Purpose, lease_name
+from weightline.records.machines import Duty
+from weightline.records.versions import Archived, Version
+
+
+class Holders(NamedTuple):
+    """What the machines that are heard have said of custody."""
+
+    reports: dict[str, CustodyReport]
+    answering: set[str]
+    """Those whose disks answer too."""
+    sparing: defaultdict[str, dict[str, None]]
+    """By version: the machines that will evict it next."""
+    pressing: defaultdict[str, dict[str, None]]
+    """By version: those that need to now."""
+
+
+class Handover:
+    """One look at one version's custody."""
+
+    def __init__(self, cache: SchedulerCache, holders: Holders, version: Version) -> None:
+        self.waits_for_origin = False
+        """Its only custodian wants to be let go ahead of need, which takes a read of the origin."""
+        self._cache, self._state, self._known, self._version = cache, cache.state, holders, version
+        self._name = name = version.name
+        self._holders: Collection[str] = self._state.holders.get(name, ())
+        self._sparing: Collection[str] = holders.sparing.get(name, ())
+        self._just_read: str | None = None
+        self._custodians: dict[str, Custodian] = {}
+        old = self._state.custody.get(name)
+        for each in old.custodians if old else ():
+            machine = self._state.machines.get(each.machine)
+            if old and machine and not machine.dead and each.machine in self._holders:
+                is_restored = old.generation != cache.generation
+                self._custodians[each.machine] = Custodian(each.machine) if is_restored else self._heard(each)
+        self._pressing = {
+            **holders.pressing.get(name, {}),
+            **dict.fromkeys(filter(self._drains, self._custodians)),
+        }
+
+    @property
+    def was_just_read(self) -> bool:
+        return self._just_read is not None
+
+    def decide(self, lately_read: bool, has_turn: bool) -> Custody | None:
+        """`lately_read`: by a custodian, if the origin has lost it. `has_turn`: at the origin."""
+        self._let_go()
+        if not self._version.purged:
+            self._appoint()
+        covered = bool(self._firm()) and (lately_read or not self._version.origin_broken)
+        waiting = [name for name in self._pressing if name in self._custodians or not covered]
+        if not self._version.purged:
+            self._ask_for_reads(waiting, covered)
+        readers = {name for name, each in self._custodians.items() if each.read}
+        proving = [
+            name for name in waiting if self._version.purged or not readers or readers == {*waiting} == {name}
+        ]
+        if sole := next(filter(self._needs_origin_ahead, self._custodians), None):
+            self.waits_for_origin = True
+            proving += [sole] * has_turn
+        custodians = tuple(self._custodians.values())
+        record = Custody(self._name, self._cache.generation, custodians, covered, tuple(sorted(proving)))
+        return record if custodians else None
+
+    def _heard(self, custodian: Custodian) -> Custodian:
+        name, read = custodian.machine, custodian.read
+        if read is None:
+            return custodian
+        if not self._answers(name):
+            # It is asked anew when it is back, since its answer might be old by then.
+            return Custodian(name, custodian.sound)
+        if self._known.reports[name].read.get(self._name) != read.number:
+            return custodian
+        if read.fresh and not self._drains(name):
+            self._just_read = name
+        return Custodian(name, sound=True)
+
+    def _let_go(self) -> None:
+        firm = self._firm()
+        if len(self._custodians) <= CUSTODIANS and not any(map(self._is_leaving, self._custodians)):
+            return
+        for name in sorted(self._custodians, key=self._eagerness, reverse=True):
+            others = len([other for other in firm if other != name and other in self._custodians])
+            is_taking_over = self._custodians[name].read is not None and not self._is_leaving(name)
+            relieved = (
+                self._just_read != name
+                and self._just_read in self._custodians
+                and self._may_be_relieved(name)
+            )
+            if (others >= CUSTODIANS and not is_taking_over) or relieved or self._has_proved(name):
+                del self._custodians[name]
+
+    def _appoint(self) -> None:
+        """Holders that mean to keep their copies come first. Others serve if there would be too few."""
+        custodians = self._custodians
+        # One that is away is replaced only if somebody is waiting, since most are soon back.
+        is_asked = bool(self._pressing) or (bool(self._sparing) and not any(map(self._answers, custodians)))
+        counted = [n for n in custodians if self._answers(n) or not (is_asked or n in self._known.reports)]
+        willing = [name for name in counted if not self._is_leaving(name)]
+        racks = {self._rack(name) for name in willing}
+        if len(willing) < CUSTODIANS:
+            others = [
+                name for name in self._holders if name not in self._sparing and name not in self._pressing
+            ]
+            self._take(others, CUSTODIANS - len(willing), counted)
+            others = [name for name in self._holders if name not in self._pressing]
+            least = 1 if len(self._holders) <= CUSTODIANS else CUSTODIANS
+            self._take(others, least - len([name for name in counted if name not in self._pressing]), counted)
+            self._take(self._holders, 1 - len([name for name in counted if not self._drains(name)]), counted)
+        elif len(racks) < CUSTODIANS == len(custodians) == len(self._firm()):
+            others = [
+                name for name in self._holders if self._rack(name) not in racks and name not in self._sparing
+            ]
+            self._take([name for name in others if name not in self._pressing], 1, counted)
+
+    def _take(self, holders: Collection[str], count: int, counted: list[str]) -> None:
+        """Appoints so many of them, and adds them to `counted`."""
+        able = [name for name in holders if self._can_take(name)] if count > 0 else []
+        for _ in range(min(count, len(able))):
+            racks = {self._rack(name) for name in counted if not self._is_leaving(name)}
+            best = min(able, key=lambda name: (self._rack(name) in racks, *self._burden(name)))
+            able.remove(best)
+            counted.append(best)
+            self._custodians[best] = Custodian(best)
+
+    def _ask_for_reads(self, waiting: list[str], covered: bool) -> None:
+        custodians = self._custodians
+        able = [name for name in custodians if self._answers(name) and not self._drains(name)]
+        for name in able:
+            if not (custodians[name].sound or custodians[name].read):
+                self._ask(name, fresh=False)
+        # Each of these leaves fewer than three behind, or is a copy of what the origin has lost.
+        needy = [n for n in custodians if self._may_be_relieved(n) and len(set(able) - {n}) < CUSTODIANS]
+        needy += [n for n in waiting if n not in custodians and self._version.origin_broken and not covered]
+        if needy and not any(each.read and each.read.fresh for each in custodians.values()):
+            reader = min(able, key=self._eagerness, default=None)
+            if reader and needy != [reader]:
+                self._ask(reader, fresh=True)
+        for name, each in custodians.items() if waiting else ():
+            if each.read:
+                custodians[name] = replace(each, read=replace(each.read, urgent=True))
+
+    def _ask(self, name: str, fresh: bool) -> None:
+        read = Read(self._cache.revision + 1, Archived.of(self._version.manifest).identity, fresh)
+        self._custodians[name] = replace(self._custodians[name], read=read)
+
+    def _firm(self) -> list[str]:
+        """The custodians that can be relied on just now."""
+        sound = (name for name, each in self._custodians.items() if each.sound)
+        return [name for name in sound if self._answers(name) and not self._drains(name)]
+
+    def _may_be_relieved(self, name: str) -> bool:
+        """Whether one other custodian's read is enough. Many holders keep three unless there is need."""
+        is_rare = len(self._holders) <= CUSTODIANS and not self._version.origin_broken
+        return name in self._pressing or (name in self._sparing and is_rare)
+
+    def _has_proved(self, name: str) -> bool:
+        report = self._known.reports.get(name)
+        is_proved = report is not None and self._name in report.proved
+        return is_proved and (name in self._pressing or self._is_alone(name))
+
+    def _needs_origin_ahead(self, name: str) -> bool:
+        is_ahead = name in self._sparing and name not in self._pressing and not self._version.origin_broken
+        return is_ahead and self._answers(name) and self._is_alone(name)
+
+    def _is_alone(self, name: str) -> bool:
+        return not any(
+            other != name and self._answers(other) and not self._drains(other) for other in self._holders
+        )
+
+    def _can_take(self, name: str) -> bool:
+        if name in self._custodians or not self._answers(name) or self._drains(name):
+            return False
+        return self._name not in self._known.reports[name].proved
+
+    def _eagerness(self, name: str) -> tuple[object, ...]:
+        """The highest is let go first, and the lowest reads for it."""
+        racks = [self._rack(other) for other in self._custodians]
+        wish = name in self._pressing, name in self._sparing, not self._answers(name)
+        return *wish, self._custodians[name].read is None, racks.count(self._rack(name)), *self._burden(name)
+
+    def _burden(self, name: str) -> tuple[bool, int, tuple[int, str]]:
+        """A copy that is kept anyway costs nothing. Otherwise custody is spread, so that each has room."""
+        is_kept = lease_name(name, self._name, Purpose.KEEP) in self._state.leases
+        return not is_kept, len(self._state.custody_on.get(name, ())), keeper_rank(name, self._name)
+
+    def _answers(self, name: str) -> bool:
+        return name in self._known.answering and self._name not in self._known.reports[name].doubted
+
+    def _is_leaving(self, name: str) -> bool:
+        return name in self._pressing or name in self._sparing
+
+    def _drains(self, name: str) -> bool:
+        return self._state.machines[name].duty is Duty.DRAINING
+
+    def _rack(self, name: str) -> str:
+        machine = self._state.machines.get(name)
+        return machine.spec.rack if machine else ""
