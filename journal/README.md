@@ -19,7 +19,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 |---|---|---|
 | [warm-copies](warm-copies.md) | The planner, and the value of a copy | |
 | [holding-back](holding-back.md) | Letting a machine empty for a large replica | |
-| [deployment-state-machine](deployment-state-machine.md) | Counts, rolls and rollbacks | |
+| [rolls-without-verdicts](rolls-without-verdicts.md) | Retries in place of trials, canaries, and claims that count GPUs | |
+| [deployment-state-machine](deployment-state-machine.md) | Counts, rolls and rollbacks | Its halts and claims, and every bug about trials, by rolls-without-verdicts |
 | [placement-and-warming](placement-and-warming.md) | The first planner | By warm-copies, except its last three sections |
 | [reserve](reserve.md) | Keeping machines idle for bursts | By warm-copies |
 

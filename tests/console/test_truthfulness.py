@@ -117,6 +117,12 @@ def test_counts_and_lists_agree(cluster, page):
         client.scale("chat", "base:bad", 2, gpus=0, runtime="crash")
         expect(page.locator("#deployments")).to_contain_text("halted")
         expect(page.locator("#deployments")).not_to_contain_text("replacing base:good")
+        expect(page.locator("#deployments")).to_contain_text("serving base:good")
+
+        client.rollback("chat")
+        client.update_deployment("chat", version="base:bad", gpus=0, canary=1, min_ready_s=90)
+        for words in ("canary of 1", "previous base:good", "ready after 90 s"):
+            expect(page.locator("#deployments")).to_contain_text(words)
         client.delete_deployment("chat")
 
 

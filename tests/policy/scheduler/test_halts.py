@@ -290,6 +290,14 @@ def test_a_deployment_that_0_6_0_stored_opens_and_goes_on(state, is_mended):
     assert (chat(fleet).halted, len(fleet.running("a:2" if is_mended else "a:1"))) == (not is_mended, 2)
 
 
+def test_controllers_of_both_releases_work_out_the_same_etag():
+    fleet, stored = deployed(6, 2), convert(STORED["halted"], Deployment)
+    fleet.catalog.apply(stored)
+    fleet.fail_over()
+    change(fleet, min_ready_s=0.0, canary=None)
+    assert chat(fleet).etag == stored.etag == "fc573c88cfd2736b"
+
+
 @pytest.mark.parametrize("more", ["", "rollback standing failed_on has_served"], ids=["0.5.0", "0.6.0"])
 def test_a_halt_outlasts_a_record_without_the_newer_fields(more):
     fleet, _ = crashed(4, 2)

@@ -1,5 +1,6 @@
 """The free GPUs that deployments keep for themselves, which no other start may take."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping
 
 from weightline.policy.planner import Planner
@@ -54,11 +55,12 @@ class Claims:
 
     def against(self, deployment: str | None, gpus: int) -> list[str]:
         """The machines on which others' claims leave no room for a start of this many GPUs."""
-        own = self.of(deployment)
+        if not (self._gpus or self._disks):
+            return []
+        own, others = self.of(deployment), Counter[str]()
+        for claims in (claims for owner, claims in self._gpus.items() if owner != deployment):
+            others.update(claims)
         closed = [m for owner, disks in self._disks.items() if owner != deployment for m in disks]
-        claimed = {m: None for owner, claims in self._gpus.items() if owner != deployment for m in claims}
         free = self._planner.free_gpu_count
-        short = [
-            machine for machine in claimed if self.open_gpus(deployment, machine) < gpus <= free(machine)
-        ]
+        short = [m for m, kept in others.items() if own.get(m, 0) < gpus <= free(m) < gpus + kept]
         return short + [machine for machine in closed if own.get(machine, 0) < max(1, gpus)]
