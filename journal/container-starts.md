@@ -63,3 +63,5 @@ While a node has no driver, none of its containers that mount a copy can restart
 a bar that nobody can lift, and `test_chart_upgrade.py` shows that one left by 0.6.0 is lifted, and that Pods can be handed back.
 Three tests that asked for a check *after* a start, or for a refusal of Pods with their own `/etc/hosts`, now ask that no such container starts on damaged bytes.
 The fault suite used to excuse any damage since the mount, and now excuses only damage since the container was asked for.
+Its new fault `rot` often lands between the mounts of a Pod's two volumes, and the second is then refused as damaged. The judge knew no such refusal. It now accepts one only
+if the Pod had a mount, and the suite had damaged one of that Pod's copies on that node.

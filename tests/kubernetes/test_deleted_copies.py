@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tests.agent.scene import Scene
 from tests.agent.test_pods import A, run_pod
-from tests.kubernetes.test_node import mounted_elsewhere
+from tests.support.sandbox import mounted_elsewhere
 from weightline.agent.pods.mounts import identity, is_missing
 from weightline.agent.pods.service import PodService
 from weightline.policy.agent import events, layout

@@ -5,70 +5,26 @@ import json
 import signal
 import subprocess
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import pytest
 from lightkube import ALL_NS
-from lightkube import Client as Kube
-from lightkube.models.core_v1 import PodCondition
 from lightkube.resources.core_v1 import Node, Pod
-from lightkube.types import PatchType
 
 from tests.conftest import Up
 from tests.support.clusters import eventually, publish
-from tests.support.gates import Gates, gate_token, join_kubernetes, pods_socket, running_gates
-from tests.support.kubernetes import ControlPlane, control_plane, node, pod
+from tests.support.gate_scene import Scene, mount
+from tests.support.gates import gate_token, join_kubernetes, pods_socket, running_gates
+from tests.support.kubernetes import control_plane, node, pod
 from weightline.client import Client, ClusterFile, State, WeightlineError
 from weightline.client.kubernetes import KubernetesCalls
-from weightline.kubernetes.pods import GATE, MACHINE_LABEL, NOT_READY_TAINT, owner_of, spec_of
-from weightline.lab.cluster import LocalCluster
+from weightline.kubernetes.pods import GATE, MACHINE_LABEL, NOT_READY_TAINT
 from weightline.net.pki.authority import create_key, signing_request
 from weightline.protocol import volumes
-from weightline.records.views import StartView
 
 LINK_BYTES_PER_S = 1_000_000
 MACHINES = ("m0", "m1", "m2", "m3")
-
-
-@dataclass
-class Scene:
-    cluster: LocalCluster
-    client: Client
-    plane: ControlPlane
-    kube: Kube
-    gates: Gates
-
-    def get(self, name: str) -> Pod:
-        return self.kube.get(Pod, name)
-
-    def condition(self, name: str, kind: str = GATE) -> PodCondition:
-        found = (each for each in self.get(name).status.conditions or () if each.type == kind)
-        return next(found, PodCondition(type=kind, status="Unknown", message=""))
-
-    def shows(self, name: str, reason: str, kind: str = GATE) -> PodCondition:
-        eventually(lambda: self.condition(name, kind).reason == reason)
-        return self.condition(name, kind)
-
-    def bound(self, name: str) -> str:
-        return eventually(lambda: self.get(name).spec.nodeName)
-
-    def start_of(self, name: str) -> StartView:
-        return next(s for s in self.client.starts(newest_first=True) if s.owner and s.owner.name == name)
-
-    def patch_node(self, name: str, patch: dict[str, Any]) -> None:
-        self.kube.patch(Node, name, patch, patch_type=PatchType.MERGE)
-
-    def described(self) -> dict[str, Any]:
-        return KubernetesCalls(self.client).read().nodes
-
-    def warm_on(self, machine: str, version: str) -> None:
-        """By way of a Pod that is then deleted."""
-        self.kube.create(pod("warmer", version, nodeSelector={"kubernetes.io/hostname": machine}))
-        eventually(lambda: list(self.client.copies(version=version, machine=machine)))
-        self.kube.delete(Pod, "warmer")
-        eventually(lambda: not list(self.client.starts(state="live")))
 
 
 @pytest.fixture(scope="module")
@@ -330,18 +286,6 @@ def test_a_fetch_leaves_a_node_that_is_cordoned_and_the_gate_is_lifted_once_none
         scene.patch_node(name, {"spec": {"unschedulable": True}})
     scene.shows("p", "NoRoom")
     assert scene.get("p").spec.affinity is None
-
-
-async def mount(scene: Scene, name: str, version: str, gpus: int = 1) -> None:
-    """Binds a Pod to m0, and plays its driver."""
-    bound = scene.kube.create(pod(name, version, gpus=gpus, gated=False, nodeName="m0"))
-    reader, writer = await asyncio.open_unix_connection(pods_socket(scene.cluster, "m0"))
-    volumes.send(writer, volumes.Acquire(name, version, owner_of(bound), spec_of(bound)))
-    while isinstance(reply := await volumes.receive(reader, volumes.Reply), volumes.Waiting):
-        pass
-    assert isinstance(reply, volumes.Granted), reply
-    volumes.send(writer, volumes.Mounted(name))
-    await volumes.receive(reader, volumes.Done)
 
 
 async def unmount(scene: Scene, *names: str) -> None:

@@ -4,9 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
@@ -14,6 +12,7 @@ from unittest.mock import Mock
 import pytest
 
 from tests.support.installed_chart import CHART, helm_program
+from tests.support.sandbox import mounted_elsewhere
 from weightline.agent.pods import pin_files
 from weightline.agent.pods.mounts import mounted_versions
 from weightline.agent.store.directory import Directory
@@ -24,16 +23,6 @@ from weightline.policy.agent.layout import POD_PINS
 from weightline.records.names import check_name
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Owner, Start, StartSpec, State
-
-
-@contextmanager
-def mounted_elsewhere(source: Path, target: Path) -> Iterator[None]:
-    """In a mount namespace of its own, as a container's mounts are."""
-    target.mkdir()
-    shell = ["unshare", "--map-root-user", "--mount", "sh", "-ec", 'mount --bind "$0" "$1"; echo; read line']
-    with subprocess.Popen([*shell, source, target], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        assert process.stdout.readline()
-        yield
 
 
 def test_mounts_are_found_in_other_namespaces_also_of_a_part_of_a_copy(tmp_path: Path) -> None:

@@ -92,6 +92,16 @@ def sandbox(shared: Mapping[str, Path]) -> Iterator[Sandbox]:
         yield Sandbox(init)
 
 
+@contextmanager
+def mounted_elsewhere(source: Path, target: Path) -> Iterator[None]:
+    """In a mount namespace of its own, as a container's mounts are."""
+    target.mkdir()
+    shell = ["unshare", "--map-root-user", "--mount", "sh", "-ec", 'mount --bind "$0" "$1"; echo; read line']
+    with subprocess.Popen([*shell, source, target], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        yield
+
+
 def _hold(stack: ExitStack, shell: list[str], lines: list[str]) -> psutil.Process:
     pipe = subprocess.PIPE
     command = [*shell, "\n".join(lines)]

@@ -191,6 +191,16 @@ def _is_true(history: PodHistory, refusal: Entry) -> bool:
             return not history.is_allowed(refusal) and "allowedVersions" in refusal["message"]
         case ["unknown_version"]:
             return history.is_allowed(refusal) and not history.versions(refusal) <= history.saved.keys()
+        case ["disk_error"] if "found damaged" in refusal["message"]:
+            # Its other volumes were mounted in time, so the Pod stands in the way of the repair.
+            calls = history.publishes_of[refusal["uid"]]
+            mounted = any(one["bound"] and one["sent"] < refusal["at"] for one in calls)
+            return mounted and any(
+                one["machine"] == refusal["node"]
+                and one["at"] < refusal["at"]
+                and history.versions(refusal).intersection(one["copies"])
+                for one in history.of["damage"]
+            )
         case ["not_found"]:
             # The watch that shows an eviction may lag behind the driver's own read.
             return history.deleted_at[refusal["uid"]] < refusal["at"] + 1

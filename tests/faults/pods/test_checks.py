@@ -89,3 +89,20 @@ def test_only_a_container_that_was_asked_for_before_the_damage_may_see_it(asked_
     record["damage"] = {"kind": "damage", "at": 22, "machine": "m0", "digest": "b" * 16}
     record["last read"] |= {"files": {"w": "b" * 16}, "asked_at": asked_at}
     assert found(record) == checks
+
+
+@pytest.mark.parametrize(
+    ("change", "checks"),
+    [
+        ({}, set()),
+        ({"machine": "m1"}, {"bad_status"}),
+        ({"copies": ["n:1"]}, {"bad_status"}),
+        ({"at": 17}, {"bad_status"}),
+    ],
+)
+def test_a_further_volume_is_refused_as_damaged_only_if_it_was(change: Entry, checks: set[str]):
+    record = life()
+    record["damage"] = {"kind": "damage", "at": 15, "machine": "m0", "digest": "", "copies": ["m:1"]} | change
+    record["further"] = CALL | {"method": "NodePublishVolume", "sent": 16, "at": 16, "target": "/u"}
+    record["further"] |= {"status": "ABORTED", "bound": False, "message": "found damaged [disk_error]"}
+    assert found(record) == checks
