@@ -39,11 +39,13 @@ The copy is mounted beside the kubelet's target, and the target is a symbolic li
 The driver answers `readlink` only after a check, and names the real mount. With no driver the kernel fails the look-up, so no container is made and the kubelet tries again.
 It needs no setting of the runtime and no change to a Pod. Containers that mount no copy no longer wait.
 
-The file system has six operations and no state, in about 100 lines. libfuse would have added a native package to the image, and a second event loop.
+The file system has six operations and no state, in about 120 lines. libfuse would have added a native package to the image, and a second event loop.
 
 - A runtime follows the link several times for one container. With a check for each, the second would count as relying on the first, which orders a read of the disk. So a verdict serves for 0.2 s.
 - The first version let a reader take the result of any check that was under way. A driver that is paused with the agent's answer unread would then pass a container on an old verdict. The agent now stamps its answer.
 - A hung driver holds the runtime without limit, where the lease ran out after 45 s and let the container start. The chart's liveness probe ends it.
+  At first it did not: FUSE takes look-ups in one folder one at a time, so the probe queued behind the runtime where it could not be killed, and the driver was still there after 200 s. Look-ups are now parallel, and the container started after 110 s.
+- The first version ignored interruptions, so a containerd that was killed while it was held took 30 s to die.
 
 ## Running Pods in an upgrade
 

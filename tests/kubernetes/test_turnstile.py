@@ -36,6 +36,9 @@ start() { "$1" -c "$2" t > said & server=$!; exec 3< said; read line <&3; }
 mkfifo said; start "$@"
 realpath -e t/aaaaaaaaaaaaaaaa
 stat -L t/cccccccccccccccc; stat t/other; ls t && stat -f -c listed t
+stat -L t/bbbbbbbbbbbbbbbb & doomed=$!; read line <&3; kill -9 $doomed; wait $doomed
+kill -STOP $server; test -L t/dddddddddddddddd & sleep 0.2
+timeout -s KILL 0.2 test -L t/eeeeeeeeeeeeeeee; kill -CONT $server
 stat -L t/bbbbbbbbbbbbbbbb & held=$!; read line <&3
 realpath -e t/aaaaaaaaaaaaaaaa
 kill -9 $server; wait $held; stat -L t/aaaaaaaaaaaaaaaa
@@ -44,7 +47,7 @@ umount t; wait $server || echo ended
 """
 
 
-def test_readers_wait_for_their_own_answers_and_fail_without_the_driver(tmp_path: Path) -> None:
+def test_readers_wait_for_their_own_answers_can_be_killed_and_fail_without_the_driver(tmp_path: Path) -> None:
     shell = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "env", "LC_ALL=C", "sh", "-c"]
     words = [*shell, READERS, "sh", sys.executable, SERVER]
     result = subprocess.run(words, cwd=tmp_path, capture_output=True, text=True, timeout=120)

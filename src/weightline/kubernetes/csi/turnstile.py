@@ -15,7 +15,9 @@ import stat
 import struct
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from weightline.agent.kernel import check, libc
 
@@ -28,7 +30,9 @@ _ROOT = 1
 _LOOKUP, _GETATTR, _READLINK, _STATFS, _INIT, _READDIR = 1, 3, 5, 17, 26, 28
 _FORGET, _INTERRUPT, _BATCH_FORGET = 2, 36, 42
 _REQUEST, _REPLY = struct.Struct("=IIQQ16x"), struct.Struct("=IiQ")
-_PROTOCOL = 7, 22
+_PROTOCOL = 7, 25
+_PARALLEL_LOOKUPS = 1 << 18
+"""Otherwise readers queue for a lock, where they cannot be killed while this process hangs."""
 _MOST_REQUEST_BYTES, _PAGE = 128 * 1024, 4096
 _READ_ONLY_NOSUID_NODEV_NOEXEC = 1 | 2 | 4 | 8
 _MNT_DETACH = 2
@@ -56,26 +60,40 @@ def unmount(folder: Path) -> None:
 async def serve(device: int, lead: Lead) -> None:
     """Fails once somebody has unmounted it."""
     loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    answers: WeakValueDictionary[int, asyncio.Task[None]] = WeakValueDictionary()
     loop.add_reader(device, readable.set)
     try:
         async with asyncio.TaskGroup() as tasks:
             while await readable.wait():
                 readable.clear()
-                with suppress(BlockingIOError, FileNotFoundError):  # The caller may have been killed.
-                    tasks.create_task(_answer(device, os.read(device, _MOST_REQUEST_BYTES), lead))
+                try:
+                    request = os.read(device, _MOST_REQUEST_BYTES)
+                except BlockingIOError:  # Its reader was killed.
+                    continue
+                _, operation, number, inode = _REQUEST.unpack_from(request)
+                argument = request[_REQUEST.size :]
+                if operation == _INTERRUPT:
+                    # Without an answer the reader could not even die.
+                    (number,) = struct.unpack("=Q", argument)
+                    if (answer := answers.get(number)) and answer.cancel():
+                        _reply(device, number, errno.EINTR)
+                elif operation not in (_FORGET, _BATCH_FORGET):
+                    body = partial(_body, operation, inode, argument, lead)
+                    answers[number] = tasks.create_task(_answer(device, number, body))
     finally:
         loop.remove_reader(device)
         os.close(device)
 
 
-async def _answer(device: int, request: bytes, lead: Lead) -> None:
-    _, operation, number, inode = _REQUEST.unpack_from(request)
-    if operation in (_FORGET, _INTERRUPT, _BATCH_FORGET):
-        return
+async def _answer(device: int, number: int, make_body: Callable[[], Awaitable[bytes]]) -> None:
     try:
-        error, body = 0, await _body(operation, inode, request[_REQUEST.size :], lead)
+        error, body = 0, await make_body()
     except OSError as refusal:
         error, body = refusal.errno or errno.EIO, b""
+    _reply(device, number, error, body)
+
+
+def _reply(device: int, number: int, error: int, body: bytes = b"") -> None:
     with suppress(FileNotFoundError):
         os.write(device, _REPLY.pack(_REPLY.size + len(body), -error, number) + body)
 
@@ -91,7 +109,7 @@ async def _body(operation: int, inode: int, argument: bytes, lead: Lead) -> byte
     if operation == _GETATTR:
         return bytes(16) + _attributes(inode)
     if operation == _INIT:
-        return struct.pack("=II12xI", *_PROTOCOL, _PAGE)
+        return struct.pack("=II4xI4xI40x", *_PROTOCOL, _PARALLEL_LOOKUPS, _PAGE)
     if operation == _STATFS:
         return struct.pack("=40xIII28x", _PAGE, 255, _PAGE)
     if operation == _READDIR:
