@@ -50,9 +50,12 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [verify-before-pin](verify-before-pin.md) | Re-reading a copy, or trusting it | Its rule of 60 s, by memory-tier |
 | [memory-tier](memory-tier.md) | Proof that verified pages have stayed in memory | |
 | [pin-before-write-back](pin-before-write-back.md) | Starting before the disk has the copy | |
-| [pins-and-adoption](pins-and-adoption.md) | Keepers as the record of a pin | |
+| [pins-and-adoption](pins-and-adoption.md) | Keepers as the record of a pin | A keeper for each pin, by pin-book |
 | [compile-once](compile-once.md) | Publishing a server's compile cache | |
-| [server-namespaces](server-namespaces.md) | What a server can see | |
+| [server-namespaces](server-namespaces.md) | What a server can see | Its deny list, by allow-list |
+| [allow-list](allow-list.md) | An empty root for each server, and mounting a copy into it later | |
+| [held-direct-reads](held-direct-reads.md) | Keeping a server in the page cache until the disk has been read | |
+| [pin-book](pin-book.md) | Thousands of pins in one process | |
 | [read-only-copies](read-only-copies.md) | Ways to stop a server from changing its copy | Its mounts, by server-namespaces |
 | [around-the-fetch](around-the-fetch.md) | The time that eviction, writing and launching add | |
 | [agent-threads](agent-threads.md) | An agent's threads and memory | Its reading of the origin, by origin-reader |

@@ -140,6 +140,14 @@ async def test_a_store_that_is_made_anew_in_an_exposed_folder_is_covered_again(h
 
 
 @needs_root
+def test_a_file_of_the_agents_that_is_listed_as_a_secret_is_never_in_view(home):
+    server = confined(home, 0, "echo begun; read _; cat etc/key", own=[f"{home}/etc/key"])
+    assert server.stdout.readline() == "begun\n"
+    (home / "etc/public").replace(home / "etc/key")
+    assert server.communicate("\n")[0] == ""
+
+
+@needs_root
 @pytest.mark.xfail(strict=True, reason="a cover goes with its file, and the keeper's next one takes a moment")
 def test_the_runtimes_file_is_never_in_view_in_an_exposed_folder(home):
     key = Path(home, "etc/key")

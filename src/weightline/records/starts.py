@@ -23,10 +23,11 @@ class State(OpenEnum):
     REFUSED = "refused"
 
 
-PIN_RUNTIME = "pin"
-"""The built-in runtime that only holds a copy, for a server that something else runs."""
-PIN_RUNTIMES = (PIN_RUNTIME, "pin-direct")
-"""With its twin for a server that reads past the page cache."""
+PIN_RUNTIMES = ("pin", "pin-direct")
+"""The built-in runtimes that only hold a copy, for a server that something else runs.
+
+The second is for one that reads past the page cache.
+"""
 UNKILLABLE, DAEMON_NOT_STOPPED = "unkillable", "daemon_not_stopped"
 LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
 """The causes in a start's reason while its server has ended, and what is left of it holds the GPUs."""

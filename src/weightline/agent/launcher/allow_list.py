@@ -27,7 +27,11 @@ _PROGRAM_FOLDERS = ("bin", "sbin", "libexec", "condabin")
 _INSTALLATIONS = ("", "/bin", "/versions/*/bin", "/envs/*/bin")
 _DISTRIBUTION = ("/usr/bin", "/usr/sbin", "/bin", "/sbin")
 """The scripts in these name much that they never use."""
-_REPLACED = ("/proc", "/dev/pts", "/dev/ptmx", "/dev/fd", "/dev/stdin", "/dev/stdout", "/dev/stderr")
+_REPLACED = {
+    "/proc",
+    SERVER_HOME,
+    *(f"/dev/{name}" for name in ("pts", "ptmx", "fd", "stdin", "stdout", "stderr")),
+}
 """A server has these of its own."""
 
 
@@ -58,7 +62,7 @@ class AllowList:
         # A program answers for these, and a look inside may wait for it without end.
         self._opaque = {each.point for each in self._table if each.kind.partition(".")[0] == "fuse"} - {"/"}
         self._hidden: set[str] = set()
-        own = self._hide([exposure.store, *_links_in(exposure.store), *exposure.own])
+        own = self._hide([exposure.store, *_links_in(exposure.store), *{*exposure.own} - {*exposure.secrets}])
         secrets = self._hide(exposure.secrets)
         self._gather(exposure, environment)
         self._leave_out(secrets, own)
@@ -175,7 +179,7 @@ class AllowList:
 
     def _show(self, path: str, may_appear: bool = False) -> tuple[str, int | None, dict[str, str]]:
         """Returns the real path, its mode unless it is not shown, and the links that lead there."""
-        if not path.startswith("/") or any(within(path, each) for each in (*_REPLACED, SERVER_HOME)):
+        if not path.startswith("/") or _lies_in(path, _REPLACED):
             return path, None, {}
         real, mode, links = self._resolve(path)
         if self.hides(real) or not self._hidden.isdisjoint(links):

@@ -131,10 +131,10 @@ class LaunchSpecBuilder:
         # A local cluster hides its cluster file, and beside that what all its nodes keep.
         labs = [os.path.dirname(path) for path in config.hide if os.path.basename(path) == _CLUSTER_FILE]
         labs = [lab for lab in labs if within(os.path.abspath(credentials), os.path.realpath(lab))]
-        own += (*(path for path in config.hide if any(within(path, lab) for lab in labs)),)
-        self._own = [os.path.abspath(path) for path in own if path]
-        secrets = (config.origin.token_file, *_cloud_key_files(config.origin), *config.hide)
-        self._secrets = sorted({os.path.abspath(path) for path in secrets if path} - {*self._own})
+        of_lab = [path for path in config.hide if any(within(path, lab) for lab in labs)]
+        self._own = [os.path.abspath(path) for path in (*own, *of_lab) if path]
+        secrets = (config.origin.token_file, *_cloud_key_files(config.origin), *{*config.hide} - {*of_lab})
+        self._secrets = sorted({os.path.abspath(path) for path in secrets if path})
         self._checksum = light_python("weightline.agent.launcher.checksum", "blake3")
 
     def draft(

@@ -1,0 +1,63 @@
+# An empty root for each server
+
+**Problem.** A server saw the machine's live tree, less a list of secrets. Four mechanisms raced with whoever changed that tree: covers, frozen folders, inotify and fanotify. Two leaks stayed open: a wrapper with private
+mounts read a replaced secret, and without root a replaced folder showed until it was covered. Under root every open waited for the keeper, which made importing torch 1.2 to 1.5 times as slow.
+
+**Choice.** The server's process builds a root from an allow list and pivots into it. What is not in the list has no path, so nothing has to be watched.
+
+All figures are from two cores of a shared virtual machine at a load average near 50, with `python -m bench.launch`, which alternates with a run by hand.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| `import torch` 2.13, over the same by hand (median of 10 and 25 pairs) | 1.235 | 0.988 |
+| The same from the launch until ready, with a keeper that was not started ahead | 1.285 | 1.024; 1.034 in another run |
+| A shell's launch, three medians of 60 | 72, 73, 69 ms | 39, 36, 37 ms |
+| The same on four cores, at a lower load | 38, 38 ms | 35, 32 ms |
+
+Deciding the list takes 3 to 9 ms, its 70 mounts 2 ms, and the pivot 1 ms. We had feared the number of mounts ([server-namespaces](server-namespaces.md)), and that was wrong.
+
+## Who decides the list
+
+| Option | Trouble |
+|---|---|
+| Only `expose` | Every existing runtime breaks |
+| The agent, in a thread | Some hundred system calls each take the interpreter lock from a busy event loop, and a dead mount keeps a thread |
+| The server's parent | It must hear a stop while a look hangs |
+| **The server's own process, before `exec`** | It may import little, so paths are found without `re` |
+
+Scripts are read two deep, since a pyenv shim names its root and a wrapper names its environment. Only the runtime and its own script can ask for a path that does not exist yet. Others' scripts try paths such as `~/.x`, which would expose all of `HOME`.
+A named file is exposed alone, but a named program brings its folder, since it may import its neighbours. Real pyenv shims, a conda installation (by path, `conda run` and `conda activate`), Node.js, Java, gcc and `nvcc --version` ran unchanged. No GPU was at hand.
+
+One wrong guess: nothing may be imported after the pivot, and `os.execvpe` imports `warnings`. Only servers that were themselves Python had that library in view.
+
+## A secret inside an exposed folder
+
+A mount covers a file and not its name, so no cover lasts through a rename.
+
+| Option | Trouble |
+|---|---|
+| Cover it, and again when it changes | The race that was to be ended |
+| Refuse every such launch | `hide` would have no use left |
+| Landlock, allowing each other entry (not built) | New files in the folder could be written but not read, and wrappers could mount nothing |
+| An overlay with the cover on its own entry (not built) | It remembers absent names, so the folder is not live either |
+| **Show the folder's other entries in its place** | Nothing can be added directly in it. So a runtime that awaits a file there is refused |
+
+The last is part of the list and needs no upkeep, so its tests run with no keeper at all. With covers in its place, all 22 cases of a changing secret failed, and so did the wrapper with private mounts.
+
+What the nodes themselves keep is still covered, and covered again. A script beside the runtimes file that writes beside itself is ordinary, above all in a local cluster, and refusing it would break more than it guards.
+That leaves one known issue, which listing the file under `hide` closes. So does an agent of 0.6.0 between the install and its restart, since it does not tell the keeper which kind each hidden path is.
+
+A file that is mounted alone would go stale when it is replaced, as `/etc/resolv.conf` is. The keeper compares those once a second. That bears on no secret.
+
+## A copy that comes later
+
+The root is put together in the parent's mounts, at `/proc/sys`, and the server's mounts follow those. So the parent attaches a copy with a plain bind. It is made read-only elsewhere first, because a remount does not propagate.
+Entering the server's namespace with a detached mount would have needed Linux 5.12 for that.
+
+A plain unmount fails while a file is open or mapped in any namespace that follows, which is exactly when a pin must stay. With a lazy one, three tests fail. Requests and answers are notes in the keeper's record, so they outlast an agent.
+With 300 copies attached and 2,000 passing through, an attach or a detach took 1.0 ms, and 2.5 ms at p99. A wrapper that makes its mounts private gets no later copy, and its use of an earlier one is not seen.
+
+## Tests that were replaced
+
+Older entries name `test_hiding.py`, `test_replaced_secrets.py`, `test_swapped_folders.py` and `test_dead_mounts.py`. Their cases are now in `test_secrets.py`, for both users where they were for root alone, and in `test_allow_list.py` and `test_attaching.py`.
+Those on fanotify and on frozen folders' upkeep went with the code. Two things that they asserted no longer hold: a root server does not see new entries beside a secret, and it cannot rename files across that folder.
