@@ -22,5 +22,5 @@ The release is a note in the keeper's record and a signal, which the next agent 
 
 Reads themselves never reach the keeper. Importing torch under the filter took 0.99 of the time by hand.
 
-The cost is in false alarms. From libuv's source as we know it, an event loop makes an io_uring, so uvloop and Node.js servers would stand still until the read has passed, as every server did before. The shipped runtime for vLLM therefore says `direct_io = false`.
+The cost is in false alarms. uvloop 0.24 makes an io_uring for each event loop, and `UV_USE_IO_URING=0` did not stop that, so such a server stands still until the read has passed. Node.js 20 was not held. The shipped runtime for vLLM therefore says `direct_io = false`.
 That for llama.cpp does not, since it can load directly.
