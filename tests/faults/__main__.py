@@ -53,7 +53,7 @@ def run(
         link: Each machine's rate. At 500kB/s a fetch takes seconds, so most faults land inside one.
         only: Draw only this kind of fault, as nemesis.py names it. Repeats.
         hosts: Give each node a network and a disk of its own, for real partitions and power loss. Needs root.
-        disasters: Also restore backups and accept losses.
+        disasters: Also restore backups, accept losses and hold drills. With --hosts, begin with a takeover.
         overlaps: Also give a node a second fault during the first, or while it recovers.
         stubborn: Also draw faults that outlast a restart or a failover. Needs /dev/fuse.
         upgrade_from: A folder with an earlier release installed, to upgrade from. Implies --hosts.

@@ -53,12 +53,19 @@ class Caller:
         """Those that clients ask now; `urls` also has the replaced ones."""
         self._rng = rng
         self._background: set[asyncio.Task[Any]] = set()
-        authority = cluster_file.parent / cluster["ca_file"] if "ca_file" in cluster else None
+        self._sessions: list[aiohttp.ClientSession] = []
+        self.read_cluster_file()
+
+    def read_cluster_file(self) -> None:
+        """Later calls use its token and its authority, which change together in a takeover."""
+        cluster = json.loads(self.cluster_file.read_text())
+        authority = self.cluster_file.parent / cluster["ca_file"] if "ca_file" in cluster else None
         self.session = aiohttp.ClientSession(
             headers={"Authorization": f"Bearer {cluster['token']}"},
             connector=aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=authority)),
             timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_S, ceil_threshold=60),
         )
+        self._sessions.append(self.session)
 
     def anyone(self) -> str:
         return self._rng.choice(self.controllers)
@@ -114,4 +121,4 @@ class Caller:
         for task in list(self._background):
             task.cancel()
         await asyncio.gather(*self._background, return_exceptions=True)
-        await self.session.close()
+        await asyncio.gather(*(session.close() for session in self._sessions))

@@ -91,6 +91,34 @@ class Hosts(Local):
             await self._install(new)
         await self.act("restart", new)
 
+    def config_of(self, node: str) -> Path:
+        return self._roots[node] / "node" / "config.toml"
+
+    async def set_up_afresh(self, home: Path) -> None:
+        """Puts a new cluster on the hosts of the dead controllers, and gives the origin its keys."""
+        await self._initialise(home)
+        await self.act("stop", "origin")
+        keys = [home / "origin/credentials", *home.glob("origin/*token*")]
+        await must("cp", "-r", *keys, self._roots["origin"] / "node")
+        for node in self.controllers:
+            shutil.rmtree(self._roots[node] / "node")
+            shutil.move(home / node, self._roots[node] / "node")
+            self._shorten_patience(node)
+        await must("sync", "--file-system", *(self._roots[node] for node in ("origin", *self.controllers)))
+        await self.act("restart", "origin", *self.controllers)
+
+    def hand_out(self, home: Path) -> None:
+        """Gives clients and operators the new cluster's files. The cluster file comes last, and whole."""
+        shutil.copytree(home, self.home, dirs_exist_ok=True, ignore=shutil.ignore_patterns("cluster.json"))
+        (home / "cluster.json").replace(self.cluster_file)
+
+    async def enrol_again(self, machine: str) -> None:
+        await self.act("stop", machine)
+        shutil.rmtree(self._roots[machine] / "node" / "credentials")
+        shutil.copy(self.home / "join.token", self._roots[machine] / "node")
+        await must("sync", "--file-system", self._roots[machine])
+        await self.act("restart", machine)
+
     @contextlib.asynccontextmanager
     async def slow_disk(self, node: str) -> AsyncIterator[None]:
         """Only writes are slow. Capping a device's reads too would take a cgroup on the real machine."""
@@ -168,13 +196,7 @@ class Hosts(Local):
         await self.make_network()
         runtimes = runtimes_toml(self.folder / "record")
         (self.folder / "runtimes.toml").write_text(runtimes)
-        sites = [
-            "--controller",
-            *map(self._addresses.get, self.controllers),
-            "--origin",
-            self._addresses["origin"],
-        ]
-        await must(*WEIGHTLINE, "init", "--dir", self.home, *sites)
+        await self._initialise(self.home)
         for node in self._addresses:
             await self._install(node)
         async with asyncio.timeout(RECOVERY_S):
@@ -257,11 +279,23 @@ class Hosts(Local):
         else:
             shutil.move(self.home / node, root / "node")
         if node in self.controllers:
-            config = root / "node" / "config.toml"
-            kept = [line for line in config.read_text().splitlines() if not line.startswith("dead_after_s")]
-            config.write_text("\n".join([f"dead_after_s = {DEAD_AFTER_S}", *kept]))
+            self._shorten_patience(node)
         await must("sync", "--file-system", root)
         self.disks[node] = root / "node" / ("store" if node in self.machines else "data")
+
+    async def _initialise(self, home: Path) -> None:
+        sites = [
+            "--controller",
+            *map(self._addresses.get, self.controllers),
+            "--origin",
+            self._addresses["origin"],
+        ]
+        await must(*WEIGHTLINE, "init", "--dir", home, *sites)
+
+    def _shorten_patience(self, controller: str) -> None:
+        config = self.config_of(controller)
+        kept = [line for line in config.read_text().splitlines() if not line.startswith("dead_after_s")]
+        config.write_text("\n".join([f"dead_after_s = {DEAD_AFTER_S}", *kept]))
 
     async def _shows(self, command: str, state: str, count: int) -> bool:
         _, output = await run_program(*WEIGHTLINE, command, "--cluster", self.cluster_file, "--json")

@@ -36,6 +36,7 @@ class Local:
         "stall_disk",
         "bad_link",
         "replace",
+        "take_over",
         "clone",
         *SLOW_KINDS,
     )
@@ -95,10 +96,13 @@ class Local:
     async def act(self, action: str, *nodes: str, env: dict[str, str] | None = None) -> None:
         await must(*WEIGHTLINE, "fault", "--dir", self.home, action, *nodes, env=env)
 
+    def config_of(self, node: str) -> Path:
+        nodes = json.loads(self.cluster_file.read_text())["nodes"]
+        return Path(next(one["config"] for one in nodes if one["name"] == node))
+
     def process(self, node: str) -> psutil.Process:
         """The node's own process is the oldest with this cluster's configuration file as its argument."""
-        nodes = json.loads(self.cluster_file.read_text())["nodes"]
-        config = next(one["config"] for one in nodes if one["name"] == node)
+        config = str(self.config_of(node))
         own = [one for one in psutil.process_iter(["cmdline"]) if config in (one.info["cmdline"] or ())]
         if not own:
             raise RuntimeError(f"{node} has exited by itself; see its log")

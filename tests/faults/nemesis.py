@@ -14,7 +14,7 @@ from random import Random
 
 import psutil
 
-from tests.faults import clones, floods, origin_damage, procedures, stubborn
+from tests.faults import clones, floods, origin_damage, procedures, stubborn, successors
 from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
@@ -39,7 +39,8 @@ CONTROLLER = (
     | {"long_cut": 1, "replace": 2, "large_commit": 1, "fill_catalog": 4, "stampede": 4}
 )
 # These give up some writes, so they are drawn only on request.
-DISASTERS = {"restore": 8, "accept_loss": 8}
+DISASTERS = {"restore": 8, "accept_loss": 8, "drill": 6}
+BEFORE_TAKEOVER_S = 8
 # Each lasts half a minute, so these too are drawn only on request.
 STUBBORN_CONTROLLER = {"rot_catalog": 8, "reopen_full": 8, "sever_and_depose": 8}
 STUBBORN_AGENT = {"restart_on_hung_disk": 4}
@@ -135,6 +136,9 @@ class Lane:
 
     async def restore(self, _: str) -> None:
         await procedures.restore(self.local, self.load, self.rng)
+
+    async def drill(self, _: str) -> None:
+        await successors.drill(self.local, self.load, self.rng)
 
     async def accept_loss(self, _: str) -> None:
         await procedures.accept_loss(self.local, self.load, self.rng)
@@ -445,6 +449,10 @@ async def disturb(
     overlaps: bool,
     lasting: bool,
 ) -> None:
+    if disasters and "take_over" in {*(only or ["take_over"])} - {*local.CANNOT} and not local.not_upgraded:
+        # It comes first, while the controllers have the names that `init` gives.
+        await asyncio.sleep(BEFORE_TAKEOVER_S)
+        await successors.take_over(local, load, Random(f"{seed} takeover"))
     deadline = time.monotonic() + seconds
     extra = OVERLAPS if overlaps else {}
     controller, agent = (STUBBORN_CONTROLLER, STUBBORN_AGENT) if lasting else ({}, {})

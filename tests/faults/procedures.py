@@ -51,8 +51,8 @@ async def replace(hosts: Hosts, load: Load, rng: Random) -> None:
 async def restore(local: Local, load: Load, rng: Random) -> None:
     """A backup, more work, and then every disk is lost, or else they are all discarded."""
     caller, backup = load.caller, local.folder / "backup"
-    async with _spare_machine(local, load) as forget, _losing_writes(load, "restore") as loss:
-        await _insist(load, "backup", backup)
+    async with spare_machine(local, load) as forget, losing_writes(load, "restore") as loss:
+        await insist(load, "backup", backup)
         generation = (await caller.insist("GET", "/v1/catalog"))["reply"]["generation"]
 
         async def is_restored() -> bool:
@@ -61,7 +61,7 @@ async def restore(local: Local, load: Load, rng: Random) -> None:
             return view.get("open", False) and view["generation"] != generation
 
         await forget()
-        saved, retired = await _save_version(load), await _save_version(load)
+        saved, retired = await save_version(load), await save_version(load)
         await caller.insist("POST", f"/v1/versions/{retired}/retire")
         await loss.add_servers()
         await asyncio.sleep(rng.uniform(0, 5))
@@ -78,14 +78,14 @@ async def restore(local: Local, load: Load, rng: Random) -> None:
             discard = ["--discard", (await caller.insist("GET", "/v1/catalog"))["reply"]["generation"]]
         loss.closed = time.time()
         hindrance = rng.random() < 0.5 and caller.spawn(_hinder_recovery(local, load))
-        await _insist(load, "restore", backup, *discard, unless=is_restored)
+        await insist(load, "restore", backup, *discard, unless=is_restored)
         loss.later_versions = [saved, retired]
     if hindrance:
         await hindrance
-    await _try_to_start(load, retired)
+    await try_to_start(load, retired)
 
 
-async def _try_to_start(load: Load, version: str) -> None:
+async def try_to_start(load: Load, version: str) -> None:
     body = {"version": version, "replicas": 1, "runtime": "plain", "key": load.new_key()}
     await load.caller.insist("POST", "/v1/starts", body)
 
@@ -104,7 +104,7 @@ async def _hinder_recovery(local: Local, load: Load) -> None:
         await local.act("resume", "origin")
 
 
-async def _save_version(load: Load) -> str:
+async def save_version(load: Load) -> str:
     """Saves files that the origin has under a new name."""
     caller, name = load.caller, f"later:{load.new_key()}"
 
@@ -119,7 +119,7 @@ async def _save_version(load: Load) -> str:
 
 
 @contextlib.asynccontextmanager
-async def _spare_machine(local: Local, load: Load) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+async def spare_machine(local: Local, load: Load) -> AsyncIterator[Callable[[], Awaitable[None]]]:
     """Enrols a machine, and gives a way to forget it. At the end its agent tries to come back."""
     caller = load.caller
     if not isinstance(local, Hosts):
@@ -147,9 +147,9 @@ async def accept_loss(local: Local, load: Load, rng: Random) -> None:
     caller = load.caller
     nodes = rng.sample(local.controllers, len(local.controllers))
     behind, ahead = nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]
-    retired = await _save_version(load)
+    retired = await save_version(load)
     with caller.recorder.fault("kill", *nodes):
-        async with _losing_writes(load, "accept_loss") as loss:
+        async with losing_writes(load, "accept_loss") as loss:
             await asyncio.sleep(2)  # A replica may lag, but not by this much.
             await local.act("kill", *behind)
             await caller.insist("POST", f"/v1/versions/{retired}/retire")
@@ -158,12 +158,12 @@ async def accept_loss(local: Local, load: Load, rng: Random) -> None:
             await local.act("restart", *behind)
             await until(lambda: _all_answer(load, behind))
             loss.closed = time.time()
-            await _insist(load, "accept-loss", *sorted(ahead))
+            await insist(load, "accept-loss", *sorted(ahead))
         await local.act("restart", *ahead)
         await until(lambda: _all_answer(load, ahead))
     await all_controllers_vote(caller)
     await asyncio.sleep(2)
-    await _try_to_start(load, retired)
+    await try_to_start(load, retired)
 
 
 @dataclass
@@ -188,7 +188,7 @@ class _Loss:
 
 
 @contextlib.asynccontextmanager
-async def _losing_writes(load: Load, name: str) -> AsyncIterator[_Loss]:
+async def losing_writes(load: Load, name: str) -> AsyncIterator[_Loss]:
     caller, loss = load.caller, _Loss(load, [])
     load.may_have_strays = True
     await loss.add_servers()
@@ -218,9 +218,7 @@ async def _losing_writes(load: Load, name: str) -> AsyncIterator[_Loss]:
     load.held.difference_update(loss.servers)
 
 
-async def _insist(
-    load: Load, *arguments: object, unless: Callable[[], Awaitable[bool]] | None = None
-) -> None:
+async def insist(load: Load, *arguments: object, unless: Callable[[], Awaitable[bool]] | None = None) -> None:
     """Gives a `weightline catalog` command until it succeeds, or `unless` says that it has taken effect."""
 
     async def succeeds() -> bool:

@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import msgspec
@@ -46,24 +46,31 @@ def read(who: str) -> None:
             insist(who, "GET /v1/machines?rack=r0", None, lambda: list(client.machines(rack="r0"))[:0])
 
 
+@cache
+def client_for(cluster_file_text: str) -> Client:
+    return Client.from_file(CLUSTER)
+
+
+def current() -> Client:
+    """The cluster file changes when a controller is replaced, and in a takeover."""
+    return client_for(Path(CLUSTER).read_text())
+
+
 def start_and_stop(version: str) -> None:
-    client, listed = None, None
     for serial in itertools.count():
         if ending.wait(0.3):
             return
-        if listed != (listed := Path(CLUSTER).read_text()):  # A controller has been replaced.
-            client = Client.from_file(CLUSTER)
         body = {"version": version, "replicas": 1, "runtime": "plain", "key": f"{NAME}-{serial}"}
-        (start,) = insist(NAME, "POST /v1/starts", body, partial(client.start, **body))
+        (start,) = insist(NAME, "POST /v1/starts", body, lambda body=body: current().start(**body))
         ids = {"ids": [start["id"]]}
-        insist(NAME, "POST /v1/lookups", ids, partial(client.lookup, ids["ids"]))
+        insist(NAME, "POST /v1/lookups", ids, lambda ids=ids: current().lookup(ids["ids"]))
         if start["state"] != "refused":
-            insist(NAME, "POST /v1/stops", ids, partial(stop, client, start["id"]))
+            insist(NAME, "POST /v1/stops", ids, partial(stop, start["id"]))
 
 
-def stop(client: Client, start: str) -> list[object]:
+def stop(start: str) -> list[object]:
     try:
-        return list(client.stop(start))
+        return list(current().stop(start))
     except WeightlineError as error:
         if error.reason.code == "unknown_start":  # A restore has dropped it.
             return []

@@ -67,6 +67,12 @@ def revocation_undone(history: History) -> Iterator[Violation]:
             yield Violation("revocation_undone", str(machine))
 
 
+def drill_escaped(history: History) -> Iterator[Violation]:
+    """A drill neither writes to the origin nor goes into service."""
+    for drill in history.of["drill"]:
+        yield from (Violation("drill_escaped", deed) for deed in drill["escaped"])
+
+
 def cordon_ignored(history: History) -> Iterator[Violation]:
     """A start that was asked for after a cordon or drain is not given that machine before the uncordon."""
     closed = by(_closures(history), "machine")
@@ -100,4 +106,4 @@ def _settled_at(tries: list[Entry]) -> float:
     return min((call["at"] for call in tries if call["status"] == 200), default=float("inf"))
 
 
-CHECKS = [server_dropped, retirement_ignored, purge_undone, revocation_undone, cordon_ignored]
+CHECKS = [server_dropped, retirement_ignored, purge_undone, revocation_undone, drill_escaped, cordon_ignored]
