@@ -16,6 +16,7 @@ from weightline.etcd.supervisor.rejoin import Bootstrap, Rejoin
 from weightline.etcd.supervisor.upkeep import make_room
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import CATALOG_FORMAT
+from weightline.records.versions import Version
 
 
 async def found(
@@ -50,7 +51,7 @@ async def found(
         lasting = lasting.merged(Lasting(header.cluster, predecessors=header.predecessors))
         header = replace(header, predecessors=lasting.predecessors)
         lost_keys = restoration.lost_keys if restoration else None
-        await _write(etcd, map(codec.write_of, reconcile(await _read(etcd), lasting, lost_keys, time())))
+        await _write(etcd, map(codec.write_of, reconcile(await _read(etcd, lasting), lasting, lost_keys, time())))
         # No scheduler holds this fence, so none goes on from what it remembers.
         if stored := await etcd.get(codec.FENCE_KEY):
             fence = replace(codec.decode_fence(stored), sequence=-1)
@@ -73,11 +74,13 @@ async def _write(etcd: Etcd, writes: Iterable[staging.Write]) -> None:
         await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
 
 
-async def _read(etcd: Etcd) -> CatalogState:
-    state = CatalogState()
+async def _read(etcd: Etcd, lasting: Lasting) -> CatalogState:
+    """The live records. Manifests are large, so it leaves out the versions of which no fact is known."""
+    state, named = CatalogState(), {*lasting.retired, *lasting.purged, *lasting.findings}
     for kind in state.tables:
         async for page in etcd.pages(codec.prefix_range(codec.PREFIXES[kind]), 0):
             async for part in slices(page):
                 for pair in part:
-                    state.apply(codec.decode(kind, pair.key, pair.value))
+                    if kind is not Version or codec.parse_key(pair.key)[1] in named:
+                        state.apply(codec.decode(kind, pair.key, pair.value))
     return state
