@@ -38,6 +38,7 @@ Lists are now merged by union, or by the later of two dated values, in any order
 
 - **The authority as the cluster's identity.** Authorities are rotated, and the id is in every claim and backup already. The serial numbers of the controllers' certificates settle only the case of a controller that has lost its id.
 - **A `drill` field in the header.** It would also have been needed in the list, the backup and the gossip, and each could be lost apart. The id travels to all four. A new id for each drill also drops the last drill's facts, with no rule.
+- **Refusing a drill's `publish` only at its commit.** The client uploads first, with credentials of its own. So its first call now says that it is about to publish.
 - **Read-only credentials alone.** The runbook asks for them, but the product cannot check a bucket's policy, and a slip would lose data.
 - **Promoting a drill.** It would save one `init`, and bring back the question of which of its facts are real.
 - **One object at the origin for each fact.** A recovery would read one object for each machine and retired version, and 0.6.0 could not read them during an upgrade. The lists were already written under new keys only.
@@ -65,3 +66,5 @@ a file that is lost has no copy to mark, and the origin may be away. So findings
   and a lost key that turns up in that generation is revoked. Until the origin's lists have been read, such a name takes no unknown key.
 - **A leader at etcd's quota takes no census.** It was real: the leader compacted past its last census, so a copy could lack a key unnoticed until the next. It now compacts only up to that census. If history alone fills the quota, that must go
   at the next turn, and the census follows as soon as etcd takes a write. A copy that is made between the two is checked by its checksums alone.
+- **A catalog once stayed closed for 90 s in a test that sets the clocks back.** It did so again in 4 runs of 16 on a loaded host, each time before any clock was changed, and the fault is the test's. Under libfaketime, Python's `time.sleep` fails with `EINVAL`.
+  `subprocess.run` sleeps only if `etcd --version` is slow to exit, and the controller then ended with "cannot run etcd". A new catalog waits for every controller. Nothing was changed.

@@ -98,6 +98,14 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
             files = [(each.path, each.bytes, each.sha256) for each in client.get_version("later:1").files]
             with pytest.raises(Exception, match="is a drill"):
                 client.save_version("copy:1", files)
+        # These credentials of the client's are good for the origin, as a bucket's may be.
+        file = standby.setup / "cluster.json"
+        token = (production.root / "c0/origin-write.token").read_text().strip()
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"origin_token": token}))
+        with (standby.setup / "ca.pem").open("ab") as trusted:
+            trusted.write((production.setup / "ca.pem").read_bytes())
+        source = write_model(standby.root / "source", {"a.bin": 1000}, "new")
+        assert "is a drill" in refusal(standby, "publish", "new:1", source)
         standby.stop("c0")
         shutil.rmtree(standby.root / "c0/data")
         standby.start("controller", "c0")

@@ -415,9 +415,10 @@ class Client:
         hedge_s: float = HEDGE_S,
         if_match: str | None = None,
         key: str | None = None,
+        headers: Mapping[str, str] = {},
     ) -> Reply:
         """Any call of the API, with failover."""
-        headers = dict(self._headers)
+        headers = {**self._headers, **headers}
         if if_match is not None:
             headers["If-Match"] = quote(if_match, safe='*"/, ', errors="replace")
         if method != "GET":
@@ -477,7 +478,8 @@ class Client:
 
     def _saved_version(self, version: str) -> views.VersionView | None:
         try:
-            return self.get_version(version)
+            path = f"/v1/versions/{_segment(version)}"
+            return self.call("GET", path, views.VersionView, headers={views.PUBLISHING_HEADER: "true"})
         except WeightlineError as error:
             if error.reason.code is Code.UNKNOWN_VERSION:
                 return None

@@ -222,6 +222,8 @@ class VerifyBody(Body):
     version: Name | None = None
 
 
+PUBLISHING_HEADER = "Weightline-Publishing"
+"""On a publisher's first call. It uploads to the origin by itself, so a drill must refuse it before that."""
 ORIGIN = "(origin)"
 """Stands in the place of a machine's name, which has no brackets."""
 

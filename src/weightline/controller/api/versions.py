@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from itertools import chain
 from typing import Annotated
 
+from aiohttp import web
 from msgspec import UNSET, Meta
 
 from weightline.controller.api.context import Api
@@ -110,9 +111,11 @@ async def purge_version(api: Api, version: str, key: str | None) -> views.Purged
 
 
 @routes(f"GET {_VERSION}", "read", Lane.READ)
-async def get_version(api: Api, version: str) -> VersionView:
+async def get_version(api: Api, version: str, request: web.Request) -> VersionView:
     """Read a version's manifest."""
     await api.catch_up()
+    if views.PUBLISHING_HEADER in request.headers:
+        api.core.recovery.refuse_in_drill("save a version")
     await finish_save(api, version)
     return api.render.version(await api.whole_version(version))
 
