@@ -66,5 +66,5 @@ a file that is lost has no copy to mark, and the origin may be away. So findings
   and a lost key that turns up in that generation is revoked. Until the origin's lists have been read, such a name takes no unknown key.
 - **A leader at etcd's quota takes no census.** It was real: the leader compacted past its last census, so a copy could lack a key unnoticed until the next. It now compacts only up to that census. If history alone fills the quota, that must go
   at the next turn, and the census follows as soon as etcd takes a write. A copy that is made between the two is checked by its checksums alone.
-- **A catalog once stayed closed for 90 s in a test that sets the clocks back.** It did so again in 4 runs of 16 on a loaded host, each time before any clock was changed, and the fault is the test's. Under libfaketime, Python's `time.sleep` fails with `EINVAL`.
+- **A catalog once stayed closed for 90 s in a test that sets the clocks back.** It did so again in 5 runs of 16 on a loaded host, each time before any clock was changed, and the fault is the test's. Under libfaketime, Python's `time.sleep` fails with `EINVAL`.
   `subprocess.run` sleeps only if `etcd --version` is slow to exit, and the controller then ended with "cannot run etcd". A new catalog waits for every controller. Nothing was changed.

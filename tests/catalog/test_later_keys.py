@@ -1,14 +1,22 @@
 """A restored catalog opens with the keys that enrolled since its backup, so that `forget` revokes them."""
 
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
+from tests.agent.scene import SPEC
 from tests.catalog.test_operations import back_up
 from tests.support.catalog import Replicas, until
 from tests.support.scheduling import Fleet
 from weightline.catalog import operations
+from weightline.controller.sessions.agents import AgentSessions
 from weightline.etcd.lasting import facts_in
+from weightline.policy.state import CatalogState
+from weightline.protocol.messages import Hello
 from weightline.records import commands
+from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.machines import Enrolment
+from weightline.records.reasons import WeightlineError
 
 
 @pytest.mark.parametrize(
@@ -52,3 +60,19 @@ async def test_a_machine_that_was_given_up_after_a_takeover_is_not_awaited_again
     await until(lambda: catalog.generation > generation)
     await replicas.notes("c0")
     assert (given_up.is_awaited, catalog.state.enrolments["gone"].is_awaited) == (False, False)
+
+
+@pytest.mark.parametrize("recovering", [True, False])
+async def test_a_name_that_was_just_forgotten_takes_no_unknown_key_until_the_origin_is_read(
+    recovering,
+) -> None:
+    state, submit = CatalogState(), AsyncMock()
+    state.apply(Enrolment("late", None, ("first",), forgotten_in=7))
+    sessions = AgentSessions(
+        Mock(), Mock(state=state, generation=7, recovering=recovering), Mock(), Mock(), submit
+    )
+    session = Mock(**{"channel.peer.credential": "second"})
+    session.name = "late"
+    with pytest.raises(WeightlineError) as refusal:
+        await sessions._register(session, Hello("process", 0, 0, SPEC))
+    assert (submit.called, refusal.value.reason == STILL_RECOVERING) == (not recovering, recovering)

@@ -16,7 +16,7 @@ from tests.conftest import Up
 from tests.controller.test_sessions import call, next_of
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline_json, write_model
 from tests.support.real_cluster import real_cluster
-from tests.support.restoring import enrol_again, listed_at_origin, restore_over, set_up_afresh
+from tests.support.restoring import back_up, enrol_again, listed_at_origin, restore_over, set_up_afresh
 from weightline.client import Client
 from weightline.etcd import backup as backups
 from weightline.protocol.messages import Hello, Manifests
@@ -316,3 +316,19 @@ def test_a_controllers_copy_from_before_a_takeover_knows_of_the_takeover_and_of_
         assert backups.check_backup(second).cluster == backups.check_backup(after).cluster
         eventually(lambda: '["gone",' in next(folder.rglob("lasting.json")).read_text())
         restore_over(real, first, "--take-over")
+
+
+def test_a_file_that_the_origin_has_lost_since_the_backup_still_shows_as_lost() -> None:
+    """It left no copy to mark, and the origin is away after the restore."""
+    with real_cluster(controllers=1) as real, real.client() as client:
+        real.run("publish", "m:1", write_model(real.root / "source", {"a.bin": 1000}, "m"), "--warm", 0)
+        backup = back_up(real, "backup")
+        real.stop("origin")
+        for path in (real.root / "origin/data").rglob("*inline*"):
+            path.unlink()
+        real.start("origin", "origin")
+        eventually(lambda: client.verify(version="m:1") and client.get_version("m:1").origin_broken)
+        eventually(lambda: '"findings"' in next((real.root / "c0").rglob("lasting.json")).read_text())
+        real.stop("origin")
+        restore_over(real, backup)
+        assert client.get_version("m:1").origin_broken

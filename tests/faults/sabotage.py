@@ -155,6 +155,14 @@ SAFEGUARDS = {
         {"retirement_ignored", "revocation_undone"},
         ("--hosts", "--disasters"),
     ),
+    "drill-guard": Sabotage(
+        "controller/recovery.py",
+        {"        if self.is_drill:\n            raise": "        if False:\n            raise"},
+        ["drill"],
+        {"drill_escaped"},
+        ("--disasters",),
+        seconds=5,
+    ),
     "clone-check": Sabotage(
         "policy/scheduler/registration.py",
         {"if _is_other_host(known.spec, spec):": "if False:"},

@@ -60,6 +60,14 @@ async def _standby(local: Local, load: Load, home: Path, rng: Random) -> AsyncIt
     )
     own = config.load(path, ControllerConfig)
     config.save(path, replace(own, origin=production.origin, agent_origin=production.agent_origin))
+    # Its clients reach the origin too.
+    theirs, ours = (json.loads(file.read_text()) for file in (local.cluster_file, home / "cluster.json"))
+    (home / "cluster.json").write_text(
+        json.dumps(ours | {"origin": theirs["origin"], "origin_token": theirs["token"]})
+    )
+    if "ca_file" in theirs:
+        with (home / "ca.pem").open("ab") as trusted:
+            trusted.write((local.cluster_file.parent / theirs["ca_file"]).read_bytes())
     with (local.folder / "standby.log").open("a") as log:
         process = subprocess.Popen([*WEIGHTLINE, "controller", "--dir", home / "c0"], stdout=log, stderr=log)
     try:

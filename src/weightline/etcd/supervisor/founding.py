@@ -1,5 +1,6 @@
 """What a founder does to its one-member cluster before anyone may join it."""
 
+import asyncio
 from collections.abc import Iterable
 from time import monotonic, time
 
@@ -51,7 +52,9 @@ async def found(
         lasting = lasting.merged(Lasting(header.cluster, predecessors=header.predecessors))
         header = replace(header, predecessors=lasting.predecessors)
         lost_keys = restoration.lost_keys if restoration else None
-        await _write(etcd, map(codec.write_of, reconcile(await _read(etcd, lasting), lasting, lost_keys, time())))
+        changes = reconcile(await _read(etcd, lasting), lasting, lost_keys, time())
+        # For a large fleet it takes a second, in which the other replicas must go on hearing this one.
+        await _write(etcd, await asyncio.to_thread(list, map(codec.write_of, changes)))
         # No scheduler holds this fence, so none goes on from what it remembers.
         if stored := await etcd.get(codec.FENCE_KEY):
             fence = replace(codec.decode_fence(stored), sequence=-1)
