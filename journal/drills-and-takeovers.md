@@ -55,6 +55,8 @@ Lists are now merged by union, or by the later of two dated values, in any order
 | 119 | The backup's keys counted as its predecessor's, so a machine was given up with an earlier one of its name, and its server was stopped | They join their own cluster's list |
 | 151 | The founder had lost its list, and nobody repeated the released keys | Any controller repeats them |
 
+At first the fleets seldom shared a version, and 24 seeds missed a planted union of all retirements. Both now begin with two shared versions, so the seeds above tell other stories today.
+
 ## Damage at the origin
 
 A restore dropped damage that had been found since the backup, and the version showed as `saved` until its file had been read again. Flagging the files that the origin has marked was not enough:

@@ -73,7 +73,8 @@ class Disasters:
         simulate_surroundings(self.rng)
         self.fleets = [Fleet(name, await self._set_up()) for name in ("production", "neighbour")]
         for fleet in self.fleets:
-            await self._publish(fleet, SERVED)
+            for name in (SERVED, "common:0", "common:1"):
+                await self._publish(fleet, name)
             for name in ("m0", "m1"):
                 await self._add_machine(fleet, name)
             await self.back_up(fleet)

@@ -50,13 +50,11 @@ DISASTER_BREAKAGES = {
     "a drill wrote to the origin": "recovery.Recovery.is_drill = False",
     "a version is missing": "recovery.savers_of = lambda facts: {facts.cluster}",
     "a version is retired instead of saved": """
-lists_at_origin = recovery.Recovery.lists_at_origin
-async def mixed(self, clusters=None):
-    lists = await lists_at_origin(self)
-    clusters = clusters or lists.keys()
-    retired = frozenset().union(*(each.retired for each in lists.values()))
-    return {name: recovery.replace(lists[name], retired=retired) for name in lists.keys() & clusters}
-recovery.Recovery.lists_at_origin = mixed
+whole_facts = recovery.Recovery._whole_facts
+async def with_everyones_retirements(self):
+    retired = frozenset().union(*(each.retired for each in (await self.lists_at_origin()).values()))
+    return (await whole_facts(self)).merged(recovery.Lasting(retired=retired))
+recovery.Recovery._whole_facts = with_everyones_retirements
 """,
     "a machine that is gone is awaited": "machines.stop_awaiting = lambda cache, name: None",
 }
@@ -145,7 +143,9 @@ def test_each_fleet_keeps_its_own_facts_through_restores_drills_and_takeovers():
 @pytest.mark.parametrize("invariant", DISASTER_BREAKAGES)
 def test_the_simulation_of_disasters_notices(invariant):
     imports = "from weightline.controller import recovery\nfrom weightline.policy.scheduler import machines"
-    _, failures = run("--disasters", "--seeds", 8, before=f"{imports}\n{DISASTER_BREAKAGES[invariant]}")
+    # That one takes a takeover, a machine that stays away, and then a restore.
+    seeds = 24 if "awaited" in invariant else 8
+    _, failures = run("--disasters", "--seeds", seeds, before=f"{imports}\n{DISASTER_BREAKAGES[invariant]}")
     assert f"AssertionError: {invariant}" in failures
 
 
