@@ -3,7 +3,9 @@
 import pytest
 
 from tests.support.fanout import World
-from weightline.records.plans import StripeState
+from tests.support.scheduling import Fleet
+from weightline.records.plans import FetchDetail, StripeState, stripe_count
+from weightline.records.reports import CopyWork, Phase, Report
 
 HOLDERS = 12
 
@@ -65,3 +67,19 @@ def test_nobody_is_left_waiting_behind_a_receiver_that_reaches_no_source(depth: 
         world.feeds[name] = (StripeState(2**26, origin_fails=True),) * len(feeds) if name == walled else feeds
     offered_in(2, world, walled)
     assert walled not in {parent for parent, _ in world.edges()}
+
+
+def test_among_hundreds_of_holders_each_is_offered_long_before_the_start_times_out() -> None:
+    fleet, offered_so_far = Fleet(301), set[str]()
+    fleet.publish("a:1")
+    fleet.start("a:1", 300)
+    fleet.run(1)
+    (start,) = fleet.start("a:1")
+    stripes = (StripeState(1000, origin_fails=True),) * stripe_count(1_000_000)
+    work = CopyWork("a:1", Phase.FETCHING, 0, 1_000_000, detail=FetchDetail(stripes=stripes))
+    report = Report(start.machine, fleet.catalog.machines[start.machine].incarnation, 0, 1, 0, work=(work,))
+    for second in range(150):
+        fleet.scheduler.hear(report, fleet.now + second)
+        if guidance := fleet.scheduler.step(fleet.now + second).guidance.get(start.machine):
+            offered_so_far |= {peer.name for route in guidance.plans["a:1"].routes for peer in route.peers}
+    assert offered_so_far == fleet.catalog.holders["a:1"].keys()

@@ -62,6 +62,10 @@ class StripeState(Data, array_like=True):
     """The span that the rate and the share cover."""
     origin_fails: bool = False
 
+    @property
+    def is_stranded(self) -> bool:
+        return self.origin_fails and self.lacking_bytes > 0 and not self.source
+
 
 class UnreachablePeer(Data):
     """A machine that a receiver could not connect to."""

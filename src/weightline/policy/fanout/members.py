@@ -56,7 +56,7 @@ class Member:
 
     @property
     def is_stranded(self) -> bool:
-        return any(feed.origin_fails and feed.lacking_bytes and not feed.source for feed in self.stripes)
+        return any(feed.is_stranded for feed in self.stripes)
 
     def attach(self, stripe: int, parent: "Member | None") -> None:
         if old := self.parents[stripe]:

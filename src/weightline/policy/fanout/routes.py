@@ -10,6 +10,8 @@ from weightline.records.plans import Route
 
 ANCESTORS = 3
 HOLDERS = 2
+STRANDED_HOLDERS = 16
+"""A receiver with no source at all gets so many at each turn, and probes them all at once."""
 ORIGIN_AFTER_S = 3.0
 HEIR_ORIGIN_AFTER_S = 0.3
 
@@ -30,8 +32,9 @@ def routes_for(members: Iterable[Member], holders: Sequence[Member]) -> dict[Mem
 
 
 def _spares(member: Member, holders: Sequence[Member]) -> list[Member]:
-    first = crc32(member.peer.name.encode()) + HOLDERS * member.turn
-    spares = [holders[(first + index) % len(holders)] for index in range(min(HOLDERS, len(holders)))]
+    count = STRANDED_HOLDERS if member.turn and member.is_stranded else HOLDERS
+    first = crc32(member.peer.name.encode()) + count * member.turn
+    spares = [holders[(first + index) % len(holders)] for index in range(min(count, len(holders)))]
     if member.turn and (in_use := {feed.source for feed in member.stripes if feed.source}):
         spares += [holder for holder in holders if holder.peer.name in in_use and holder not in spares]
     return spares

@@ -24,6 +24,8 @@ Reviewing one takes about 10 us, so routine planning uses a sixth of the leader'
 REST_SAVED_S = 0.1
 """How much unused pause may be saved up, so that several small fan-outs can be planned in one step."""
 MIN_HOLDERS_OFFERED = 32
+MOST_HOLDERS_OFFERED = 1000
+"""While a receiver has no source and the origin fails it, since it may reach only a few of them."""
 _NO_WANTS = Wants()
 
 
@@ -178,6 +180,8 @@ class Guide:
 
         sources = dict.fromkeys(filter(can_serve, swarm.sources))
         enough = MIN_HOLDERS_OFFERED + 2 * len(swarm.receivers)
+        if any(map(_is_stranded, receivers.values())):
+            enough = max(enough, MOST_HOLDERS_OFFERED)
         if len(sources) < min(enough, len(holders)):
             sample = self._rng.sample(list(holders), min(len(holders), 2 * enough))
             sources |= dict.fromkeys(filter(can_serve, sample))
@@ -195,3 +199,8 @@ class Guide:
     def _peer(self, name: str) -> Peer:
         spec = self._cache.state.machines[name].spec
         return Peer(name, spec.rack, spec.peer_address)
+
+
+def _is_stranded(receiver: Receiver) -> bool:
+    detail = receiver.work and receiver.work.detail
+    return bool(detail and any(stripe.is_stranded for stripe in detail.stripes))
