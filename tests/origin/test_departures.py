@@ -145,6 +145,17 @@ async def test_of_a_purged_or_unknown_version_only_the_files_that_others_have_ar
     assert "restored catalog" in (await fleet.refusal("m0")).message
 
 
+@pytest.mark.parametrize("covered", [False, True])
+async def test_nor_are_those_that_a_custodian_of_the_other_version_keeps(fleet, covered):
+    old = await fleet.publish("old:1", w=WEIGHTS, c=b"its own")
+    fleet.cache.write(old := replace(old, retired=True, purged=True))
+    fleet.add("m1", "m:1")
+    fleet.cache.write(Custody("m:1", 1, (Custodian("m1", sound=True),), covered))
+    own, shared = old.manifest.files
+    asking = (fleet.holders.needed_among({file.sha256}, old) for file in (own, shared))
+    assert await asyncio.gather(*asking) == [(), () if covered else (shared,)]
+
+
 @pytest.mark.parametrize(("condition", "cause"), [("sound", "last_copy_unchecked"), ("silent", "last_copy")])
 async def test_a_list_from_before_a_restore_does_not_let_a_machine_go(fleet, condition, cause):
     fleet.add("m0", condition=condition)

@@ -9,7 +9,7 @@ from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import actions, events
 from weightline.policy.agent.last_copies import LAST_COPIES_WAIT_S
 from weightline.records import commands
-from weightline.records.machines import Duty
+from weightline.records.machines import Duty, Inventory
 from weightline.records.reasons import Code
 from weightline.records.starts import State
 from weightline.records.versions import Archived, Damage
@@ -181,12 +181,16 @@ def test_damage_at_the_origin_withdraws_them_and_each_eviction_then_costs_a_read
     assert not any(node.custody.evictable for node in cluster.nodes.values())
 
 
-@pytest.mark.parametrize(("idle_s", "victim"), [(0, "other:1"), (LAST_COPIES_WAIT_S, "old:1")])
-def test_a_last_copy_goes_last_until_it_has_long_been_idle(idle_s, victim):
+@pytest.mark.parametrize(
+    ("it_is", "victim"), [("in use", "other:1"), ("idle", "old:1"), ("retired", "old:1")]
+)
+def test_a_last_copy_goes_last_unless_it_is_retired_or_has_long_been_idle(it_is, victim):
     cluster = Cluster(4, OLD, OTHER, NEW)
     cluster.proof_counts_s = 3600
     cluster.cache("old:1", "m0")
-    cluster.now += idle_s
+    cluster.now += LAST_COPIES_WAIT_S * (it_is == "idle")
+    if it_is == "retired":
+        cluster.submit(commands.RetireVersion("old:1"))
     cluster.cache("other:1", "m1", "m2", "m3", "m0")
     cluster.run(10)
     assert runs(cluster, "new:1", "m0") and victim not in cluster.nodes["m0"].held
@@ -280,6 +284,18 @@ def test_but_not_with_the_last_bytes_of_another_versions_file():
     cluster.submit(commands.PurgeVersion("old:1"))
     cluster.run(20)
     assert cluster.holders("old:1")
+
+
+def test_thousands_of_leases_on_one_machine_cost_a_few_commits():
+    models = [manifest_of(f"adapter:{n}", **{f"adapter{n}": 100}) for n in range(2000)]
+    cluster = Cluster(0, *models)
+    cluster.add("m0")
+    cluster.run(1)
+    before, report = cluster.revision, cluster.reports["m0"]
+    cluster.scheduler.hear(Inventory("m0", report.incarnation, 10**6, tuple(cluster.models), ""), cluster.now)
+    while cluster.commit():
+        pass
+    assert len(cluster.nodes["m0"].custody.held) == len(models) and cluster.revision - before <= 12
 
 
 def test_a_kept_copy_has_a_committed_lease_that_needs_no_guidance_and_outlasts_its_leader():

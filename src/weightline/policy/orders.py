@@ -49,7 +49,7 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
             guarded.append(name)
         if machine in record.proving:
             prove.append(name)
-    purged = (name for name in names if name in state.versions and state.versions[name].purged)
+    retired = [version for version in map(state.versions.get, names) if version and version.retired]
     return CustodyOrders(
         tuple(held),
         tuple(last),
@@ -57,7 +57,8 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
         tuple(evictable),
         tuple(guarded),
         tuple(prove),
-        tuple(purged),
+        tuple(version.name for version in retired),
+        tuple(version.name for version in retired if version.purged),
         room_bytes,
     )
 
@@ -72,7 +73,7 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
         elif isinstance(record, Lease):
             machines[record.machine] = None
         elif isinstance(record, Version):
-            concerns_all = record.purged or (isinstance(old, Version) and old.purged)
+            concerns_all = record.retired or (isinstance(old, Version) and old.retired)
         elif isinstance(record, Custody):
             both = [each for each in (old, new) if isinstance(each, Custody)]
             machines |= {name: None for each in both for name in (*each.machines, *each.proving)}

@@ -61,6 +61,8 @@ class CustodyOrders(Data):
     """Others have custody, but their word does not count just now. Ask the leader before the origin."""
     prove: tuple[str, ...] = ()
     """For these the origin is to be read, if the machine wants to give them up."""
+    retired: tuple[str, ...] = ()
+    """No start can ask for these again, so they need not go last."""
     purged: tuple[str, ...] = ()
     """These are to go as soon as they may."""
     room_bytes: int = 0

@@ -93,9 +93,12 @@ class Confirmations:
         files, before = needed.files, self._origin.proof_bytes
         if not files:
             return LookedElsewhere(order.version)
-        if not (lost := await self._lost_among(order, files, before, read=False)):
+        lost: tuple[str, ...] = ()
+        if not self._origin.proof_counts_s(files):
+            # A quick look finds most losses, and an origin that is away, before a read that may be long.
+            lost = await self._lost_among(order, files, before, read=False)
             self._report(order.version, files, before)
-            lost = await self._lost_among(order, files, before, read=True)
+        lost = lost or await self._lost_among(order, files, before, read=True)
         counts_s = self._origin.proof_counts_s(files)
         return LookedElsewhere(order.version, lost, saved=needed.saved, counts_s=counts_s)
 

@@ -1,8 +1,8 @@
 """Gives back the space of deleted files just ahead of the fetch that needs it, instead of all before it.
 
 Freeing a large file takes the kernel a while, and the fetch would wait for that. So the freeing gets a head
-start, and goes on beside the fetch: a little faster than a capped link, or else as fast as it can. A write that
-would overtake it waits, which keeps the blocks in use within the disk's cap too.
+start, and goes on beside the fetch: a little faster than a capped link, or else as fast as it can. A write
+that would overtake it waits, which keeps the blocks in use within the disk's cap too.
 """
 
 import math
@@ -90,7 +90,9 @@ class Reclaimer:
             time.sleep(STEP_S if self._is_capped else 0)
             elapsed_s = time.monotonic() - freed_at
             freed_at += elapsed_s
-            due = self._link_bytes_per_s * SPEED_OVER_LINK * elapsed_s if self._is_capped else self._head_bytes
+            due = (
+                self._link_bytes_per_s * SPEED_OVER_LINK * elapsed_s if self._is_capped else self._head_bytes
+            )
             with self._lock:
                 self._running = self._free(due)
                 if not self._running:

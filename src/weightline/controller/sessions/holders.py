@@ -11,6 +11,7 @@ from heapq import nlargest
 from msgspec.structs import replace
 
 from weightline.catalog.catalog import Catalog
+from weightline.controller.sessions.file_users import FileUsers
 from weightline.controller.sessions.other_versions import OtherVersions
 from weightline.origin.store import Origin
 from weightline.policy.keepers import keeper_rank
@@ -31,7 +32,6 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase, Presence
 from weightline.records.versions import Archived, PurgedManifest, Version
 
-VERSIONS_A_TURN = 50
 MOST_ASKED = 8
 ASKED_AT_ONCE = 3
 ASK_NEXT_S = 1.0
@@ -54,6 +54,7 @@ class Holders:
         self._telemetry = telemetry
         self._ask = ask
         self._origin = origin
+        self._file_users = FileUsers(catalog)
         self.other_versions = OtherVersions(catalog, origin)
 
     async def answer(
@@ -98,18 +99,15 @@ class Holders:
 
         Versions that only the origin remembers count too, so it may raise if that is away.
         """
-        state, needed, kept = self._catalog.state, dict[str, FileEntry](), set[str]()
-        for manifest in await self._beyond_catalog(held) if held and hashes else ():
-            needed |= {file.sha256: file for file in manifest.files if file.sha256 in hashes}
-        for count, version in enumerate(list(state.versions.values()) if hashes else ()):
-            shared = (
-                {} if version.purged else {f.sha256: f for f in version.manifest.files if f.sha256 in hashes}
-            )
-            needed |= shared
-            if shared and self.custodian_of(version.name):
-                kept.update(shared)
-            if not count % VERSIONS_A_TURN:
-                await asyncio.sleep(0)
+        if not hashes:
+            return ()
+        beyond = await self._beyond_catalog(held) if held else ()
+        needed = {
+            file.sha256: file for manifest in beyond for file in manifest.files if file.sha256 in hashes
+        }
+        uses = await self._file_users.of(hashes)
+        kept = {file.sha256 for version, file in uses if self.custodian_of(version)}
+        needed |= {file.sha256: file for _, file in uses}
         return tuple(file for file in needed.values() if file.sha256 not in kept)
 
     async def _beyond_catalog(self, held: Version) -> list[Manifest]:

@@ -16,9 +16,12 @@ RECENT = (60.0, 500e6)
 """Unless a fresh read is asked for, a fetch or a read counts for so long, plus a read's time at this rate."""
 LOOK_EVERY_S = 5.0
 LOOK_PAUSE_S_A_FILE = 0.01
-HUNG_AFTER_S = 5.0
+HUNG_AFTER_S = (5.0, 30.0)
+"""For a look, and for a read that gets no further."""
 DOUBT_S = 60.0
 """A copy that could not be read, or that looks changed, is reported for this long before the next try."""
+UNFIT_S = 1800.0
+"""The same for one that is another cluster's, or whose disk cannot be read while servers use its pages."""
 
 
 @dataclass(slots=True)
@@ -57,7 +60,8 @@ class Custodian:
     def is_hung(self, now: float) -> bool:
         if self._store.condition is not Condition.SOUND:
             return True
-        return any(job and now >= job.advanced_at + HUNG_AFTER_S for job in (self._reading, self._looking))
+        jobs = zip((self._looking, self._reading), HUNG_AFTER_S, strict=True)
+        return any(job and now >= job.advanced_at + limit_s for job, limit_s in jobs)
 
     def obey(self, orders: CustodyOrders, now: float) -> None:
         before, self._orders = self._orders, orders
@@ -100,7 +104,7 @@ class Custodian:
                 self._doubt(version, now)
                 self._verifier.look_for(version, now)
             elif event.shadowed:
-                self._doubt(version, now)
+                self._doubt(version, now, UNFIT_S)
             else:
                 self.read[version] = self._due.pop(version).number
                 if len(job.files) == len(copy.files):
@@ -132,7 +136,7 @@ class Custodian:
                 if _is_saved_version(copy, read):
                     self._reading = self._inspect(copy, _unread(copy, read, now), read, now)
                     return
-                self._doubt(version, now)
+                self._doubt(version, now, UNFIT_S)
 
     def _inspect(self, copy: Copy, files: list[HeldFile], read: Read | None, now: float) -> _Job:
         number, gently = self._actions_due.new_job(), read is not None and not read.urgent
@@ -143,8 +147,8 @@ class Custodian:
     def _is_listed(self, job: _Job) -> bool:
         return self._store.listed(job.copy.version) is job.copy
 
-    def _doubt(self, version: str, now: float) -> None:
-        self.doubted.setdefault(version, now + DOUBT_S)
+    def _doubt(self, version: str, now: float, for_s: float = DOUBT_S) -> None:
+        self.doubted.setdefault(version, now + for_s)
 
 
 def _is_saved_version(copy: Copy, read: Read) -> bool:

@@ -198,7 +198,7 @@ class LastCopies:
 
         def rank(copy: Copy) -> tuple[int, float]:
             version, check = copy.version, self._checks.get(copy.version)
-            is_old = now >= copy.used_at + LAST_COPIES_WAIT_S
+            is_old = now >= copy.used_at + LAST_COPIES_WAIT_S or version in retired
             if not copy.precious or self.may_go(version, now):
                 return 0, 0.0
             if check and check.is_late(now):
@@ -209,7 +209,7 @@ class LastCopies:
                 return 0 if is_old else 1, 0.0
             return 2 if self._leases.has_other_custodian(version) else 4, 0.0
 
-        lost = set(self.lost())
+        lost, retired = set(self.lost()), set(self._leases.orders.retired)
         return sorted((copy for copy in victims if not (copy.version in lost and copy.precious)), key=rank)
 
     def unconfirmed(self, doubtful: Doubtful, now: float, alone: bool = False) -> list[str]:

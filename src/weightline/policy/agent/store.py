@@ -537,11 +537,10 @@ class Store:
                 self._evict_ripe(chosen, needs, now)
 
     def _discard_purged(self, needs: Needs, now: float) -> None:
-        free = [
-            v
-            for v in self.leases.orders.purged
-            if not self._must_stay(v, needs) and v not in self.last_copies.lost()
-        ]
+        if not self.leases.orders.purged:
+            return
+        lost = set(self.last_copies.lost())
+        free = [v for v in self.leases.orders.purged if v not in lost and not self._must_stay(v, needs)]
         copies, leftovers = self.usage.copies, self.usage.leftovers
         purged = Eviction(
             [name for name in map(copy_folder, free) if name in leftovers],

@@ -45,6 +45,8 @@ class Custodies:
         """Sole copies that are to be read at the origin ahead of need. The first has its turn."""
         self._turn: str | None = None
         self._led_from_s = self._cache.working_s
+        self._has_decided = False
+        """Until then every version is still to be looked at."""
 
     @property
     def unfinished(self) -> bool:
@@ -80,7 +82,7 @@ class Custodies:
         else:
             holders.reports[name] = report
         (holders.answering.add if report and not report.hung else holders.answering.discard)(name)
-        if was_able != (name in holders.answering):
+        if was_able != (name in holders.answering) and self._has_decided:
             self._look_at_all_of(name)
         old, new = before or _NOTHING, report or _NOTHING
         for index, was, now in (
@@ -100,7 +102,7 @@ class Custodies:
     def step(self) -> None:
         if not self._may_decide():
             return
-        cache = self._cache
+        cache, self._has_decided = self._cache, True
         for version in [v for v, until_s in self._fresh_until.items() if until_s <= cache.working_s]:
             del self._fresh_until[version]
             self._due[version] = None
