@@ -91,6 +91,31 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
     assert server_ids(old) == servers
 
 
+def test_nodes_of_an_earlier_release_are_refused_by_name(tmp_path: Path) -> None:
+    earlier = build("0.5.0", tmp_path)
+    with real_cluster(release=earlier) as cluster:
+        cluster.release = None
+        cluster.stop("c0")
+        cluster.start("controller", "c0")
+        for other in ("c1", "c2"):
+            eventually(lambda o=other: f"controller {o} is of a release before 0.6.0" in cluster.log("c0"))
+        with cluster.client() as client:
+            eventually(lambda: client.cluster().leader in ("c1", "c2"))
+            cluster.run("publish", "kept:1", write_model(tmp_path / "m", {"a.bin": 100}, "kept:1"))
+            assert [each.name for each in client.cluster().controllers if each.state != "voting"] == ["c0"]
+
+        # An operator who goes on regardless loses nothing.
+        for name in ("c1", "c2"):
+            cluster.stop(name)
+            cluster.start("controller", name)
+        cluster.await_voters()
+        assert "kept:1" in cluster.run("versions")
+
+        cluster.release = earlier
+        cluster.join("gpu1")
+        assert "the agent of gpu1 is of a release before 0.6.0" in cluster.failure("gpu1")
+
+
 def test_an_old_agent_starts_servers_between_the_install_and_its_restart(
     release: Path, tmp_path: Path
 ) -> None:

@@ -16,6 +16,7 @@ from weightline.net.channel import Channel, frame
 from weightline.net.loss import Counts, LossWatch
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials, Role
+from weightline.records.levels import too_old
 
 QUIET_S = 0.7
 REDIAL_UNHEARD_S = 3.0
@@ -173,6 +174,11 @@ class Mesh:
             del self._diallers[name]
 
     def _receive(self, name: str, message: BetweenControllers) -> None:
+        if isinstance(message, PeerHeartbeat) and not message.replica.checks_copy:
+            log.error("%s", too_old(f"controller {name}"))
+            # It then counts as cut off. If this hung up, it would dial again at once.
+            self._inbound[name].on_message = lambda _: None
+            return
         self._heard_s[name] = self._clock.awake_s
         if isinstance(message, PeerHeartbeat):
             self.pulses[name] = message
