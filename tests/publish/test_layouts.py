@@ -107,6 +107,7 @@ NESTED = field(1, field(5, field(6, field(5, external(location="data/w")))))
     [
         ({f"consolidated.0{n}.pth": b"x" for n in range(2)}, "consolidated.00.pth"),
         ({f"mp_rank_0{n}/model.pt": b"x" for n in range(3)}, "mp_rank_01/model.pt"),
+        ({f"model-rank-00{n}.tensors": b"x" for n in range(3)}, "model-rank-001.tensors"),
         ({f"m.gguf.00{n}": b"x" for n in (1, 2, 3)}, "m.gguf.001"),
         ({f"__{n}_0.distcp": b"x" for n in range(3)} | {".metadata": b"x"}, "__1_0.distcp"),
         ({f"{'ab'[n]}.gguf": gguf(split_no=n, split_count=2) for n in range(2)}, "b.gguf"),
@@ -415,3 +416,68 @@ async def test_damaged_settings_hide_no_layout(tmp_path, text):
 
 async def test_adapters_in_single_files_are_no_ranks_of_processes(tmp_path):
     await check(tmp_path, {f"rank{n}.safetensors": safetensors("q.lora_A.weight") for n in (1, 2, 3)})
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("config.json", b""),
+        ("config.json", bytes(700)),
+        ("config.json", b"<!DOCTYPE html><html>"),
+        ("config.json", b'{"version": "1", "pretrained_config": {"plugins": {}, "dt'),
+        ("tokenizer_config.json", b'{"added": {"0": {}}'),
+        ("tokenizer.json", b'{"model": {"vocab": {"}": 0, "}}": 1, "a'),
+        ("tokenizer.json", b""),
+    ],
+    ids=lambda value: repr(value[:20]),
+)
+async def test_settings_that_did_not_arrive_whole_are_refused(tmp_path, name, text):
+    with pytest.raises(Incomplete, match=f"{name}' is cut short"):
+        await check(tmp_path, {name: text} | named("model.safetensors"))
+    await check(tmp_path, {}, accept=name)
+
+
+@pytest.mark.parametrize("text", [noise(700), b'{\n  // mine\n  "a": {"b": 1},\n}\n', b"[]"], ids=len)
+async def test_other_programs_settings_pass(tmp_path, text):
+    await check(tmp_path, {"config.json": text, "tokenizer.json": text} | named("model.safetensors"))
+
+
+@pytest.mark.parametrize("other", ["qwen.tiktoken", "runs/events.out.1", "checkpoint-5/adapter_model.bin"])
+async def test_nothing_else_stands_in_for_an_adapters_weights(tmp_path, other):
+    with pytest.raises(Incomplete, match="needs its weights"):
+        await check(tmp_path, {"adapter_config.json": as_json(peft_type="LORA"), other: b"x"})
+
+
+async def test_a_single_file_stands_in_for_a_pipelines_parts_unless_it_is_an_adapter(tmp_path):
+    files = {path: data for path, data in PIPELINE.items() if not path.endswith(".dat")}
+    with pytest.raises(Incomplete, match="whose weights are missing"):
+        await check(tmp_path, files | {"example.safetensors": safetensors("q.lora_up.weight")})
+    await check(tmp_path, named("whole.safetensors"))
+
+
+@pytest.mark.parametrize(("heads", "ranks"), [(32, 4), (64, 8), (24, 6)])
+async def test_the_ranks_of_vllm_divide_the_models_heads(tmp_path, heads, ranks):
+    names = [f"model-rank-{rank}-part-0.safetensors" for rank in range(ranks)]
+    await check(tmp_path, {"config.json": as_json(num_attention_heads=heads)} | named(" ".join(names)))
+    (tmp_path / names[-1]).unlink()
+    with pytest.raises(Incomplete, match=f"{names[-1]}', which is missing"):
+        await check(tmp_path, {})
+
+
+async def test_an_engine_that_was_only_allocated_is_refused(tmp_path):
+    files = {"config.json": as_json(pretrained_config=TWO), "rank0.engine": b"x", "rank1.engine": bytes(9000)}
+    with pytest.raises(WeightlineError, match=r"'rank1\.engine' has only zeros"):
+        await check(tmp_path, files)
+
+
+async def test_settings_of_tensorrt_may_lie_beside_another_whole_layout(tmp_path):
+    with pytest.raises(Incomplete, match="states 2 ranks"):
+        await check(tmp_path, {"config.json": as_json(**TWO), "tune.safetensors": safetensors("lora_A")})
+    assert not any(verdict.ranks for verdict in (await check(tmp_path, named("model.safetensors"))).layouts)
+
+
+async def test_two_of_four_alone_is_a_kind_of_sparsity(tmp_path):
+    await check(tmp_path / "sparse", {"Llama-8B-2of4.Q4_K_M.gguf": gguf(), "2of4_recipe.yaml": b"a: 1"})
+    for number, names in enumerate(("m-1of4.bin m-2of4.bin", "m.gguf.part2of4", "m-2-of-4.bin")):
+        with pytest.raises(Incomplete, match="is missing"):
+            await check(tmp_path / str(number), named(names))

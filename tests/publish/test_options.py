@@ -3,6 +3,7 @@
 import json
 import shlex
 import sys
+from pathlib import Path
 
 import pytest
 from aiohttp import web
@@ -84,7 +85,8 @@ def test_neither_a_failed_check_nor_a_dry_run_takes_the_name(cluster, tmp_path):
     with cluster.client() as client:
         other = write_folder(tmp_path / "other", {"w": b"w"})
         assert not client.publish("tried:1", other, dry_run=True).is_saved
-        client.publish("tried:1", other, warm=0, check=[sys.executable, "-c", "open('{model_dir}/w')"])
+        loader = [Path(sys.executable), "-c", "open('{model_dir}/w')"]
+        client.publish("tried:1", other, warm=0, check=loader, accept=[Path(other, "w")])
         assert client.publish("tried:1", other, dry_run=True).is_saved
         with pytest.raises(WeightlineError) as refusal:
             client.publish("tried:1", write_folder(tmp_path / "other", {"w": b"v"}), dry_run=True)

@@ -1,10 +1,13 @@
 """Every request goes where the settings say: past a proxy or through it, in either style, in ranges."""
 
+import json
 import time
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from cryptography.hazmat.primitives.asymmetric import rsa
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from tests.support.fake_bucket import fake_bucket, refusal
 from tests.support.origin import noise, read_all, save, write_folder
@@ -61,6 +64,22 @@ async def credentials(bucket, monkeypatch, tmp_path):
         for name in ("AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_METADATA_ENDPOINT"):
             monkeypatch.setenv(name, str(service.make_url("/v1/keys")))
         yield refusals
+
+
+async def test_googles_token_is_not_fetched_from_this_machine_through_a_proxy(bucket, proxied, monkeypatch):
+    async def grant(_):
+        return web.json_response({"access_token": "made-up", "expires_in": 3600})
+
+    async with RawTestServer(grant) as service:
+        private = rsa.generate_private_key(65537, 2048).private_bytes(
+            Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+        )
+        key = {"client_email": "a@b.invalid", "private_key": private.decode(), "private_key_id": "1"}
+        key |= {"gcs_base_url": bucket.endpoint, "token_uri": str(service.make_url("/token"))}
+        monkeypatch.setenv("GOOGLE_SERVICE_ACCOUNT_KEY", json.dumps(key))
+        bucket.objects["m/w"] = b"w"
+        assert await list_any_keys(OriginAccess(url="gs://b"), "m/")
+    assert not proxied
 
 
 async def test_the_own_origin_is_never_reached_through_a_proxy(origin, proxied, tmp_path):

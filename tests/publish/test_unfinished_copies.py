@@ -131,4 +131,5 @@ async def test_parts_of_every_shard_are_no_series(tmp_path):
 
 async def test_companions_and_kept_copies_of_weights_pass(tmp_path):
     endings = "json sha256 md5sum sig bak backup ema fp16 Q4_K_M v2 1 tar.gz index metadata index.fp16.yaml"
+    endings += " checksum signature minisig manifest jsonl pbtxt pickle timing.cache"
     await check(tmp_path, {f"m.pt.{ending}": b"x" for ending in endings.split()} | {"api.pb.go": b"x"})

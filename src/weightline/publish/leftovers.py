@@ -12,7 +12,10 @@ from weightline.publish.formats import is_named_like_a_model
 from weightline.publish.layouts.base import IF_LEFT_OVER, Finding, Listing
 from weightline.publish.pieces import series_from
 
-_TYPE = re.compile(r"(?!te?mp$|part$|st$)[a-z]{1,4}|[A-Z][A-Za-z]{0,3}(?<!TMP)|index|config|prototxt")
+_TYPE = re.compile(
+    r"(?!te?mp$|part$|st$)[a-z]{1,4}|[A-Z][A-Za-z]{0,3}(?<!TMP)|[a-z]+(txt|sum|sig)"
+    r"|index|config|jsonl|pickle|cache|manifest|signature"
+)
 """An ending that says what a file is, as in model.onnx.json. A temporary one is longer, or random."""
 _VARIANT = re.compile(
     r"\d+|(?!te?mp|part)[a-z]{1,5}\d{1,3}(sum)?(?<!aria2)|(part)?[-_]?\d+[-_]?of[-_]?\d+|I?Q\d\w*"

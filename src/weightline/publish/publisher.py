@@ -69,12 +69,15 @@ class Publisher:
     ) -> VersionView | PublishPlan:
         """`saved` reads a version from the catalog, and `commit` saves its files and folders there."""
         check_version(version)
+        if not (check is None or isinstance(check, str)):
+            check = list(map(os.fspath, check))
         if check is not None and not "".join(check).strip():
             # As from a variable that is not set. A shell would call it a success.
             raise WeightlineError(Code.BAD_REQUEST, "--check needs a command")
         known = saved(version)
         include, exclude, accept = (
-            given if isinstance(given, str) else list(given) for given in (include, exclude, accept)
+            given if isinstance(given, str) else list(map(os.fspath, given))
+            for given in (include, exclude, accept)
         )
         attempts_left = _ATTEMPTS
         plans: list[PublishPlan] = []

@@ -23,10 +23,10 @@ __all__ = [
 
 _WITH_HEADERS = (
     *(".safetensors", ".sft", ".gguf", ".onnx", ".pt", ".pth", ".pt2", ".ckpt"),
-    *(".h5", ".hdf5", ".keras", ".npz", ".msgpack", "pytorch_model.bin"),
+    *(".h5", ".hdf5", ".keras", ".npz", ".msgpack", ".engine", "pytorch_model.bin"),
 )
 """Names of files that can be neither empty nor begin with zeros alone. Any other .bin may be raw data."""
-WEIGHTS = (*_WITH_HEADERS, ".bin", ".engine", ".distcp", ".onnx_data", ".onnx.data")
+WEIGHTS = (*_WITH_HEADERS, ".bin", ".tensors", ".distcp", ".onnx_data", ".onnx.data")
 _UNREAD_FORMATS = re.compile(
     r"\.(plan|nemo|tflite|llamafile|mar|ptl|pte|torchscript|pkl|pb|npy|tar|zip|data-\d+-of-\d+)$"
 )

@@ -22,7 +22,7 @@ from weightline.publish.layouts import (
 )
 from weightline.publish.layouts.base import Listing, Verdict
 
-STATEMENTS = ("config.json", "adapter_config.json", "model_index.json", "_CHECKPOINT_METADATA", "_METADATA")
+STATEMENTS = (*pretrained.SETTINGS, "_CHECKPOINT_METADATA", "_METADATA")
 """The files, besides indexes and headers, in which layouts say what they consist of."""
 _BY_METADATA = (
     indexes.read,
@@ -56,7 +56,7 @@ def read_layouts(listing: Listing) -> list[Verdict]:
         if read in _BY_METADATA:
             listing.stated = set(listing.claimed)
     return [
-        replace(verdict, findings=(), note="describes weights that are absent, and others are here instead")
+        replace(verdict, findings=(), ranks=(), note="describes absent weights, and others are here instead")
         if verdict.absent_bytes is not None and _is_replaced(verdict, verdicts, listing)
         else verdict
         for verdict in verdicts
@@ -69,6 +69,7 @@ def _is_replaced(absent: Verdict, verdicts: Sequence[Verdict], listing: Listing)
     sizes = {path: listing.sizes[path] for path in listing.under(folder) if is_weights(path)}
     beside = {path: size for path, size in sizes.items() if posixpath.dirname(path) == folder}
     if not absent.absent_bytes:
-        return any(not other.findings and not beside.keys().isdisjoint(other.files) for other in verdicts)
+        models = (other for other in verdicts if not (other.findings or other.layout in pretrained.ADAPTERS))
+        return any(not beside.keys().isdisjoint(other.files) for other in models)
     enough = absent.absent_bytes
     return sum(beside.values()) >= _LEAST_BESIDE * enough or sum(sizes.values()) >= _LEAST_BELOW * enough

@@ -11,13 +11,22 @@ from weightline.publish.formats import is_description, is_weights
 from weightline.publish.layouts.base import Finding, Listing, Verdict, beside
 from weightline.records.names import shown
 
+ADAPTERS = _PEFT, _LORA = "PEFT adapter", "LoRA adapter"
 _WEIGHTS = [f"{stem}.safetensors" for stem in ("model", "diffusion_pytorch_model", "consolidated")]
 _WEIGHTS += ["pytorch_model.bin", "diffusion_pytorch_model.bin", "tf_model.h5", "flax_model.msgpack"]
 _OF_INPUTS = re.compile(r"tokenizer|processor|scheduler|extractor", re.IGNORECASE)
 """In the name of a class or a file that needs no weights."""
 _OPTIONAL = ("safety_checker", "feature_extractor")
-_SETTINGS = re.compile(rb'"(architectures|world_size|peft_type|_class_name)"\s*:|\A\s*\{\s*"\w+"\s*:[^}]*\Z')
-"""A key of these libraries', or JSON that never closes. Other programs' settings may have comments."""
+SETTINGS = (
+    "config.json",
+    "adapter_config.json",
+    "model_index.json",
+    "tokenizer.json",
+    "tokenizer_config.json",
+)
+_KEY = re.compile(rb'"(architectures|world_size|peft_type|_class_name)"\s*:')
+"""One of these libraries'. Other programs' settings may have comments."""
+_NO_CONTENT = re.compile(rb"[\s\0]*\Z|\s*<(!doctype |html)", re.IGNORECASE)
 
 
 class _Model(msgspec.Struct):
@@ -30,9 +39,17 @@ class _Adapter(msgspec.Struct):
 
 def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
     """No loader could read them, and they would hide the layout that they state."""
-    for name in ("config.json", "adapter_config.json", "model_index.json"):
-        for path, settings in listing.documents(name, dict[str, Any]):
-            if settings is None and _SETTINGS.search(listing.texts[path]):
+    has_model = any(header.is_checked for header in listing.headers.values())
+    for path, text in listing.texts.items():
+        if posixpath.basename(path) not in SETTINGS:
+            continue
+        try:
+            # This builds nothing, which counts for a tokenizer of 30 MB.
+            msgspec.json.decode(text, type=msgspec.Raw)
+        except (msgspec.DecodeError, RecursionError) as error:
+            is_cut = text.lstrip().startswith(b"{") and "truncated" in str(error)
+            is_invalid = _KEY.search(text) and listing.parse(path, dict[str, Any]) is None
+            if is_cut or is_invalid or (has_model and _NO_CONTENT.match(text)):
                 yield Verdict(
                     "settings", path, findings=(Finding(path, "is cut short, or is not valid JSON"),)
                 )
@@ -53,15 +70,27 @@ def read_models(listing: Listing) -> Iterator[Verdict]:
 
 def read_adapters(listing: Listing) -> Iterator[Verdict]:
     for path, adapter in listing.documents("adapter_config.json", _Adapter):
-        if adapter and _has_weights(files := listing.under(posixpath.dirname(path))):
-            own = [file for file in files if is_weights(file) and beside(file, "adapter_config.json") == path]
-            yield Verdict("PEFT adapter", path, (path, *own))
+        if adapter and (own := _weights_beside(listing, path)):
+            yield Verdict(_PEFT, path, (path, *own))
         elif adapter and listing.selection.would_take(weights := beside(path, "adapter_model.safetensors")):
-            yield Verdict("PEFT adapter", path, findings=(listing.lack(path, "needs its weights,", weights),))
-    for path, header in listing.headers.items():
-        is_lora = header.tensors and all("lora" in name or "alpha" in name for name in header.tensors)
-        if is_lora and "-of-" not in path and beside(path, "adapter_config.json") not in listing.sizes:
-            yield Verdict("LoRA adapter", path, (path,))
+            yield Verdict(_PEFT, path, findings=(listing.lack(path, "needs its weights,", weights),))
+    for path in listing.headers:
+        if (
+            _is_lora(listing, path)
+            and "-of-" not in path
+            and beside(path, "adapter_config.json") not in listing.sizes
+        ):
+            yield Verdict(_LORA, path, (path,))
+
+
+def _is_lora(listing: Listing, path: str) -> bool:
+    tensors = listing.headers[path].tensors if path in listing.headers else None
+    return bool(tensors and all("lora" in name or "alpha" in name for name in tensors))
+
+
+def _weights_beside(listing: Listing, path: str) -> list[str]:
+    folder = posixpath.dirname(path)
+    return [file for file in listing.under(folder) if is_weights(file) and posixpath.dirname(file) == folder]
 
 
 def read_pipelines(listing: Listing) -> Iterator[Verdict]:
@@ -76,8 +105,7 @@ def read_pipelines(listing: Listing) -> Iterator[Verdict]:
         models = [folder for folder, kind in classes.items() if not _OF_INPUTS.search(kind)]
         if not any(_has_weights(listing.under(folder)) for folder in models):
             # A single file may hold all the parts.
-            folder = posixpath.dirname(path)
-            others = (is_weights(f) and posixpath.dirname(f) == folder for f in listing.under(folder))
+            others = (not _is_lora(listing, file) for file in _weights_beside(listing, path))
             if any(others) or not listing.selection.would_take(beside(path, "unet/model.safetensors")):
                 yield Verdict("diffusers pipeline", path, note="describes weights that are not taken")
                 continue

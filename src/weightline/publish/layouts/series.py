@@ -40,7 +40,8 @@ def read_counted(listing: Listing) -> Iterator[Verdict]:
     for (before, after, total), parts in series.items():
         numbers = set(map(int, parts.values()))
         first = 0 if 0 in numbers or before.endswith("_rank_") else 1
-        if max(numbers) <= total and not listing.claimed.issuperset(parts):
+        is_sparsity = numbers == {2} and after.startswith("of4") and not before[-1:].isalpha()
+        if max(numbers) <= total and not is_sparsity and not listing.claimed.issuperset(parts):
             missing, digits = first_missing(numbers, first), len(parts[min(parts)])
             absent = f"{before}{missing:0{digits}}{after}" if missing < first + total else ""
             yield _verdict(listing, "series with a total", list(parts), absent)

@@ -69,4 +69,4 @@ def _verdict(
     if not files and not any(map(listing.selection.wants, absent)):
         return Verdict("TensorRT-LLM", path, note="describes weights that the patterns leave out")
     findings = tuple(listing.lack(path, f"states {world} ranks, and so needs", file) for file in absent)
-    return Verdict("TensorRT-LLM", path, (path, *files), findings, ranks)
+    return Verdict("TensorRT-LLM", path, (path, *files), findings, ranks, None if files else 0)

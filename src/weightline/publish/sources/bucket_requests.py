@@ -2,13 +2,14 @@
 
 import asyncio
 from datetime import datetime
-from typing import TYPE_CHECKING, Literal
-from urllib.parse import quote, unquote_plus, urlencode
+from typing import TYPE_CHECKING, Any, Literal
+from urllib.parse import quote, unquote_plus, urlencode, urlsplit
 from xml.etree import ElementTree
 
 from weightline.common.config import OriginAccess
 from weightline.origin.bucket import Bucket
 from weightline.origin.providers import Provider
+from weightline.origin.proxies import is_local
 from weightline.publish.sources.base import bad_file
 from weightline.publish.sources.web import Web
 from weightline.records.reasons import Code, WeightlineError
@@ -105,15 +106,22 @@ def _google_token(url: str, provider: Provider, scope: str) -> str | None:
     if token := provider.setting("bearer_token"):
         return token
     import google.auth
+    import requests
     from google.auth.transport.requests import Request
     from google.oauth2.service_account import Credentials
 
+    class Session(requests.Session):
+        def request(self, method: Any, url: Any, *args: Any, **options: Any) -> requests.Response:
+            self.trust_env = not is_local(urlsplit(url).hostname or "")
+            return super().request(method, url, *args, **options)
+
+    request = Request(Session())
     try:
         if key:
             credentials = Credentials.from_service_account_info(key, scopes=[scope])
         else:
-            credentials, _ = google.auth.default([scope])
-        credentials.refresh(Request())
+            credentials, _ = google.auth.default([scope], request)
+        credentials.refresh(request)
     except (google.auth.exceptions.GoogleAuthError, ValueError) as error:
         raise bad_file(url, f"cannot be asked: {' '.join(str(error).split())[:200]}") from None
     return str(credentials.token)
