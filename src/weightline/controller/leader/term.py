@@ -51,6 +51,8 @@ T = TypeVar("T")
 
 BEAT_S = 0.15
 """The fence moves at least this often, which is how standbys know that the leader lives."""
+LONE_BEAT_S = 0.6
+"""With no standby, an idle commit only keeps the clock of deadlines going."""
 IDLE_STEP_S = 0.004
 COMMIT_TIMEOUT_S = 2.0
 MAX_WAITING = 5_000
@@ -140,7 +142,7 @@ class Term:
                 outcomes, changes = self._decide(taken, used)
             # Even a refusal waits for a commit: only that proves that this scheduler's view was current.
             if changes or outcomes or self._monotonic() >= beat_at:
-                beat_at = self._monotonic() + BEAT_S
+                beat_at = self._monotonic() + (BEAT_S if self._catalog.members[1:] else LONE_BEAT_S)
                 with COMMITTING.time():
                     revision = await self._commit(changes, taken[: len(outcomes)])
                 for waiting, outcome in zip(taken, outcomes, strict=False):
@@ -152,7 +154,7 @@ class Term:
             else:
                 await asyncio.sleep(IDLE_STEP_S)
             with suppress(TimeoutError):
-                async with asyncio.timeout_at(beat_at):
+                async with asyncio.timeout_at(min(beat_at, self._monotonic() + BEAT_S)):
                     await self._woken.wait()
 
     def _take_commands(self) -> list[_Waiting]:

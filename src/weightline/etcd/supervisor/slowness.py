@@ -26,6 +26,8 @@ LAGGING_AFTER_S = 1.25
 """A replica lags if its slow writes that ended within the window took this long together."""
 _TURN_S = 0.05
 _REST_S = 0.2
+_LONE_REST_S = 1.0
+"""A sole replica has nobody to hand over to. Its lag only lengthens the time limit of commits."""
 _REMEMBER_ELECTIONS_S = 60.0
 _PROVEN_QUICK_S = 5.0
 _ELECTION_S = ELECTION_MS / 1000
@@ -97,11 +99,16 @@ class LagWatch:
         finally:
             self._rejoin.update(lag_s=0.0)
 
+    def _is_alone(self) -> bool:
+        return len(self._rejoin.own.membership.members) == 1
+
     async def _time_writes(self) -> None:
         while True:
             await asyncio.sleep(_REST_S * self._rejoin.stretch)
             if self._rejoin.own.phase != ReplicaPhase.VOTING:
                 continue
+            if self._is_alone():
+                await asyncio.sleep(_LONE_REST_S)
             write = asyncio.ensure_future(self._write())
             # Counted in turns, so that a busy event loop here is not taken for a slow replica.
             waited_s = 0.0
@@ -144,7 +151,7 @@ class LagWatch:
     async def _leave_if_slow(self) -> None:
         rejoin, content_at, followed_at = self._rejoin, monotonic(), monotonic()
         while True:
-            await asyncio.sleep(_TURN_S * rejoin.stretch)
+            await asyncio.sleep(_LONE_REST_S if self._is_alone() else _TURN_S * rejoin.stretch)
             now, controllers = monotonic(), len(rejoin.own.membership.members)
             heard = rejoin.recent(now)
             heir = rejoin.own.lead and choose_heir(rejoin.name, heard, controllers)
