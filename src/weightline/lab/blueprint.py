@@ -18,6 +18,7 @@ FORMAT = 1
 MOST_SITES = 200
 SITES_PER_CARRIER = 4
 _MOST_MACHINES = 5_000
+_LONGEST_ROUND_TRIP_S = 10.0
 
 
 class SiteOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -54,7 +55,7 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omi
     sites: Annotated[tuple[SiteOptions, ...], Meta(max_length=MOST_SITES)] = ()
     wan_bytes_per_s: Count | None = None
     flow_bytes_per_s: Count | None = None
-    round_trip_s: Annotated[float, Meta(ge=0, le=10)] = 0.0
+    round_trip_s: Annotated[float, Meta(ge=0)] = 0.0
     """Between any two places that `round_trips` leaves out."""
     round_trips: tuple[RoundTrip, ...] = ()
 
@@ -62,6 +63,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omi
         check_site_names([site.name for site in self.sites], self.round_trips)
         if not self.sites and (self.wan_bytes_per_s or self.flow_bytes_per_s or self.round_trip_s):
             raise ValueError("--wan, --flow and --round-trip are for the links between sites; add --sites")
+        if self.round_trip_s > _LONGEST_ROUND_TRIP_S:
+            raise ValueError(f"a round trip of {self.round_trip_s:g} s is too long; add a unit, as in 80ms")
         if (total := sum(map(self.machines_in, self.site_names))) > _MOST_MACHINES:
             raise ValueError(f"that makes {total} machines, and a lab has at most {_MOST_MACHINES}")
 

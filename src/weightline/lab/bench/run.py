@@ -35,6 +35,8 @@ from weightline.records.reasons import Code, WeightlineError
 
 Say = Callable[[str], None]
 
+_CATALOG_BYTES = 130 * 10**6
+"""What a new etcd member allocates for its log."""
 _LAST_REPORTS_S = 0.8
 """Long enough for each machine's final byte count to reach the API."""
 
@@ -50,6 +52,7 @@ def bench_new_cluster(
     fleet, data_bytes, release = workload.fleet, _data_bytes(workload), release or Release()
     _check(workload, fleet.controllers_per_site)
     need_bytes = fleet.machines * min(fleet.disk_bytes, data_bytes) + 2 * data_bytes
+    need_bytes += len(fleet.every_site()) * fleet.controllers_per_site * _CATALOG_BYTES
     with scratch_folder(parent or roomy_folder(need_bytes, say), keep) as folder:
         say(f"starting {fleet.machines} machines in {folder}")
         cluster = release.cluster(folder)

@@ -1,0 +1,117 @@
+"""`bench` and `simulate` give each field of a workload the same meaning."""
+
+import json
+
+import pytest
+
+from tests.support.clusters import weightline
+from tests.support.workloads import MB, event, fault, lone_fleet, model, start, two_sites, write_workload
+
+A, B, C = model("a:1", 2 * MB, 1), model("b:1", 2 * MB, 2), model("c:1", 2 * MB, 3)
+
+
+@pytest.fixture(params=["bench", "simulate"])
+def play(request, tmp_path):
+    def play(fleet, models, events, **more):
+        result = weightline(request.param, write_workload(tmp_path, fleet, models, events, **more), "--json")
+        assert result.stdout, result.stderr
+        figures = json.loads(result.stdout)
+        assert bool(result.returncode) == bool(figures["violations"])
+        return figures
+
+    play.is_live = request.param == "bench"
+    return play
+
+
+def test_a_full_disk_gives_up_its_least_recently_used_copy(play):
+    # By name, a:1 would go first.
+    events = [
+        start(1, "c:1", hold_s=0, label="new", expect="answered"),
+        start(12, "a:1", hold_s=0, label="kept"),
+    ]
+    preload = [{"machine": 0, "versions": ["b:1", "a:1"]}]
+    models = [each | {"gpus": 1} for each in (A, B, C)]
+    result = play(lone_fleet(1, disk_bytes=5 * MB, disk_bytes_per_s=2 * MB), models, events, preload=preload)
+    assert (result["starts"], result["failed"], result["refused"], result["violations"]) == (2, 0, 0, 0)
+    assert result["fetched_bytes"] == pytest.approx(2 * MB, rel=0.05)
+    assert list(result["labels"]) == ["new", "kept"]
+    assert result["labels"]["new"]["floor_s"] == result["floor_s"] == 1.0
+    if play.is_live:
+        assert result["labels"]["new"]["wait_p99_s"] > 0.95, "the link alone would take a quarter of that"
+        assert result["disk_read_bytes"] >= 2 * MB
+
+
+def test_each_site_pulls_its_own_copy_through_its_own_link(play):
+    events = [
+        event(0, "publish", "b:1", site="far"),
+        start(0, "a:1", 2, site="near", label="near", hold_s=600),
+        start(0, "b:1", 2, site="far", label="far"),
+    ]
+    preload = [{"machine": 1, "versions": ["a:1"]}]
+    result = play(two_sites(), [A, B], events, preload=preload)
+    near, far, origin = (result["sites"][name] for name in ("near", "far", "origin"))
+    assert (result["starts"], result["failed"], result["refused"], result["violations"]) == (4, 0, 0, 0)
+    assert result["labels"]["far"]["wait_mean_s"] > result["labels"]["far"]["floor_s"] == 2.0
+    assert (result["labels"]["near"]["replicas"], result["labels"]["near"]["not_ready"]) == (2, 0)
+    assert 2 * MB <= far["versions"]["b:1"]["received_bytes"] <= far["received_bytes"]
+    assert near["received_bytes"] < MB
+    assert origin["sent_bytes"] == near["received_bytes"] + far["received_bytes"]
+    assert origin["versions"]["b:1"]["sent_bytes"] >= far["versions"]["b:1"]["received_bytes"]
+
+
+def test_a_cut_site_starts_what_it_holds_and_a_power_cut_costs_only_time(play):
+    events = [
+        fault(0, "cut", "site:far", 25),
+        start(1, "a:1", site="far", label="held"),
+        start(1, "b:1", site="far", label="lacking"),
+        start(1, "c:1", site="near", label="lost"),
+        fault(12, "power", "site:near", 1),
+    ]
+    result = play(two_sites(), [A, B, C], events, preload=[{"machine": 2, "versions": ["a:1"]}])
+    held, lacking, lost = (result["labels"][name] for name in ("held", "lacking", "lost"))
+    assert held["wait_p99_s"] < 24 < lacking["wait_p99_s"]
+    assert (lost["replicas"], result["starts"], result["failed"], result["violations"]) == (2, 4, 0, 0)
+
+
+def test_expectations_that_are_met_are_no_violation(play):
+    events = [
+        event(0, "publish", "a:1", name="x:1", expect="at-most-one"),
+        event(3, "publish", "b:1", name="x:1", expect="at-most-one"),
+        start(0, "x:1", label="winner", expect="one-refused"),
+        event(12, "delete", "x:1", expect="one-refused"),
+        event(0, "delete", "c:1"),
+        start(12, "c:1", label="deleted", expect="refused"),
+    ]
+    result = play(lone_fleet(), [A, B, C], events)
+    assert (result["starts"], result["refused"], result["violations"]) == (2, 1, 0)
+    assert {name: each["not_ready"] for name, each in result["labels"].items()} == {"winner": 0, "deleted": 1}
+
+
+def test_each_breach_of_an_expectation_is_a_violation(play):
+    events = [
+        start(0, "a:1", expect="refused"),
+        event(0, "publish", "b:1", name="x:1", expect="at-most-one"),
+        event(1, "publish", "b:1", name="x:1", expect="at-most-one"),
+        event(0, "retire", "c:1", expect="one-refused"),
+        event(1, "delete", "c:1", expect="one-refused"),
+    ]
+    assert play(lone_fleet(), [A, B, C], events)["violations"] == 3
+
+
+@pytest.mark.parametrize("command", ["bench", "simulate"])
+@pytest.mark.parametrize(
+    ("change", "more", "field"),
+    [
+        ({"machines": 2}, [], "`machines`"),
+        ({"only_in": ["near"]}, [], "`only_in`"),
+        ({}, [start(1, "a:1", anywhere=True)], "`anywhere`"),
+        ({}, [event(1, "update", "a:1", of="first")], "`update`"),
+        ({}, [event(1, "attach", "a:1", of="first", hold_s=1)], "`attach`"),
+        ({}, [fault(1, "kill", "member:first", 1)], "member:first"),
+    ],
+)
+def test_what_weightline_cannot_do_yet_is_refused(tmp_path, command, change, more, field):
+    events = [start(0, "a:1", label="first"), *more]
+    result = weightline(command, write_workload(tmp_path, two_sites(), [A | change], events), "--json")
+    assert result.returncode and field in result.stderr and "this release has no" in result.stderr
+    assert "starts" not in result.stdout
