@@ -74,6 +74,7 @@ class SitesBurst:
             sites=sites,
             flow_bytes_per_s=self.wan_bytes_per_s[0] / 10,
             round_trips=round_trips,
+            controllers=1,
         )
         model = make_model("cold-0:1", self.model_bytes, _GPUS, rng, 0, self.values)
         others = old_models(20, 0.05 * self.model_bytes, 0.2 * self.model_bytes, rng)
