@@ -1,10 +1,10 @@
 """Plays named workloads live with `weightline bench`, and prints one line for each.
 
     python bench/play.py standard-burst slow-machines --seed 7
-    python bench/play.py ramp+mixed-lab --seed 7 --checkout ../baseline
+    python bench/play.py ramp+mixed-lab --seed 7
 
-Workloads joined by + run side by side. This checkout makes the workloads, so that every commit gets the
-same ones. All data stays in memory, and a run that does not end is stopped and reported.
+Workloads joined by + run side by side. All data stays in memory, and a run that does not end is stopped and
+reported. releases.py times another checkout.
 """
 
 import argparse
@@ -32,10 +32,10 @@ def threads_on_host() -> int:
 
 def play(name: str, folder: Path, options: argparse.Namespace) -> str:
     workload, result, notes = folder / "workload.json", folder / "result.json", folder / "notes"
-    make = [sys.executable, "-m", "weightline", "workload", name, f"--seed={options.seed}"]
+    weightline = [sys.executable, "-m", "weightline"]
+    make = [*weightline, "workload", name, f"--seed={options.seed}"]
     workload.write_bytes(subprocess.check_output([*make, *options.generator]))
-    weightline = [options.checkout.absolute() / ".venv/bin/python", "-m", "weightline"]
-    command = [*weightline, "bench", workload, "--json", "--keep", "--dir", folder]
+    command = [*weightline, "bench", workload, "--json", "--dir", folder]
     most_threads = PID_SHARE * int(Path("/proc/sys/kernel/pid_max").read_text())
     began, stolen_s, peak, trouble = time.monotonic(), psutil.cpu_times().steal, 0, ""
     with open(result, "w") as stdout, open(notes, "w") as stderr:
@@ -49,11 +49,8 @@ def play(name: str, folder: Path, options: argparse.Namespace) -> str:
                 trouble = "reached the time limit"
     finally:
         if bench.poll() is None:
-            bench.kill()
+            bench.terminate()
             bench.wait()
-            # Older commits leave their cluster running.
-            for cluster in folder.glob("weightline-*"):
-                subprocess.run([*weightline, "down", "--dir", cluster], check=False)
     took_s = time.monotonic() - began
     stolen = (psutil.cpu_times().steal - stolen_s) / took_s / os.cpu_count()
     line = f"{name} seed {options.seed} [{took_s:.0f} s, {peak} threads, {stolen:.0%} stolen]"
@@ -92,7 +89,6 @@ def main() -> None:
     add = parser.add_argument
     add("workloads", nargs="+", help="names as in `weightline workload`, whose options may follow")
     add("--seed", type=int, required=True)
-    add("--checkout", type=Path, default=Path(__file__).parents[1], help="what to time, after `make setup`")
     add("--limit", type=float, default=420.0, help="seconds for one run, with its set-up")
     options, generator = parser.parse_known_args()
     options.generator = generator

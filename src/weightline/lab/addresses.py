@@ -25,7 +25,9 @@ def plan_nodes(options: Options, claims: ExitStack) -> tuple[Node, ...]:
     network = f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}"
     hosts = zip(sites, rng.sample(range(1, 255), len(sites)), strict=True)
     private = {site: _free_addresses(f"{network}.{host}", _PORTS, None) for site, host in hosts}
-    public = _free_addresses(LOCALHOST, rng.sample(_PORTS, len(_PORTS)), claims)
+    public = _free_addresses(
+        LOCALHOST, rng.sample(_PORTS, 500 + 2 * len(sites) * options.controllers), claims
+    )
     nodes = [Node("switch", Kind.SWITCH), Node("origin", Kind.ORIGIN, {"http": next(public)})]
     for i, site in enumerate(site for site in sites for _ in range(options.controllers)):
         addresses = {purpose: next(private[site]) for purpose in _CONTROLLER_PURPOSES}
