@@ -14,7 +14,7 @@ from weightline.common.priority import raise_priority
 def _run_agent(site: str | None) -> None:
     from weightline.common.config import AgentConfig
     from weightline.common.node import run_from_command_line
-    from weightline.lab.cuts.network import network_of, with_origin_through
+    from weightline.lab.cuts.network import network_of
 
     def start(config: AgentConfig) -> None:
         if config.disk_bytes_per_s:
@@ -23,8 +23,7 @@ def _run_agent(site: str | None) -> None:
             hold_writes(config.disk_bytes_per_s)
         from weightline.agent.process import run
 
-        network = network_of(config.gate_file, site)
-        run(with_origin_through(network, config), Path(sys.argv[1]), network)
+        run(config, Path(sys.argv[1]), network_of(config.gate_file, site))
 
     run_from_command_line(AgentConfig, start)
 
@@ -36,13 +35,12 @@ def _run_controller(baseline: bool, site: str | None) -> None:
     from weightline.common.node import run_from_command_line
     from weightline.controller.process import run
     from weightline.lab.baseline import as_baseline
-    from weightline.lab.cuts.network import network_of, with_origin_through
+    from weightline.lab.cuts.network import network_of
 
-    def start(config: ControllerConfig) -> None:
-        network = network_of(config.gate_file, site)
-        run(with_origin_through(network, config), as_baseline if baseline else None, network)
-
-    run_from_command_line(ControllerConfig, start)
+    amend = as_baseline if baseline else None
+    run_from_command_line(
+        ControllerConfig, lambda config: run(config, amend, network_of(config.gate_file, site))
+    )
 
 
 def _run_origin() -> None:

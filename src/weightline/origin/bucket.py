@@ -378,7 +378,8 @@ class Bucket:
         # Like a controller, the own origin is a node of the cluster.
         client |= DIRECT | {"allow_http": self._scheme == "http"}
         client["default_headers"] = {"authorization": f"Bearer {self._token}", NODE_HEADER: str(int(node))}
-        endpoint = self.access.url.rstrip("/")
+        url = urlsplit(self.access.url.rstrip("/"))
+        endpoint = url._replace(netloc=(self._network or HOST_NETWORK).via(url.netloc)).geturl()
         # Each of these is spelt out because AWS_* variables, set for some other bucket, would apply.
         stand_in: Any = {
             "endpoint": endpoint,

@@ -46,6 +46,8 @@ from weightline.records.reasons import WeightlineError
 
 _TICK_S = 0.1
 _BUSY_TICK_S = 0.02
+_LONE_TICK_S = 0.5
+"""A sole replica has no election to follow. News of another controller wakes it at once."""
 _SILENCE_S = 30.0
 """An etcd that answers nothing for this long is started afresh. Each failure in a row doubles it."""
 _ROTATE_S = 2.0
@@ -522,7 +524,9 @@ class Replica:
                 await self._on_disk(process.rotate_log)
             if not changed:
                 await self._revoke_barred()
-                await self._pause(_TICK_S if member.opened else _BUSY_TICK_S)
+                is_alone = member.trusted and len(self.rejoin.own.membership.everyone) == 1
+                tick_s = _LONE_TICK_S if is_alone else _TICK_S
+                await self._pause(tick_s if member.opened else _BUSY_TICK_S)
             silent_s += min((monotonic() - began) / self.rejoin.stretch, 2.0)
         return f"etcd exited with status {process.exit_status}; see {process.log}"
 

@@ -3,20 +3,15 @@
 import asyncio
 import socket
 from collections.abc import Callable
-from typing import TypeVar, cast
-from urllib.parse import urlsplit
+from typing import cast
 
 from msgspec import msgpack
-from msgspec.structs import replace
 
-from weightline.common.config import AgentConfig, ControllerConfig
 from weightline.lab.cuts.switch import POLL_S, PartitionSwitch
 from weightline.lab.wan.calls import Via, ask
 from weightline.net.channel import Channel, In
 from weightline.net.network import HOST_NETWORK, Network, S
 from weightline.net.pki.identity import Role
-
-Settings = TypeVar("Settings", AgentConfig, ControllerConfig)
 
 
 def network_of(gate_file: str | None, site: str | None = None) -> Network:
@@ -24,16 +19,6 @@ def network_of(gate_file: str | None, site: str | None = None) -> Network:
     if gate_file and site:
         return SiteNetwork(PartitionSwitch(gate_file), *site.split("@"))
     return SwitchedNetwork(PartitionSwitch(gate_file)) if gate_file else HOST_NETWORK
-
-
-def with_origin_through(network: Network, config: Settings) -> Settings:
-    """The origin's client dials by itself, so it is given the address at which the network takes it."""
-    if not isinstance(network, SiteNetwork):
-        return config
-    url = urlsplit(config.origin.url)
-    return replace(
-        config, origin=replace(config.origin, url=url._replace(netloc=network.via(url.netloc)).geturl())
-    )
 
 
 class SwitchedNetwork(Network):
