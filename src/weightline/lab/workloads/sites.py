@@ -71,6 +71,7 @@ class SitesBurst:
             disk_bytes=self.model_bytes * 3 // 2,
             origin_bytes_per_s=2 * self.wan_bytes_per_s[1],
             disk_bytes_per_s=2 * self.link_bytes_per_s,
+            page_cache_bytes=int(1.1 * self.model_bytes),
             sites=sites,
             flow_bytes_per_s=self.wan_bytes_per_s[0] / 10,
             round_trips=round_trips,
