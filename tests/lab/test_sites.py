@@ -134,7 +134,8 @@ def test_a_cut_holds_what_crosses_until_it_heals(lab, action, held):
             sender.send(b".")
             if way in held:
                 receiver.settimeout(3 * ROUND_TRIP_S)
-                pytest.raises(TimeoutError, receiver.recv, 1)
+                with pytest.raises(TimeoutError):
+                    receiver.recv(1)
                 receiver.settimeout(60)
             else:
                 assert receiver.recv(1) == b"."
