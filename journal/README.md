@@ -115,6 +115,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [fault-testing-pods](fault-testing-pods.md) | Pods under faults, and a review of the Kubernetes code | |
 | [simulating-faults](simulating-faults.md) | The seeded simulation of real controllers | |
 | [stand-ins](stand-ins.md) | Passing the world in, the fakes that remain, and the size of an install | |
+| [honest-benchmarks](honest-benchmarks.md) | Full disks that are as slow as their links, for any release | |
+| [lab-sites](lab-sites.md) | Narrow, long links between sites without root, and what a site costs | |
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
 
 ## Bugs

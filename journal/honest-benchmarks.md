@@ -49,6 +49,7 @@ Single runs of `bench/releases.py` with seed 1, on four cores of a host whose lo
 | Workload | Release | p99 | Origin | Disk reads |
 |---|---|---|---|---|
 | `mixed-victims` | 0.6.0 | 3.14 | 1.6 | 35 |
+| | With custody, the same day | 1.12 | 1.0 | 0.4 |
 | The same on 9 machines | Baseline commit | 2.12 | 1.0 | 0 |
 | `mixed-victims-slow-disks` on 12 | 0.5.0 | 1.05 | 1.0 | 0 |
 | `bursts-in-a-row` | 0.5.0 | 1.11 | 1.0 | 0 |

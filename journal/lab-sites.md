@@ -46,9 +46,10 @@ A hundred would have idled on ten cores, so that was the worst. An idle controll
 |---|---|---|
 | Before | 25 | 10.2% |
 | Commits every 0.6 s instead of 0.15 when idle, and probes its own lag every 1.2 s instead of 0.2 | 16 | 6.3% |
-| Also asks for etcd's status every 0.5 s instead of 0.1 | 8 | IDLE% |
+| Also asks for etcd's status every 0.5 s instead of 0.1 | 8 | 5.2% |
 
-The calls after the first row are worked out from the periods. The scheduler still takes a step every 0.15 s. The price is that a sole controller notices its etcd's death up to 0.4 s later.
+Each is one run, and the host's load rose from 28 to 56 between the first and the last. The calls after the first row are worked out from the periods.
+The scheduler still takes a step every 0.15 s. The price is that a sole controller notices its etcd's death up to 0.4 s later.
 Clusters with several controllers are unchanged.
 
 ## The rival: each site pulls for itself
