@@ -38,6 +38,7 @@ In a roll of 5,000 replicas on 800 machines, a step of the scheduler took 82 ms 
 
 - **When to halt.** Three failures, as before. But while an untried machine has room, they must be on three machines, and a release with something to fall back to never goes back to a machine where it failed once.
   That is what ends the false halts on two or three machines that kill ready servers. If the only room is on broken machines, it halts. That is new, and it is the price of having no trial.
+- **Only a replacement's end completes a loop.** One seed in 2,000 halted a sound release on a hung worker, a broken machine and a crash, although the last replacement served.
 - **A retry that stops a good replica.** Never doing so would make a halt final on a full fleet, or with `max_surge` 0. Doing so each minute would take the count down for a good part of the time. Hence five minutes, doubling.
 - **After a halt clears,** the machines that had failed are `unsound`: tried last, and their failures excused. Otherwise the rest of the roll would halt on them again.
 - **Claims count GPUs.** Whatever a replica frees is its deployment's until the next pass, which keeps what it has a use for. The old code claimed only where there was no other room, since a claim closed a machine,

@@ -114,6 +114,10 @@ def test_a_release_that_has_left_bad_machines_is_the_one_to_go_back_to():
     assert (chat(fleet).halted, len(fleet.running("a:2"))) == (True, 2)
 
 
+def test_three_unrelated_failures_are_no_loop_while_the_last_replacement_serves():
+    assert not simulate_small_roll(3205)["halts"]
+
+
 # The release at fault
 
 

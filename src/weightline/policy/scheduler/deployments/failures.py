@@ -36,11 +36,14 @@ class BackOff:
     failed_s: float = 0.0
     reason: Reason | None = None
     """The latest failure, while it still matters."""
+    first_round: frozenset[str] = frozenset()
+    """The replicas from before the first failure. All others are replacements."""
     _same_round: frozenset[str] = frozenset()
 
     def failed(self, start: Start, others: Iterable[str], healthy: int, since_s: float) -> None:
         if start.name not in self._same_round:
             self.rounds, self._same_round = self.rounds + 1, frozenset(others)
+            self.first_round = self._same_round if self.rounds == 1 else self.first_round
             # One bad machine among many healthy replicas should not slow the repair of the rest.
             self.until_s = since_s + _pause_s(self.rounds // (1 + healthy))
 
@@ -185,7 +188,7 @@ class Failures:
         limit = max(HALT_AFTER_FAILURES, healthy / 4) + self._excused(deployment)
         total = deployment.failures + deployment.crashes
         # One event can end every server at once. It is a loop only if their replacements end too.
-        repeats = self.of_new.rounds > 1 and total >= limit
+        repeats = self.of_new.rounds > 1 and total >= limit and start.name not in self.of_new.first_round
         # Replacements that end at once, as under traffic, continue the loop that the first crash began.
         looping = repeats and deployment.crashes > 0
         if looping and start.running_at is not None:
