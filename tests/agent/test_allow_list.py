@@ -82,8 +82,9 @@ async def test_named_paths_are_live_and_as_writable_as_on_the_machine(home):
     assert log.read_text() == "x\n" and (home / "c/new/deeper").is_dir() and (home / "d/made").exists()
 
 
-async def test_an_absent_folder_of_a_search_path_exposes_nothing(home):
+async def test_an_absent_folder_of_a_search_path_or_of_expose_exposes_nothing(home):
     runtime = shell('cat "$0"', "{file}", params={"file": ""}, env={"PYTHONPATH": f"{home}/no:{home}/nor"})
+    runtime["expose"] = [f"{home}/typo"]
     assert "No such file" in await output_of(home, runtime, params={"file": f"{home}/etc/public"})
 
 

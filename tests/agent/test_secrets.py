@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -137,6 +138,24 @@ async def test_a_store_that_is_made_anew_in_an_exposed_folder_is_covered_again(h
             (home / "store/new").mkdir(parents=True)
         (home / "go").touch()
         await agent.next(start, ServerReady)
+
+
+@needs_root
+def test_a_store_on_a_disk_that_is_mounted_above_its_cover_is_covered_again(home):
+    program = f"""
+import os
+from weightline.agent.launcher import mounting, view
+from weightline.agent.launcher.keeper_record import Exposure
+nothing = dict.fromkeys(("own", "secrets", "named", "binds", "has_daemon"), [])
+exposure = Exposure(store="{home}/disk/store", expose=["{home}"], scratch_bytes=10**6, **nothing)
+covers, _, _ = view.Builder(exposure, {{}}).build()
+mounting.mount("later", "{home}/disk", "tmpfs", 0)
+os.makedirs("{home}/disk/store/other")
+mounting.mount("{home}/disk", view.STAGE + "{home}/disk", None, mounting.BIND)  # As it would propagate.
+view.cover_again(covers)
+print(os.listdir(view.STAGE + "{home}/disk/store"))
+"""
+    assert subprocess.check_output(["unshare", "--mount", sys.executable, "-c", program]) == b"[]\n"
 
 
 @needs_root

@@ -101,7 +101,7 @@ class AllowList:
         for folder in (*self._search, *environment.get("LD_LIBRARY_PATH", "").split(":")):
             self._show(folder)
         for pattern in exposure.expose:
-            self._show_matches(pattern, may_appear=True)
+            self._show_matches(pattern)
         for text in exposure.named:
             self._follow(text, _SCRIPT_DEPTH)
         if not _LOGIN_OPTIONS.isdisjoint(word for text in exposure.named for word in text.split()):
@@ -173,9 +173,9 @@ class AllowList:
         for name, _ in named_in(_without_comments(_read(file)), self._home):
             self._show(name)
 
-    def _show_matches(self, pattern: str, may_appear: bool = False) -> None:
+    def _show_matches(self, pattern: str) -> None:
         for path in self._matches(pattern):
-            self._show(path, may_appear)
+            self._show(path)
 
     def _show(self, path: str, may_appear: bool = False) -> tuple[str, int | None, dict[str, str]]:
         """Returns the real path, its mode unless it is not shown, and the links that lead there."""

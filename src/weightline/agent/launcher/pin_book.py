@@ -59,11 +59,14 @@ class PinBook:
                 self._use(None)
 
     def _append(self, start_id: str, entry: Entry | None) -> None:
-        if self._keeper and self.entries and self._notes < 2 * len(self.entries) + _SPARE_NOTES:
-            self._keeper.add_notes(pins={start_id: entry and tuple(entry)})
-            self._notes += 1
-        else:
-            self._rewrite()
+        if not (self._keeper and self.entries):
+            return self._rewrite()
+        self._keeper.add_notes(pins={start_id: entry and tuple(entry)})
+        self._notes += 1
+        if self._notes > 2 * len(self.entries) + _SPARE_NOTES:
+            with suppress(OSError):  # The long book is as good.
+                self._rewrite()
+        return None
 
     def _rewrite(self) -> None:
         if not self.entries:
