@@ -2,7 +2,7 @@
 
     python -m bench.many_versions [--count 300] [--size 200kB] [--runs 3] [--dir /var/tmp]
 
-Each run begins with an empty disk and a new agent. The starts are requested one by one, as by several clients.
+Each run begins with an empty disk and a new agent. Four clients request the starts one by one.
 Halfway through, a cold model of 20 MB is started on the same machine. Every copy's bytes are checked.
 """
 
@@ -73,12 +73,15 @@ def run(cluster: LocalCluster, client: Client, sizes: dict[str, int]) -> None:
     grown_bytes, used_s = memory_bytes(agent) - idle_bytes, sum(agent.cpu_times()[:2]) - idle_s
     for start in starts:
         assert start.state is State.RUNNING, start
-        assert Path(start.model_dir, "adapter.bin").read_bytes() == content(start.version, sizes[start.version])
+        assert Path(start.model_dir, "adapter.bin").read_bytes() == content(
+            start.version, sizes[start.version]
+        )
     other_s = next(start.running_at for start in starts if start.version == OTHER) - asked_at[OTHER]
     warm_at = time.time()
     (warm,) = client.wait([ask(OTHER)], timeout_s=600)
+    asking_s = max(asked_at[version] for version in versions if version != OTHER) - began_at
     print(
-        f"{len(versions) - 1} versions: {took_s:.2f} s, of which asking took {max(asked_at[v] for v in versions if v != OTHER) - began_at:.2f};"
+        f"{len(versions) - 1} versions: {took_s:.2f} s, of which asking took {asking_s:.2f};"
         f" the agent used {used_s:.2f} s and {grown_bytes / 1e6:.0f} MB more;"
         f" a cold start amid them {other_s:.2f} s, a warm one after them {warm.running_at - warm_at:.3f} s",
         flush=True,

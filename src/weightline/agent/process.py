@@ -5,8 +5,8 @@ import gc
 import logging
 import math
 import time
-from collections import deque
-from contextlib import AsyncExitStack
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, contextmanager
 from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
 from queue import SimpleQueue
@@ -27,10 +27,12 @@ from weightline.agent.store.sharing import SharedCap
 from weightline.agent.store.storage import Storage
 from weightline.common.config import AgentConfig
 from weightline.common.node import announce_ready, run_until_stopped
+from weightline.common.pacing import Paced
 from weightline.common.threads import in_thread, poll
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
+from weightline.policy.agent.machine import ROUTINE
 from weightline.protocol import messages
 from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.known_controllers import KnownControllers
@@ -48,6 +50,8 @@ log = logging.getLogger(__name__)
 TRIM_EVERY_S = 10.0
 LOOK_AT_DISK_EVERY_S = 1.0
 IDLE_TICK_S = 2.0
+REST_AFTER_STEP, REST_AFTER_REPORT = 3, 10
+"""As multiples of their own time, which grows with the machine's starts. A report costs controllers more."""
 
 
 def run(config: AgentConfig, config_file: Path | None = None, network: Network = HOST_NETWORK) -> None:
@@ -105,7 +109,11 @@ class Agent:
         self._watcher = watcher
         self._tasks = tasks
         self._clock_offset = time.time() - time.monotonic()
-        self._events: deque[events.Event] = deque()
+        self._events: list[events.Event] = []
+        self._steps, self._reports = (
+            Paced(self._step, REST_AFTER_STEP),
+            Paced(self._report, REST_AFTER_REPORT),
+        )
         self._handling = False
         self._idle_until = 0.0
         """Until then a Tick that brings no news is skipped. Any other event ends that."""
@@ -172,19 +180,31 @@ class Agent:
         self._tasks.create_task(self._link.run())
 
     def _emit(self, event: events.Event) -> None:
-        """Events that arise while one is handled wait their turn."""
+        """Events that arise while others are handled wait their turn."""
         self._events.append(event)
         self._idle_until = 0.0
-        if self._handling:
-            return
-        self._handling = True
-        now = time.monotonic() + self._clock_offset
-        try:
-            while self._events:
-                for action in self._state.handle(self._events.popleft(), now):
+        if not self._handling:
+            self._steps.soon() if isinstance(event, ROUTINE) else self._steps.now()
+
+    def _step(self) -> None:
+        with self._deciding() as now:
+            while news := self._events:
+                self._events = []
+                for action in self._state.handle_all(news, now):
                     self._perform(action)
-            if self._link.welcomed and (news := self._state.messages(now)):
-                self._link.send(*news)
+        self._reports.soon()
+
+    def _report(self) -> None:
+        if not self._handling:
+            with self._deciding() as now:
+                if self._link.welcomed and (news := self._state.messages(now)):
+                    self._link.send(*news)
+
+    @contextmanager
+    def _deciding(self) -> Iterator[float]:
+        self._handling = True
+        try:
+            yield time.monotonic() + self._clock_offset
         except Exception as error:
             # Callbacks would swallow it. The state can no longer be trusted, so nothing more is handled.
             self._tasks.create_task(_raise(error))

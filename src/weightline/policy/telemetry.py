@@ -1,6 +1,8 @@
 """What every controller knows of the agents beyond the catalog: who is heard, and how their work goes."""
 
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -18,6 +20,8 @@ FAILOVER_S = 4.0
 REVIVAL_S = 3.0
 """A controller that is heard again needs this long to notice which of its agents have gone meanwhile."""
 STALL_NOTICE_S = 5.0
+SEARCHED_HOLDINGS = 32
+"""A report with more is indexed."""
 PLACED_NOTICE_S = 7.0
 """An agent says after 5 s what a server waits for. This holds if it cannot, however late that is noticed."""
 DEAF = Reason(
@@ -228,6 +232,8 @@ class Telemetry:
             reason = work.reason
         if reason is None and still_s > STALL_NOTICE_S and start.machine in self.unsure:
             reason = DEAF
+        elif reason is None and still_s > STALL_NOTICE_S and (turn := in_line(self.holding(start))):
+            reason = turn
         elif reason is None and still_s > STALL_NOTICE_S:
             doing = work.phase if work else "taking up the start"
             reason = Reason(
@@ -280,10 +286,36 @@ def _summed(works: list[CopyWork], total_bytes: int) -> CopyWork:
 
 
 def holding_of(report: Report | None, start: Start) -> Holding | None:
-    for held in report.holdings if report else ():
-        if held.start_id == start.name and held.attempt == start.attempt:
+    holdings: Iterable[Holding | None] = report.holdings if report else ()
+    if report and len(report.holdings) > SEARCHED_HOLDINGS:
+        holdings = [_by_start(_Same(report)).get(start.name)]
+    for held in holdings:
+        if held and held.start_id == start.name and held.attempt == start.attempt:
             return held
     return None
+
+
+@dataclass(frozen=True, eq=False)
+class _Same:
+    """A key for one report object, which is quick to compare however large that is."""
+
+    report: Report
+
+    def __hash__(self) -> int:
+        return id(self.report)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, _Same) and other.report is self.report
+
+
+@lru_cache(maxsize=16)
+def _by_start(key: _Same) -> dict[str, Holding]:
+    return {held.start_id: held for held in key.report.holdings}
+
+
+def in_line(held: Holding | None) -> Reason | None:
+    """Why a queued start's machine has yet to begin on it, if it has said."""
+    return held.reason if held and held.phase is Phase.WAITING else None
 
 
 def trouble_of(start: Start, silent: bool, held: Holding | None) -> Reason | None:

@@ -4,10 +4,12 @@ import errno
 import os
 import stat
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from weightline.agent import trees
 from weightline.agent.store import files
@@ -59,6 +61,30 @@ class Disk:
 
     def perform(self, job: DiskJob) -> DiskDone:
         """Raises OSError."""
+        with self.delays.timing(is_small=False):
+            return self._perform(job)
+
+    def perform_all(self, jobs: Sequence[DiskJob]) -> list[DiskDone | OSError]:
+        """For jobs on staged folders. A Sync that ends several of them is done once, after them all."""
+
+        def attempt(job: DiskJob) -> DiskDone | OSError:
+            try:
+                return self.perform(job)
+            except OSError as error:
+                return error
+
+        ends = [tuple(step for step in job.steps[-1:] if isinstance(step, Sync)) for job in jobs]
+        done = [
+            attempt(replace(job, steps=job.steps[: len(job.steps) - len(end)]))
+            for job, end in zip(jobs, ends, strict=True)
+        ]
+        synced = {end: attempt(DiskJob(0, end)) for end in dict.fromkeys(ends) if end}
+        return [
+            failure if isinstance(failure := synced.get(end), OSError) else outcome
+            for outcome, end in zip(done, ends, strict=True)
+        ]
+
+    def _perform(self, job: DiskJob) -> DiskDone:
         if self.directory.was_replaced():
             raise OSError(errno.ESTALE, "it was emptied, or another disk was mounted on it")
         sizes = {path: stamp.bytes for path, stamp in self.stamps(job.watched).items()}

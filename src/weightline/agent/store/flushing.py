@@ -20,7 +20,7 @@ STEPS_AHEAD = 16
 """How many steps the disk is given, over all files, before the first is waited for."""
 THREADS = 16
 """Syncs that overlap share the file system's journal commits."""
-MANY_FILES = 256
+FEW_FILES, MANY_FILES = 4, 256
 BYTES_PER_SYNC = 128 * 1024
 """A disk writes about so much in the time that the sync of one small file takes."""
 MAX_UNSEEN_BYTES = 512 * 1024 * 1024
@@ -88,7 +88,9 @@ class Flush:
         paths = [*dict.fromkeys(self._order.records, 0).items(), *self._sizes.items()]
         small = [(path, size) for path, size in self._sizes.items() if size <= STEP_BYTES]
         if len(small) < MANY_FILES:
-            self._share(self._sync, paths, THREADS)
+            # The first sync of a few small files commits the journal for them all.
+            is_tiny = len(self._sizes) <= FEW_FILES and sum(self._sizes.values()) <= STEP_BYTES
+            self._share(self._sync, paths[::-1] if is_tiny else paths, 1 if is_tiny else THREADS)
         else:
             self._share(self._sync, paths[: -len(small)], THREADS)
             self._sync_many(small)

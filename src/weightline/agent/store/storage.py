@@ -3,9 +3,11 @@
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
+from enum import Enum, auto
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 from typing import NoReturn
 
@@ -31,6 +33,14 @@ log = logging.getLogger(__name__)
 
 LOOK_AT_MEMORY_EVERY_S = 3.0
 MEASURE_OTHERS_EVERY_S = 10.0
+MOST_AT_ONCE = 256
+
+
+class _Kind(Enum):
+    STAGING = auto()
+    """Work on a staged folder, or the end of a flush that has finished."""
+    ENDING = auto()
+    OTHER = auto()
 
 
 class Storage:
@@ -70,13 +80,16 @@ class Storage:
     def tick(self) -> events.Tick:
         self._disk_delay_s = self._disk.delays.look()
         self._memory_is_short = bool(self._page_locks) and is_memory_short(_bytes(self._locked_files()))
-        return self._progress()
+        return self._progress(self._running.keys() | self._inspections.keys())
 
-    def _progress(self) -> events.Tick:
-        counting: dict[int, Pass | Flush] = {**self._inspections, **self._flushes}
+    def _progress(self, jobs: Collection[int]) -> events.Tick:
         return events.Tick(
-            {job: filling.work() for job, filling in self._fillings.items() if job in self._running},
-            {job: each.done_bytes for job, each in counting.items()},
+            {job: self._fillings[job].work() for job in jobs if job in self._fillings},
+            {
+                job: each.done_bytes
+                for job in jobs
+                if (each := self._inspections.get(job) or self._flushes.get(job))
+            },
             self._transfers.fetched_bytes,
             self._disk_delay_s,
             self._disk.delays.shortage,
@@ -157,11 +170,44 @@ class Storage:
         self._residency.on_lost_locks = on_lost_locks
         try:
             while True:
-                await self._perform(await self._queue.get())
+                due = [await self._queue.get()]
+                due += (self._queue.get_nowait() for _ in range(min(self._queue.qsize(), MOST_AT_ONCE)))
+                for kind, run in groupby(due, self._kind_of):
+                    await self._perform_all(kind, list(run))
         finally:
             self._residency.close()
             for filling in self._fillings.values():
                 filling.cancel()
+
+    def _kind_of(self, action: actions.StoreAction) -> _Kind:
+        match action:
+            case actions.DiskJob() if action.folder and not action.frees:
+                return _Kind.STAGING
+            case actions.EndJob() if action.job in self._flushes:
+                task = self._running.get(action.job)
+                return _Kind.STAGING if task and task.done() else _Kind.OTHER
+            case actions.EndJob() | actions.Offer():
+                return _Kind.ENDING
+        return _Kind.OTHER
+
+    async def _perform_all(self, kind: _Kind, due: list[actions.StoreAction]) -> None:
+        """Neighbours that cannot affect each other share one wait, since each costs turns at the GIL."""
+        if kind is _Kind.ENDING and len(due) > 1:
+            await asyncio.gather(*map(self._perform, due))
+            return
+        jobs = [each for each in due if isinstance(each, actions.DiskJob) and kind is _Kind.STAGING]
+        for action in due:
+            if not (jobs and isinstance(action, actions.DiskJob)):
+                await self._perform(action)
+        if jobs and not self._skipping:
+            outcomes = await in_thread("disk", self._disk.perform_all, jobs)
+            for job, outcome in zip(jobs, outcomes, strict=True):
+                if isinstance(outcome, OSError):
+                    failure = await self._failure(job.job, job.folder, outcome)
+                    await self.check_directory()
+                    self._emit(failure)
+                else:
+                    self._emit(outcome)
 
     async def _perform(self, action: actions.StoreAction) -> None:
         disk = self._disk
@@ -186,7 +232,9 @@ class Storage:
             case _ if self._skipping:
                 pass
             case actions.DiskJob():
-                outcome = await self._outcome(action.job, action.folder, in_thread("disk", self._do, action))
+                outcome = await self._outcome(
+                    action.job, action.folder, in_thread("disk", disk.perform, action)
+                )
                 if isinstance(outcome, events.Failed):
                     self._skipping = action.frees
                     await self.check_directory()
@@ -200,16 +248,12 @@ class Storage:
                     paths = [disk.path(path) for path in source.paths]
                     self._transfers.offer(source.file, paths, partial(self._chunk_list, source.file, paths))
 
-    def _do(self, job: actions.DiskJob) -> events.DiskDone:
-        with self._disk.delays.timing(is_small=False):
-            return self._disk.perform(job)
-
     def _begin(
         self, order: actions.BeginFetch | actions.BeginFlush, work: Callable[[], Awaitable[events.Event]]
     ) -> None:
         async def run() -> None:
             outcome = await self._outcome(order.job, order.folder, work())
-            self._emit(self._progress())
+            self._emit(self._progress([order.job]))
             self._emit(outcome)
 
         self._running[order.job] = self._tasks.create_task(run())
@@ -234,7 +278,10 @@ class Storage:
         try:
             return await work
         except (OSError, WeightlineError) as error:
-            failure = await in_thread("disk", self._disk.failure, job, error, folder)
+            return await self._failure(job, folder, error)
+
+    async def _failure(self, job: int, folder: str | None, error: OSError | WeightlineError) -> events.Failed:
+        failure = await in_thread("disk", self._disk.failure, job, error, folder)
         log.warning("work on %s failed: %s", folder or "the store", failure.reason.message)
         return failure
 

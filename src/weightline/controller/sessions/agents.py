@@ -54,6 +54,7 @@ ABANDONED_AFTER_S = 30.0
 GREETINGS_A_TICK = 200
 MANIFEST_BYTES_A_BEAT = 4 * 1024 * 1024
 """More than this is sent in parts, one for each of the agent's heartbeats, so that no link chokes on it."""
+UNPAUSED_STARTS, PAUSE_S_A_START, LONGEST_PAUSE_S = 64, 0.000_05, 0.5
 CROWD = 50
 """From this many Hellos a second on, agents are told to put off their standby connections."""
 INVITATION_S = 3.0
@@ -81,6 +82,8 @@ class _Session:
     manifest_bytes: int = 0
     """Sent since its last heartbeat."""
     versions_sent_ahead: set[str] = field(default_factory=set)
+    orders_at: float = 0.0
+    orders_timer: asyncio.TimerHandle | None = None
     orders_due: bool = False
     guidance_due: Guidance | None = None
     """These two wait for the rest of their manifests."""
@@ -193,7 +196,25 @@ class AgentSessions:
         for name in dict.fromkeys(changed) | leased:
             if session := self._sessions.get(name):
                 session.custody = None if name in leased else session.custody
+                self._send_orders_soon(session)
+
+    def _send_orders_soon(self, session: _Session) -> None:
+        """Orders take time in proportion to their size, so large ones gather the changes of a moment."""
+
+        def send() -> None:
+            session.orders_timer = None
+            if self._sessions.get(session.name) is session:
                 self._send_orders(session)
+
+        size = len(session.orders.starts) + len(session.orders.leases) if session.orders else 0
+        if size <= UNPAUSED_STARTS:
+            self._send_orders(session)
+        elif not session.orders_timer:
+            loop = asyncio.get_running_loop()
+            session.orders_at = max(
+                loop.time(), session.orders_at + min(size * PAUSE_S_A_START, LONGEST_PAUSE_S)
+            )
+            session.orders_timer = loop.call_at(session.orders_at, send)
 
     def _leases_changed(self, transitions: list[Transition]) -> dict[str, None]:
         had_custody, self._has_custody = self._has_custody, self._catalog.format >= LEVEL

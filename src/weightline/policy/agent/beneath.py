@@ -18,7 +18,7 @@ from weightline.policy.agent.pins import Hold
 from weightline.policy.agent.store import Store
 from weightline.policy.agent.verifier import Confirmation, Verifier
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import ALIVE, Phase
+from weightline.records.reports import Phase
 
 READ_FIRST_S = 0.05
 """A copy that the disk can read in this time is read before its pin, where a repair still saves the start."""
@@ -66,14 +66,12 @@ class Beneath:
         copies = filter(None, map(self._store.listed, self.unread(hold)))
         if hold.start.owner:
             return [copy.version for copy in copies if copy.manifest.bytes <= POD_READ_FIRST_BYTES]
-        if now >= hold.began_at + GIVE_UP_READING_FIRST_S:
+        if now >= max(hold.began_at, hold.admitted_at) + GIVE_UP_READING_FIRST_S:
             return []
         most_bytes = READ_FIRST_S * self._verifier.disk_bytes_per_s
         return [copy.version for copy in copies if copy.manifest.bytes <= most_bytes]
 
     def offer(self, holds: Iterable[Hold], now: float) -> None:
-        """Call it before the store's work is ordered, since no locked file may be deleted."""
-        in_use = set()
         for hold in holds:
             if hold.phase not in _SERVING:
                 hold.unconfirmed = []
@@ -84,9 +82,6 @@ class Beneath:
                     hold.phase, hold.reason = Phase.READY, None
                 elif now >= hold.ready_at + EXPLAIN_AFTER_S:
                     hold.reason = _READY
-            if hold.phase in ALIVE:
-                in_use.add(hold.page_lock)
-        self._memory.locks.release_all_but(in_use)
 
     def read(
         self, holds: Iterable[Hold], first: Mapping[str, float], others: Mapping[str, float], now: float

@@ -3,7 +3,7 @@
 It is the same check as before a mount. But it needs no orders, and no outcome of it ends the pin.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from math import inf
 
 from weightline.policy.agent.actions import ActionQueue, AnswerVolume, Inspect
@@ -77,10 +77,10 @@ class ContainerChecks:
             awaited = hold.start.owner and (hold.due or name in asked)
             hold.checking_since = min(hold.checking_since, now) if awaited else inf
 
-    def checked(self, versions: tuple[str, ...], now: float) -> None:
+    def checked(self, holds: Iterable[Hold], versions: tuple[str, ...], now: float) -> None:
         """These copies have just been verified, for a container or for a mount."""
-        for hold in self._holds.values():
-            if hold.checking_since <= now and hold.pin.versions == versions:
+        for hold in holds:
+            if hold.checking_since <= now:
                 hold.checked_until = now + min(now - hold.checking_since, LONGEST_CREDIT_S)
         for target, asking in list(self._asked.items()):
             if asking and asking.pin.versions == versions:

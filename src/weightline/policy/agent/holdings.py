@@ -22,7 +22,7 @@ from weightline.policy.agent.actions import (
 from weightline.policy.agent.events import Booted, LaunchPrepared, ServerExited, ServerLaunched, ServerTrouble
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.layout import copy_path
-from weightline.policy.agent.pins import Hold, Pin
+from weightline.policy.agent.pins import Hold
 from weightline.policy.agent.pods import Pods
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
@@ -32,6 +32,8 @@ from weightline.records.starts import Start, State
 
 PINNING = ALIVE | {Phase.PINNED}
 UNLAUNCHED = frozenset({Phase.WAITING, Phase.PINNED})
+_SETTLED = {Phase.WAITING: State.QUEUED, Phase.PINNED: State.QUEUED, Phase.READY: State.RUNNING}
+_IN_LINE = Reason(Code.STALLED, "its machine is working through many small versions", "in_line")
 GPU_WAIT_S = 60.0
 """How long a placed start waits for a server that the scheduler did not know of to leave its GPUs."""
 
@@ -44,7 +46,7 @@ class Holdings:
         self.pods = Pods(self.holds, actions_due)
         self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
-        self._lost: tuple[str, ...] = ()
+        self._lost: Collection[str] = ()
         self._generation = 0
         self._ended_before: dict[str, Reason] = {}
         self._pins_before: tuple[Start, ...] = ()
@@ -80,7 +82,7 @@ class Holdings:
 
     def obey(self, orders: Orders) -> None:
         self._ordered = {start.name: start for start in orders.starts}
-        self._lost = orders.machine.lost
+        self._lost = set(orders.machine.lost)
         restored, self._generation = self._generation not in (0, orders.generation), orders.generation
         self._inherit_pins()
         self.pods.obey(orders)
@@ -90,7 +92,7 @@ class Holdings:
                 # A server is stopped only when the orders say so, and never because they omit its start.
                 continue
             if start and start.attempt == hold.start.attempt:
-                hold.start = start
+                hold.start = hold.start if start == hold.start else start
             else:
                 self._end(hold, Phase.REJECTED, None)
                 del self.holds[name]
@@ -119,13 +121,20 @@ class Holdings:
                 self._actions_due.add(DiscardServer(pin.name))
         self._pins_before = ()
 
-    def waiting(self) -> list[Pin]:
-        """The pins that have not been granted yet, oldest first."""
-        return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING]
-
-    def unverified(self) -> list[Pin]:
-        """The pins whose files must be checked now, to grant the pin or to launch the server."""
-        return [hold.pin for hold in self.holds.values() if hold.phase is Phase.WAITING or hold.due]
+    def unsettled(self) -> list[Hold]:
+        """Those that may have a step to take even while every pinned copy is sound, oldest first."""
+        ordered, lost = self._ordered, self._lost
+        return [
+            hold
+            for name, hold in self.holds.items()
+            if hold.phase is not Phase.EXITED
+            and not (
+                (start := ordered.get(name))
+                and start.state is _SETTLED.get(hold.phase)
+                and (hold.is_in_line or hold.phase is not Phase.WAITING)
+                and not (hold.unconfirmed or start.owner or name in lost)
+            )
+        ]
 
     def early_bytes(self, version: str, version_bytes: int) -> int:
         """The memory that private copies would take if all of this version's starts were launched early."""
@@ -134,26 +143,24 @@ class Holdings:
 
     def checked(
         self,
-        versions: tuple[str, ...],
+        holds: Iterable[Hold],
         incarnation: int,
         private_bytes: int,
         unread: Callable[[Hold], list[str]],
     ) -> None:
-        """Grants the pins and launches that wait for these copies, which have just been verified.
+        """Grants the pins and launches of these starts, whose copies have just been verified.
 
         This is the only way to a pin or a launch. `private_bytes` is the size of the main copy if it is still
         staged. `unread` says which versions have yet to be read from the disk.
         """
-        for hold in self.holds.values():
-            if hold.pin.versions != versions:
-                continue
+        for hold in holds:
             if hold.phase is Phase.WAITING:
                 hold.phase = Phase.PINNED
                 if not hold.start.owner:
                     self._actions_due.add(RecordPin(replace(hold.start, incarnation=incarnation)))
             elif hold.due and hold.start.owner:
                 self.pods.grant(hold)
-                hold.unconfirmed = list(versions)
+                hold.unconfirmed = list(hold.pin.versions)
             elif hold.due and not self._users_of(hold.start.gpus):
                 if hold.launched:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
@@ -163,6 +170,8 @@ class Holdings:
                 self._actions_due.add(Launch(hold.start, bool(hold.unconfirmed)))
 
     def reject(self, by_version: Mapping[str, Reason], by_id: Mapping[str, Reason]) -> None:
+        if not (by_version or by_id):
+            return
         self.pods.container_checks.failed(by_version)
         for name, hold in self.holds.items():
             reasons = (by_id.get(name), *map(by_version.get, hold.pin.versions))
@@ -212,6 +221,7 @@ class Holdings:
 
     def advance(
         self,
+        holds: Iterable[Hold],
         incarnation: int,
         may_be_sound: Callable[[str], bool],
         damaged: Collection[str],
@@ -223,7 +233,7 @@ class Holdings:
         The copies of `damaged` have wrong bytes. Others may be unsound only for a stray file. `blind` means
         that the disk cannot be listed, which does not show that a mounted copy is damaged.
         """
-        for hold in self.holds.values():
+        for hold in holds:
             hold.began_at = min(hold.began_at, now)
             sound = all(map(may_be_sound, hold.pin.versions))
             wrong = next((version for version in hold.pin.versions if version in damaged), None)
@@ -252,7 +262,7 @@ class Holdings:
                 phase,
                 endpoint,
                 folder,
-                hold.damage or hold.trouble or hold.reason,
+                hold.damage or hold.trouble or hold.reason or (_IN_LINE if hold.is_in_line else None),
                 start.deployment,
                 start.owner,
                 cache_dir=hold.cache_dir,
@@ -322,8 +332,8 @@ class Holdings:
                 self._end(hold, Phase.EXITED, hold.reason)
 
     def _users_of(self, gpus: tuple[int, ...]) -> list[str]:
-        wanted = set(gpus)
-        return [name for name, h in self.holds.items() if h.phase in ALIVE and wanted & set(h.start.gpus)]
+        wanted, holds = set(gpus), self.holds.items() if gpus else ()
+        return [name for name, hold in holds if hold.phase in ALIVE and wanted & set(hold.start.gpus)]
 
     def _stop(self, hold: Hold, reason: Reason | None) -> None:
         hold.phase, hold.reason, hold.trouble, hold.damage = Phase.STOPPING, reason, None, None
@@ -334,4 +344,5 @@ class Holdings:
             self._actions_due.add(DiscardServer(hold.start.name))
         elif hold.phase in UNLAUNCHED and reason:
             self.pods.failed(hold, reason)
+        hold.is_in_line = False
         hold.phase, hold.reason, hold.trouble, hold.due, hold.preparing = phase, reason, None, False, False

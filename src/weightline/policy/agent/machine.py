@@ -1,12 +1,12 @@
 """One agent's state: it routes events to the parts, and turns their state into reports."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from math import inf
 
 from msgspec import structs
 
-from weightline.policy.agent import events
+from weightline.policy.agent import events, line
 from weightline.policy.agent.actions import Action, ActionQueue, AnswerVerify
 from weightline.policy.agent.beneath import Beneath
 from weightline.policy.agent.custodian import Custodian
@@ -24,11 +24,26 @@ from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
-from weightline.records.reports import Phase, Report
+from weightline.records.reports import ALIVE, Phase, Report
 from weightline.records.versions import Archived
 
 KEEP_MANIFESTS_S = 60.0
 _NO_GUIDANCE = Guidance(0, 0, Wants(), {})
+_FROM_CONTROLLER = (Orders, Guidance, events.ManifestsArrived)
+ROUTINE = (
+    *_FROM_CONTROLLER,
+    events.Tick,
+    events.DiskDone,
+    events.Fetched,
+    events.Flushed,
+    events.Inspected,
+    events.LaunchPrepared,
+    events.ServerLaunched,
+    events.ServerReady,
+    events.ServerExited,
+    events.PagesLocked,
+)
+"""The events that every start causes. They may wait a moment for each other."""
 
 
 class AgentSettings(Data):
@@ -71,6 +86,8 @@ class AgentState:
         """From then on, an agent that has had no orders makes room by what the earlier one was told."""
         self._manifests: dict[str, tuple[Manifest, float]] = {}
         self._last_named: dict[type, set[str]] = {}
+        self._to_check: dict[tuple[str, ...], list[Hold]] = {}
+        """By their versions: the starts that waited for a check at the last step."""
         self._loadings: dict[str | None, Loading] = {}
         self._caches: tuple[tuple[str, str], ...] = ()
         self._fetched_bytes = self.wire_bytes = 0
@@ -84,8 +101,26 @@ class AgentState:
         self._sent_report: Report | None = None
 
     def handle(self, event: events.Event, now: float) -> list[Action]:
-        self._apply(event, now)
-        self._advance(now)
+        return self.handle_all([event], now)
+
+    def handle_all(self, news: Sequence[events.Event], now: float) -> list[Action]:
+        """The same for several events, of which runs of routine ones share one step."""
+        is_current = True
+        for event, later in zip(news, _is_replaced(news), strict=True):
+            if later:
+                continue
+            if not is_current and isinstance(event, events.Inspected):
+                # What it allows must follow from the newest orders.
+                self._advance(now)
+                is_current = True
+            self._apply(event, now)
+            if isinstance(event, ROUTINE):
+                is_current &= not isinstance(event, _FROM_CONTROLLER)
+            else:
+                self._advance(now)
+                is_current = True
+        if isinstance(news[-1], ROUTINE):
+            self._advance(now)
         return self._actions_due.take()
 
     def messages(self, now: float) -> list[Inventory | Report]:
@@ -235,14 +270,14 @@ class AgentState:
                 self.store.damage.answered(event.job, now, failed=True)
                 self.store.failed(event, now)
             case events.Inspected():
-                versions = self.verifier.inspected(event, self._due(now), now)
-                self._container_checks.checked(versions, now)
+                versions = self.verifier.inspected(event, now)
+                self._container_checks.checked(holds := self._to_check.get(versions, []), versions, now)
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
                 if compared and self.store.has_launch_room(event.free, now):
                     main = self.store.usage.copies[versions[0]]
                     private_bytes = main.manifest.bytes * main.staged
-                    self.holdings.checked(versions, self.incarnation, private_bytes, self._beneath.unread)
+                    self.holdings.checked(holds, self.incarnation, private_bytes, self._beneath.unread)
             case events.InspectionFailed():
                 self.verifier.failed(event, now)
             case events.MemoryLost():
@@ -304,13 +339,24 @@ class AgentState:
         blind, damaged = self.store.condition is Condition.BROKEN, self.store.damage.versions
         self._reject_hopeless()
         self.store.damage.advance(self.store.usage.copies, now)
-        self.holdings.advance(self.incarnation, self.store.may_be_sound, damaged, blind, now)
-        self._beneath.offer(holds := self.holdings.holds.values(), now)
+        everyone = self.holdings.holds.values()
+        in_doubt = not self._are_sound(self.holdings.pinned())
+        holds = list(everyone) if in_doubt else self.holdings.unsettled()
+        self.holdings.advance(holds, self.incarnation, self.store.may_be_sound, damaged, blind, now)
+        self._beneath.offer(holds, now)
+        # Before the store's work is ordered, since no locked file may be deleted.
+        self.memory.locks.release_all_but({h.page_lock for h in everyone if h.page_lock and h.phase in ALIVE})
         pinned = self.holdings.pinned()
         for copy in filter(None, map(self.store.listed, pinned)):
             copy.used_at = now
-        waiting = self._with_manifests(self.holdings.waiting())
-        awaited = self._manifests_of(version for pin in waiting for version in pin.versions)
+        queued = [hold for hold in everyone if hold.phase is Phase.WAITING]
+        line.admit(queued, self._manifest_of, now)
+        admitted = [hold for hold in queued if hold.admitted_at < inf]
+        waiting = self._with_manifests(hold.pin for hold in admitted)
+        # Those in line keep their copies, too.
+        awaited = self._manifests_of(
+            v for h in queued if h.is_in_line or h.admitted_at < inf for v in h.pin.versions
+        )
         self.memory.priorities = Priorities(wants.unload, pinned)
         # Until the first orders, nobody knows which of the copies starts are about to need.
         if self._position != (0, 0) or self.store.condition is Condition.BROKEN:
@@ -319,25 +365,36 @@ class AgentState:
             guided = now >= self._guided_from
             needs = Needs(awaited, pinned, ahead, wants, self._guidance.plans, guided, unlaunched, waiting)
             self.store.advance(needs, now, partial(self.verifier.admit_fetch, awaited, wants.reread))
-            if not all(map(self.store.may_be_sound, pinned)):
+            if not self._are_sound(pinned):
                 # No report may show a pin on a copy that was just withdrawn.
-                self.holdings.advance(self.incarnation, self.store.may_be_sound, damaged, blind, now)
+                self.holdings.advance(
+                    everyone, self.incarnation, self.store.may_be_sound, damaged, blind, now
+                )
             self._reject_hopeless()
         elif now >= self._alone_from:
             alone = Needs({}, pinned | self.holdings.recorded(), {}, wants, {})
             self.store.give_way(alone, now)
         self.custodian.advance(now)
         self._container_checks.advance(blind, self.store.listed, now)
-        self.memory.give_back(self.holdings.versions(UNLAUNCHED))
-        first = {version: hold.began_at for hold in holds for version in self._to_read_first(hold, now)}
+        self.memory.give_back(lambda: self.holdings.versions(UNLAUNCHED))
+        admitted = [hold for hold in admitted if hold.phase is Phase.WAITING]
+        first = {version: hold.began_at for hold in admitted for version in self._to_read_first(hold, now)}
         self._beneath.read(holds, first, self._withdrawn_in_use(pinned, now), now)
-        self.verifier.advance({} if self.store.making_launch_room else self._due(now), wants.reread, now)
+        due = self._due([*admitted, *(hold for hold in holds if hold.due)], now)
+        self.verifier.advance({} if self.store.making_launch_room else due, wants.reread, now)
 
-    def _withdrawn_in_use(self, pinned: Iterable[str], now: float) -> dict[str, float]:
+    def _are_sound(self, versions: Iterable[str]) -> bool:
+        copies, store = self.store.usage.copies, self.store
+        if store.condition is Condition.SOUND and not store.damage.versions:
+            versions = [v for v in versions if v not in copies or copies[v].stage is not Stage.LISTED]
+        return all(map(store.may_be_sound, versions))
+
+    def _withdrawn_in_use(self, pinned: Collection[str], now: float) -> dict[str, float]:
         """What a stray file has withdrawn under a server is still read for `verify` and the scrub."""
         since = max(self._verify_asked_at, now - (self.settings.scrub_period_s or inf))
-        copies = filter(None, map(self.store.usage.copies.get, pinned))
-        withdrawn = (copy.version for copy in copies if copy.stage is Stage.WITHDRAWN)
+        withdrawn = [
+            v for v, c in self.store.usage.copies.items() if c.stage is Stage.WITHDRAWN and v in pinned
+        ]
         return {version: since for version in withdrawn if not self.verifier.is_confirmed(version, since)}
 
     def _reject_hopeless(self) -> None:
@@ -345,13 +402,14 @@ class AgentState:
         self.store.failures.clear()
         self.store.refusals.clear()
 
-    def _due(self, now: float) -> dict[tuple[str, ...], Loading]:
+    def _due(self, holds: Iterable[Hold], now: float) -> dict[tuple[str, ...], Loading]:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
         due: dict[tuple[str, ...], Loading] = {}
         # A mounted copy's own manifest was compared with the saved one before its mount.
-        mounted = self._container_checks.pins()
-        for pin in (*self._with_manifests(self.holdings.unverified()), *mounted):
-            if not self._to_read_first(self.holdings.holds[pin.id], now):
+        mounted, self._to_check = self._container_checks.pins(), {}
+        for pin in dict.fromkeys((*self._with_manifests(hold.pin for hold in holds), *mounted)):
+            self._to_check.setdefault(pin.versions, []).append(hold := self.holdings.holds[pin.id])
+            if not self._to_read_first(hold, now):
                 due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
         return due
 
@@ -383,6 +441,9 @@ class AgentState:
     def _with_manifests(self, pins: Iterable[Pin]) -> list[Pin]:
         return [pin for pin in pins if all(version in self._manifests for version in pin.versions)]
 
+    def _manifest_of(self, version: str) -> Manifest | None:
+        return self._manifests[version][0] if version in self._manifests else None
+
     def _manifests_of(self, versions: Iterable[str]) -> dict[str, Manifest]:
         return {version: self._manifests[version][0] for version in versions if version in self._manifests}
 
@@ -396,3 +457,22 @@ class AgentState:
             for version, (manifest, named_at) in self._manifests.items()
             if version in named or now - named_at < KEEP_MANIFESTS_S
         } | {manifest.version: (manifest, now) for manifest in manifests}
+
+
+def _is_replaced(news: Sequence[events.Event]) -> list[bool]:
+    """Marks the orders and guidance that newer ones follow, with only routine events in between."""
+    marks, newest = [], dict[type, tuple[int, int]]()
+    for event in reversed(news):
+        position = None
+        if isinstance(event, Orders | Guidance):
+            position = (
+                (event.generation, event.revision)
+                if isinstance(event, Orders)
+                else (event.epoch, event.sequence)
+            )
+        elif not isinstance(event, ROUTINE):
+            newest.clear()
+        marks.append(position is not None and position <= newest.get(type(event), (-1, -1)))
+        if position:
+            newest[type(event)] = max(position, newest.get(type(event), position))
+    return marks[::-1]

@@ -1,6 +1,6 @@
 """Which files are kept in memory, within `memory_bytes`."""
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from weightline.policy.agent.actions import ActionQueue
@@ -66,10 +66,11 @@ class Memory:
             self._number(newcomers)
             self._borrowed.update(file.mapping for file in newcomers)
 
-    def give_back(self, unlaunched: Collection[str]) -> None:
+    def give_back(self, unlaunched_versions: Callable[[], Collection[str]]) -> None:
         """Unmaps borrowed files that no start is waiting for, or that their fetch could not prove."""
         mapped = self._store.usage.mapped
         self._borrowed = {number for number in self._borrowed if number in mapped}
+        unlaunched = unlaunched_versions() if self._borrowed else ()
         self._store.unmap(
             [
                 file

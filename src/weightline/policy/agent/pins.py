@@ -31,6 +31,8 @@ class Hold:
     inherited: bool = False
     """An earlier agent process granted the pin, and left its record."""
     began_at: float = inf
+    is_in_line: bool = False
+    admitted_at: float = inf
     preparing: bool = False
     prepared: bool = False
     due: bool = False
@@ -63,6 +65,7 @@ class Hold:
     direct_io: bool = False
     private_bytes: int = 0
     """The memory of its server's private copy, if that was launched before the write-back."""
+    _pin: tuple[Start, Pin] | None = None
 
     @property
     def version(self) -> str:
@@ -70,4 +73,8 @@ class Hold:
 
     @property
     def pin(self) -> Pin:
-        return Pin(self.start.name, self.start.owner, self.start.spec.versions, self.direct_io)
+        """It is cached, because every step asks."""
+        start, known = self.start, self._pin
+        if not (known and known[0] is start and known[1].direct_io == self.direct_io):
+            known = self._pin = start, Pin(start.name, start.owner, start.spec.versions, self.direct_io)
+        return known[1]

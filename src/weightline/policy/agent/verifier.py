@@ -222,7 +222,7 @@ class Verifier:
             if running.since < inf and done and now >= running.began_at + _MIN_TIMED_S:
                 self.disk_bytes_per_s = running.bytes_per_s
 
-    def inspected(self, event: Inspected, awaited: Mapping[Versions, Loading], now: float) -> Versions:
+    def inspected(self, event: Inspected, now: float) -> Versions:
         """Returns the versions if they may all be pinned at this very moment, and otherwise none."""
         running = self._finish(event.job, now)
         if running is None:
@@ -265,8 +265,9 @@ class Verifier:
                 self.read_bytes_per_s = (rate + (self.read_bytes_per_s or rate)) / 2
             if running.since < inf:
                 self.disk_bytes_per_s = rate
-        self.note_damage()
-        return versions if self._suffices(running, awaited.get(versions)) else ()
+        if event.folder_faults or self._store.damage.versions:
+            self.note_damage()
+        return versions if self._suffices(running, self._awaited.get(versions)) else ()
 
     def failed(self, event: InspectionFailed, now: float) -> None:
         if running := self._finish(event.job, now):

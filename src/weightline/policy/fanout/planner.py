@@ -83,7 +83,7 @@ class Fanout:
             )
         self._urgent[version.name] = urgent = {name for name, each in receivers.items() if each.urgent}
         spares = receivers.keys() - urgent
-        paused = {name for others in self._urgent.values() for name in spares & others}
+        paused = {name for others in (self._urgent.values() if spares else ()) for name in spares & others}
         burst.observe(receivers, holders, paused, now)
         at_once = FEEDS_A_STEP // burst.stripes
         if len(receivers) > at_once:

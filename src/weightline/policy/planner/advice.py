@@ -1,12 +1,16 @@
 """Turns the planner's view of a machine into what its agent is told."""
 
 from itertools import islice
+from math import inf
 
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL
 from weightline.records.guidance import Wants
+
+PAUSE_S_A_COPY, UNPAUSED_COPIES = 0.000_05, 100
+"""Advice takes time in proportion to a machine's copies, so one with thousands gets it less often."""
 
 
 class Advisor:
@@ -16,11 +20,21 @@ class Advisor:
         self._index = index
         self._values = values
         self.sent: dict[MachineEntry, Wants] = {}
+        self._advised_at: dict[str, float] = {}
+        self._resting: list[MachineEntry] = []
 
     def changes(self, now: float) -> dict[str, Wants]:
         dirty, changes = self._index.dirty_machines, {}
+        dirty |= {host: None for host in self._resting if host in self.sent}
+        self._resting.clear()
         for host in list(islice(dirty, EFFORT_PER_CALL)):
             del dirty[host]
+            pause_s = PAUSE_S_A_COPY * (len(host.held) + len(host.fetches) - UNPAUSED_COPIES)
+            if host in self.sent and 0 <= now - self._advised_at.get(host.name, -inf) < pause_s:
+                self._resting.append(host)
+                continue
+            if pause_s > 0:
+                self._advised_at[host.name] = now
             # What an earlier leader told a machine to keep stays in force until it hears otherwise.
             before = self.sent.get(host, None if host.report.protected else Wants())
             if (wants := self._wants(host, now)) != before:

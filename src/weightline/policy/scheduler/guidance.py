@@ -21,6 +21,8 @@ REST_S_A_FEED = 0.000_06
 
 Reviewing one takes about 10 us, so routine planning uses a sixth of the leader's time.
 """
+LEAST_FEEDS = 20
+"""The smallest fan-out takes as long to review as so many."""
 REST_SAVED_S = 0.1
 """How much unused pause may be saved up, so that several small fan-outs can be planned in one step."""
 MIN_HOLDERS_OFFERED = 32
@@ -60,9 +62,11 @@ class Guide:
         self._fanout = fanout
         self._rng = rng
         self._wants: dict[str, Wants] = {}
-        self._fetching: dict[str, tuple[str, ...]] = {}
+        self._fetching: dict[str, dict[str, None]] = {}
         self._swarms: dict[str, _Swarm] = {}
         self._unsent: dict[str, None] = {}
+        self._awaited: dict[str, set[str]] = {}
+        """By machine, for one step: the versions of its queued starts."""
         self._sequence = 0
         self._rested_at = 0.0
 
@@ -79,15 +83,15 @@ class Guide:
         machine = cache.state.machines.get(name)
         if machine is None:
             self._wants.pop(name, None)
-        versions: tuple[str, ...] = ()
+        versions: dict[str, None] = {}
         if machine and self._is_reachable(name):
             report = cache.report_of(machine)
             under_way = (
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
             )
             wanted = dict.fromkeys((*self._wants.get(name, _NO_WANTS).fetch, *under_way))
-            versions = tuple(version for version in wanted if version in cache.state.versions)
-        before = self._fetching.pop(name, ())
+            versions = {version: None for version in wanted if version in cache.state.versions}
+        before = self._fetching.pop(name, {})
         if versions:
             self._fetching[name] = versions
         for version in versions:
@@ -105,6 +109,7 @@ class Guide:
 
     def step(self) -> dict[str, Guidance]:
         cache = self._cache
+        self._awaited.clear()
         for machine, wants in self._planner.wants(cache.now).items():
             self._wants[machine] = wants
             self._unsent[machine] = None
@@ -122,7 +127,10 @@ class Guide:
                 feeds_left -= feeds
                 swarm.last_step = self._sequence
                 if not swarm.owes_plans:
-                    self._rested_at = max(self._rested_at, cache.now - REST_SAVED_S) + feeds * REST_S_A_FEED
+                    self._rested_at = (
+                        max(self._rested_at, cache.now - REST_SAVED_S)
+                        + max(feeds, LEAST_FEEDS) * REST_S_A_FEED
+                    )
                 swarm.replanning = swarm.replanning or self._replan(version, swarm)
                 if next(swarm.replanning):
                     swarm.replanning = None
@@ -193,8 +201,10 @@ class Guide:
         return machine is not None and not machine.dead and not self._liveness.is_silent(name)
 
     def _is_awaited(self, machine: str, version: str) -> bool:
-        starts = self._cache.state.starts_on[machine].values()
-        return any(start.state is State.QUEUED and version in start.spec.versions for start in starts)
+        if machine not in self._awaited:
+            queued = (s for s in self._cache.state.starts_on[machine].values() if s.state is State.QUEUED)
+            self._awaited[machine] = {name for start in queued for name in start.spec.versions}
+        return version in self._awaited[machine]
 
     def _peer(self, name: str) -> Peer:
         spec = self._cache.state.machines[name].spec

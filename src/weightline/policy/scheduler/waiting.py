@@ -12,7 +12,7 @@ from weightline.policy.scheduler.custody import Custodies
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import note_delay
-from weightline.policy.telemetry import holding_of, work_for
+from weightline.policy.telemetry import holding_of, in_line, work_for
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -175,7 +175,8 @@ class Waiting:
             return
         silent = self._liveness.is_silent(start.machine or "")
         message = f"machine {start.machine} made no progress for {stalled_s:.0f} s"
-        reason = known_cause or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
+        turn = None if silent else in_line(holding_of(report, start))
+        reason = known_cause or turn or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
         note_delay(cache, start, reason, cache.now - stalled_s)
         start = cache.state.starts[start.name]
         if stalled_s >= self._stall_timeout_s:

@@ -77,7 +77,13 @@ class CopyIndex:
 
     def set_inventory(self, host: MachineEntry, names: tuple[str, ...], now: float) -> None:
         before, host.held = host.held, dict.fromkeys(map(self.version, names))
-        for version in [v for v in host.held if v not in before] + [v for v in before if v not in host.held]:
+        changed = [v for v in host.held if v not in before] + [v for v in before if v not in host.held]
+        starts_of: dict[str, list[Start]] = {version.name: [] for version in changed if version in host.live}
+        for start in self._state.starts_on[host.name].values() if starts_of else ():
+            for name in start.spec.versions:
+                if name in starts_of:
+                    starts_of[name].append(start)
+        for version in changed:
             version.holders ^= host.bit
             self.shared_files.review(version)
             version.footprint = version.footprint if version.holders else None
@@ -85,9 +91,8 @@ class CopyIndex:
                 self.dirty_versions[version] = None
             if version in host.held and version in host.fetches:
                 self.end_fetch(host.fetches[version], now)
-            for start in self._state.starts_on[host.name].values() if version in host.live else ():
-                if version.name in start.spec.versions:
-                    self._await_copy(host, version, start, now)
+            for start in starts_of.get(version.name, ()):
+                self._await_copy(host, version, start, now)
         self.set_load(host, host.load if host.load in host.held else None)
 
     def custody_on(self, host: MachineEntry) -> Collection[str]:

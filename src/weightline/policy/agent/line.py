@@ -1,0 +1,39 @@
+"""The line of small pins. A few dozen are worked on at a time, however many have been asked for.
+
+All at once they would only queue for the interpreter and the disk, ahead of every other start.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable
+from math import inf
+
+from weightline.policy.agent.pins import Hold
+from weightline.records.manifests import Manifest
+
+SMALL_BYTES = 4 * 1024 * 1024
+AT_ONCE = 48
+TURN_S = 5.0
+"""One that takes longer, as for want of a source, goes on but no longer keeps others waiting."""
+
+
+def admit(waiting: Iterable[Hold], manifest_of: Callable[[str], Manifest | None], now: float) -> None:
+    """Lets in from both ends, so that the oldest are served, and one that comes later need not wait for all.
+
+    A start with GPUs, a Pod and a larger version do not stand in line.
+    """
+    line, busy = deque[Hold](), 0
+    for hold in waiting:
+        if hold.is_in_line:
+            line.append(hold)
+        elif hold.admitted_at < inf:
+            busy += now < hold.admitted_at + TURN_S
+        elif all(manifests := [manifest_of(version) for version in hold.pin.versions]):
+            is_small = sum(manifest.bytes for manifest in manifests if manifest) <= SMALL_BYTES
+            if is_small and not (hold.start.gpus or hold.start.owner):
+                hold.is_in_line = True
+                line.append(hold)
+            else:
+                hold.admitted_at = -inf
+    for place in range(busy, min(AT_ONCE, busy + len(line))):
+        hold = line.popleft() if place % 2 else line.pop()
+        hold.is_in_line, hold.admitted_at = False, now
