@@ -49,6 +49,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [store-without-blobs](store-without-blobs.md) | The layout on the disk | |
 | [verify-before-pin](verify-before-pin.md) | Re-reading a copy, or trusting it | Its rule of 60 s, by memory-tier |
 | [memory-tier](memory-tier.md) | Proof that verified pages have stayed in memory | |
+| [warm-starts](warm-starts.md) | Locked pages, and one shared read of the disk behind a launch | |
+| [many-small-versions](many-small-versions.md) | Thousands of pins on one machine, and what a stalled start waits for | |
 | [pin-before-write-back](pin-before-write-back.md) | Starting before the disk has the copy | |
 | [pins-and-adoption](pins-and-adoption.md) | Keepers as the record of a pin | A keeper for each pin, by pin-book |
 | [compile-once](compile-once.md) | Publishing a server's compile cache | |

@@ -14,4 +14,6 @@ A first version read every copy behind the launch. It stopped the script's serve
 
 **Tests.** `tests/agent/test_last_check.py`, from `test_a_server_on_sound_pages_over_a_rotten_disk_is_never_offered` on, and `test_rot_beneath_sound_pages_is_found_for_a_server_that_does_not_check_what_it_reads` in `tests/agent/test_real_memory.py`. Those of the first file fail if the read behind the launch, or the one before a small copy's pin, is taken out.
 
-**Cost.** One read of the disk for each start on a cached copy, shared by starts that come together. A server that loads faster than the disk reads, and any `pin` start, is `running` that much later.
+**Since 0.7.0** the pages are locked and the start does not wait: see [warm-starts](../warm-starts.md).
+
+**Cost in 0.6.0.** One read of the disk for each start on a cached copy, shared by starts that come together. A server that loads faster than the disk reads, and any `pin` start, is `running` that much later.
