@@ -1,0 +1,47 @@
+# Warm starts that wait for no disk
+
+## The problem
+
+Since [resident_copy_on_rotten_disk](bugs/resident_copy_on_rotten_disk.md), every start has its copy read from the disk itself, because a server may lose a sound page or bypass the cache. In 0.6.0 the start waited for that read.
+With 4 GB on a disk of 500 MB/s, a start on a copy in memory took 8.1 s, and one that came a second after another took 15 s. A copy that was not in memory was read twice.
+Our benchmarks hid it: their disks read at the speed of memory, and their server, `checksum`, is exempt.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trust a recent read of the disk | It drops the check. The script of that bug rots the disk 10 s before the start |
+| Copy the files into private memory, as before a write-back | It doubles the memory, and takes seconds for each start |
+| Hold a reference to each page, by splicing it into pipes | Tight, since such a page can be neither split nor reclaimed. But it takes 40 bytes of kernel memory a page, and a privilege that the unit lacks. Not built |
+| Lock the pages until the read has passed, and hold direct reads meanwhile | Chosen |
+
+## What we got wrong on the way
+
+**We locked in the launch's last check.** Locking 128 MiB took 0.06 ms in pages of 2 MiB, 1.4 ms in those of 64 KiB and 10.6 ms in those of 4 KiB. That is 11 s for 140 GB, in front of the launch.
+The lock now follows the launch, and a look for holes follows the lock. If the mapping has none then, no page has left since it was hashed, so nothing is lost by the later lock. It also took the locks out of the verifier.
+
+**We believed that a locked page stays.** A test on a real disk read rotten bytes under a lock. We then watched seven locked mappings of 128 MiB on a busy machine, on Linux 7.3:
+
+| Written in | Unmapped after 60 s, though locked | By |
+|---|---|---|
+| 4 KiB | 88 MiB, at 16 MiB each 10 s | Apparently khugepaged, going by the pace |
+| 64 KiB | 2 MiB | Compaction, going by the counters |
+| 1 MiB, two files | 26 and 36 MiB, in one round | The same |
+| 2 MiB, or read in as huge pages | None | |
+
+The pages stayed in the cache, but could now be reclaimed. So the mapper polls its resident size while anything is locked, and maps each hole into a second, locked mapping. Filling the first would forge its proof.
+If a page has left the cache, the lock counts as lost. A page would have to be unmapped, reclaimed and read in again between two looks to go unseen, and the read of the disk still follows.
+For the same reason a file is now given up only when a tenth of it has left the cache, and not when that much has been unmapped.
+
+**A mapper that outlived its agent hid the rot from the repair.** A repair keeps the chunks that hash right, and read them from the locked pages. It now opens the file as a writer first, and the mapper unmaps before it lets a writer in.
+
+**The seeded model found two more.** After a restart, a damaged copy had no files on record, and so counted as read. And a second pass over the starts cleared the reason that kept a server out of the endpoints.
+Reading the code showed a hole of 0.6.0: a server that was ready before its read had passed counted as checked by the next agent.
+
+## Smaller decisions
+
+- **A mapper outlives its agent** while it has locks. It compares each file with the disk itself and then ends, so no later agent has to find it. The next agent cannot know that it is there, and so keeps the start out of the endpoints for one read.
+- **A small copy is still read before its pin,** where a repair saves the start. The limit was 256 MiB, and is now what the disk reads in 50 ms, by its last timed read. A read that was misjudged is given up after a second.
+- **Reads share a record of blocks,** with the time at which each came from the disk. That one record lets a check of absent pages count as the read, lets a later start join, and lets a read give way without losing its work.
+- **A read that nobody waits for rests** nine times as long as it took. Without that, a machine that gets a warm start every few seconds reads its disk for ever. The price is memory that stays locked for up to two minutes more.
+
