@@ -183,9 +183,9 @@ def test_the_manuals_command_gives_the_origin_a_new_clusters_keys_and_keeps_its_
 
     for name in ("lost", "setup"):
         initialise(tmp_path / name, HOSTS[:1], "store.example.com", {})
-    folder = (tmp_path / "lost/origin").rename(tmp_path / "FOLDER")
+    folder = (tmp_path / "lost/origin").rename(tmp_path / "ORIGIN_FOLDER")
     (folder / "config.toml").write_bytes(edited := b'dir = "/mnt/weights"')
-    manual = (Path(__file__).parents[2] / "docs/runbooks/catalog.md").read_text()
-    (command,) = re.findall(r"`(cp [^`]*setup/origin[^`]*)`", manual)
+    manual = (Path(__file__).parents[2] / "docs/runbooks/disaster-recovery.md").read_text()
+    (command,) = re.findall(r"(?m)^ *(cp .*setup/origin.*)$", manual)
     subprocess.run(["sh", "-c", command], cwd=tmp_path, check=True)
     assert files(folder) == files(tmp_path / "setup/origin") | {Path("config.toml"): edited}

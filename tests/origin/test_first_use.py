@@ -32,7 +32,7 @@ sys.setprofile(linger)
 with ThreadPoolExecutor(1) as thread:
     begun = thread.submit(first)
     assert loading.wait(30)
-    bucket._connect()
+    bucket._connect({})
     assert hasattr(sys.modules["obstore"], "get_async"), "the library is half loaded"
     begun.result()
 """

@@ -43,7 +43,7 @@ async def test_verify_checks_the_other_versions_and_does_not_pass(damage):
     for manifest in (FAR, NEAR):
         cache.write(Version(manifest.version, manifest, 1, 0.0))
 
-    async def damage_in(files, *_):
+    async def damage_in(files, *_, **__):
         if tuple(files) == FAR.files:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "it answered 503")
         await asyncio.sleep(0.01)

@@ -128,6 +128,7 @@ class FoundingReplica(IdleReplica):
             Membership(0, config.members),
             serial=f"{cluster.number}-{config.name}",
             level=LEVEL,
+            checks_copy=True,
         )
         self._cluster = cluster
 

@@ -60,7 +60,9 @@ class IdleReplica:
         await asyncio.Event().wait()
 
     def describe(self) -> ReplicaNews:
-        return ReplicaNews(next(iter(ReplicaPhase)), "", Membership(0, MEMBERS), level=LEVEL)
+        return ReplicaNews(
+            next(iter(ReplicaPhase)), "", Membership(0, MEMBERS), level=LEVEL, checks_copy=True
+        )
 
     def hear(self, name: str, news: ReplicaNews) -> None:
         pass
