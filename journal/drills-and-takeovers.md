@@ -54,8 +54,9 @@ Lists are now merged by union, or by the later of two dated values, in any order
 | 23 | After an accepted loss, a machine's lost key was gone, so a later `forget` did not last | Released keys are lasting facts |
 | 119 | The backup's keys counted as its predecessor's, so a machine was given up with an earlier one of its name, and its server was stopped | They join their own cluster's list |
 | 151 | The founder had lost its list, and nobody repeated the released keys | Any controller repeats them |
+| 1234 | Just after the origin had been away, a retirement waited up to 5 s to be copied there, and a drill missed it | A new fact ends the pause |
 
-At first the fleets seldom shared a version, and 24 seeds missed a planted union of all retirements. Both now begin with two shared versions, so the seeds above tell other stories today.
+At first the fleets seldom shared a version, and 24 seeds missed a planted union of all retirements. Both now begin with two shared versions, so the seeds below 1000 tell other stories today.
 
 ## Damage at the origin
 

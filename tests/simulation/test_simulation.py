@@ -140,6 +140,11 @@ def test_each_fleet_keeps_its_own_facts_through_restores_drills_and_takeovers():
     assert min(counts[step] for step in ("restore", "accept_loss", "drill", "take_over")) > DISASTER_SEEDS / 2
 
 
+def test_a_retirement_reaches_an_origin_that_has_just_come_back():
+    counts, failures = run("--disasters", "--first", 1234, "--seeds", 1)
+    assert "failures" not in counts, failures
+
+
 @pytest.mark.parametrize("invariant", DISASTER_BREAKAGES)
 def test_the_simulation_of_disasters_notices(invariant):
     imports = "from weightline.controller import recovery\nfrom weightline.policy.scheduler import machines"

@@ -302,8 +302,10 @@ class Recovery:
                     await asyncio.sleep(_SAVE_EVERY_S)
                 except (WeightlineError, Gone) as error:
                     log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
+                    # A new fact does not wait for this pause to end, since the origin may be back.
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(self._to_upload.wait(), _ORIGIN_RETRY_S)
                     self._to_upload.set()
-                    await asyncio.sleep(_ORIGIN_RETRY_S)
 
 
 def savers_of(facts: Lasting) -> set[str]:
