@@ -49,8 +49,8 @@ async def test_verify_checks_the_other_versions_and_does_not_pass(damage):
         await asyncio.sleep(0.01)
         return damage
 
-    catalog, examiner = SimpleNamespace(state=cache.state, format=1), SimpleNamespace(damage_in=damage_in)
-    audit = Audit(catalog, examiner, None, lambda: True, time.time, {}, AsyncMock())
+    catalog, examiner = SimpleNamespace(state=cache.state), SimpleNamespace(damage_in=damage_in)
+    audit = Audit(catalog, examiner, AsyncMock(), lambda: True, time.time, {}, AsyncMock())
     (item,) = (await _verify_origin(SimpleNamespace(core=SimpleNamespace(audit=audit)), VerifyBody())).items
     assert item.damaged == ("near:1",) * len(damage)
     assert item.reason.code == (Code.ORIGIN_CHANGED if damage else Code.ORIGIN_UNAVAILABLE)
