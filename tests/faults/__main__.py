@@ -11,6 +11,7 @@ from typing import Literal
 from cyclopts import App
 
 from tests.faults.checks import judge
+from tests.faults.custody import await_custody
 from tests.faults.floods import in_processes
 from tests.faults.host import Host, start_witness
 from tests.faults.hosts import Hosts
@@ -39,6 +40,7 @@ def run(
     disasters: bool = False,
     overlaps: bool = False,
     stubborn: bool = False,
+    purges: bool = False,
     upgrade_from: Path | None = None,
     busy: int = 0,
     nice: int = 0,
@@ -56,6 +58,7 @@ def run(
         disasters: Also restore backups, accept losses and hold drills. With --hosts, begin with a takeover.
         overlaps: Also give a node a second fault during the first, or while it recovers.
         stubborn: Also draw faults that outlast a restart or a failover. Needs /dev/fuse.
+        purges: Also purge versions, whose copies must then leave the disks.
         upgrade_from: A folder with an earlier release installed, to upgrade from. Implies --hosts.
         busy: Busy loops for each core, which starve the nodes but not the clients. Implies --hosts.
         nice: The nodes' niceness beside those loops, which have 0.
@@ -90,12 +93,17 @@ def run(
 
     async def faults(load: Load) -> None:
         start_busy_loops(busy)
-        await disturb(local, load, seed, seconds, only, disasters, overlaps, stubborn)
+        await disturb(local, load, seed, seconds, only, disasters, overlaps, stubborn, purges)
+
+    async def inspect(load: Load) -> None:
+        await local.inspect(load)
+        if not local.not_upgraded:
+            await await_custody(load)
 
     async def live() -> None:
         try:
             await local.up()
-            await play(local.cluster_file, folder, seed, faults, local.inspect)
+            await play(local.cluster_file, folder, seed, faults, inspect)
         finally:
             await local.down()
 

@@ -14,7 +14,7 @@ from random import Random
 
 import psutil
 
-from tests.faults import clones, floods, origin_damage, procedures, stubborn, successors
+from tests.faults import custody, clones, floods, origin_damage, procedures, stubborn, successors
 from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
@@ -49,6 +49,7 @@ LASTING = ["cut", "cut_in", "cut_out", "full_disk", "bad_link"]
 MEANWHILE = ["kill", "crash", "wipe", "kill_child", "pause"]
 OVERLAPS = {"overlap": 12, "relapse": 6}
 ORIGIN = ANY_NODE | {"stutter": 2, "change_origin": 4, "lose_at_origin": 3, "trickle": 2}
+PURGES = {"purge": 8}
 # A fetch can escape these only to a well origin, so they take turns with its faults.
 NEED_THE_ORIGIN = {"trickle", "firewall"}
 
@@ -154,6 +155,9 @@ class Lane:
 
     async def lose_at_origin(self, _: str) -> None:
         await origin_damage.lose_at_origin(self.local, self.load, self.rng)
+
+    async def purge(self, _: str) -> None:
+        await custody.purge(self.local, self.load, self.rng)
 
     async def rot_catalog(self, _: str) -> None:
         await stubborn.rot_catalog(self.local, self.load, self.rng)
@@ -448,6 +452,7 @@ async def disturb(
     disasters: bool,
     overlaps: bool,
     lasting: bool,
+    purges: bool,
 ) -> None:
     if disasters and "take_over" in {*(only or ["take_over"])} - {*local.CANNOT} and not local.not_upgraded:
         # It comes first, while the controllers have the names that `init` gives.
@@ -460,7 +465,7 @@ async def disturb(
         (local.controllers, CONTROLLER | extra | controller | (DISASTERS if disasters else {}), 3.0),
         (local.machines[0::2], AGENT | extra | agent, 1.5),
         (local.machines[1::2], AGENT | extra, 1.5),
-        (["origin"], ORIGIN, 8.0),
+        (["origin"], ORIGIN | (PURGES if purges else {}), 8.0),
     ]
     impossible = set(local.CANNOT)
     impossible |= {

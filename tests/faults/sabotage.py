@@ -33,8 +33,7 @@ SAFEGUARDS = {
     "pin-check": Sabotage(
         "policy/agent/store.py",
         {
-            "held = {*needs.pinned, ": "held = {",
-            "for copy in eviction.copies if copy.version in needs.pinned]": "for copy in ()]",
+            "of_start = version in needs.pinned or ": "of_start = ",
         },
         ["crash", "cut"],
         {"pinned_copy_changed", "wrong_bytes"},
@@ -146,7 +145,7 @@ SAFEGUARDS = {
         ["lose_at_origin"],
         {"last_copy_lost"},
         seconds=120,
-        elsewhere={"policy/agent/last_copies.py": {"if not (check and check.confirmed):": "if False:"}},
+        elsewhere={"policy/agent/last_copies.py": {"if not self.may_go(version, now, alone)]": "if False]"}},
     ),
     "lasting-facts": Sabotage(
         "etcd/lasting.py",

@@ -7,7 +7,7 @@ from weightline.cli.output import print_json, print_table
 from weightline.client import Client
 from weightline.records.reasons import WeightlineError
 from weightline.records.units import format_bytes
-from weightline.records.views import ORIGIN, Page, VersionView
+from weightline.records.views import ORIGIN, CopyView, Page, VersionView
 
 
 def versions(
@@ -33,7 +33,7 @@ def copies(
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
-    """List verified copies.
+    """List verified copies, with their pins and other leases.
 
     Args:
         version: Only this version's.
@@ -43,8 +43,12 @@ def copies(
     if json:
         print_json(Page(found))
     else:
-        rows = ((copy.version, copy.machine, len(copy.pins), copy.path) for copy in found)
-        print_table(("VERSION", "MACHINE", "PINS", "PATH"), rows)
+        rows = ((copy.version, copy.machine, len(copy.pins), copy.path, _leases_of(copy)) for copy in found)
+        print_table(("VERSION", "MACHINE", "PINS", "PATH", "LEASES"), rows)
+
+
+def _leases_of(copy: CopyView) -> str:
+    return ",".join(["kept"] * copy.kept + ["custody"] * copy.custody)
 
 
 def warm(

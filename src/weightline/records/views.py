@@ -200,6 +200,10 @@ class MachineView(View):
     wire_bytes: int = 0
     """What `fetched_bytes` took on the link, which is less when weights travel packed."""
     default_runtime: str | None = None
+    custody: int = 0
+    """How many of its copies are in custody."""
+    room_ready: bool = True
+    """Whether the largest version would fit with no read of a last copy."""
 
 
 class MachinesBody(Body):
@@ -213,6 +217,11 @@ class CopyView(View):
     pins: tuple[str, ...]
     synced: bool = True
     """False for a pinned copy that is verified, but would not yet survive a loss of power."""
+    kept: bool = False
+    custody: bool = False
+    """The fleet relies on it, so it goes only after a read of another copy or of the origin."""
+    evictable: bool = False
+    """It has no lease, and goes at once when its room is needed."""
 
 
 class VerifyBody(Body):

@@ -1,6 +1,6 @@
 """Prometheus metrics. A controller's own need no majority, since they matter most when there is none."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,6 +12,7 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import sum_up
 from weightline.controller.api.routes import Lane, Routes
 from weightline.protocol.messages import ReadMetrics
+from weightline.records.custody import Custody
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import ClusterView, DeploymentView, ScrapeTarget, StatusView
 
@@ -38,7 +39,7 @@ async def read_metrics(api: Api) -> web.Response:
     return _exposition(
         generate_latest()
         + generate_latest(_OwnGauges(api, is_current=True))
-        + generate_latest(_ClusterGauges(status, deployments))
+        + generate_latest(_ClusterGauges(status, deployments, api.state.custody.values()))
     )
 
 
@@ -109,6 +110,7 @@ class _ClusterGauges:
 
     status: StatusView
     deployments: list[DeploymentView]
+    custody: Collection[Custody]
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         status = self.status
@@ -143,6 +145,12 @@ class _ClusterGauges:
             ("disk_used_bytes", "Bytes on their disks.", status.used_bytes),
             ("versions", "Saved versions.", status.versions),
             ("copies", "Verified copies.", status.copies),
+            ("custody_copies", "Copies in custody.", sum(len(each.custodians) for each in self.custody)),
+            (
+                "custody_uncovered",
+                "Versions whose copies go only after a read.",
+                sum(not each.covered for each in self.custody),
+            ),
             ("deployments", "Deployments.", status.deployments),
             ("deployments_halted", "Deployments whose roll has halted.", halted),
         ):

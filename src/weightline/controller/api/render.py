@@ -9,6 +9,8 @@ from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import Progress, runs_outdated_runtime
 from weightline.records import views
 from weightline.records.deployments import Deployment, Release
+from weightline.records.leases import Purpose
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.reasons import Reason
 from weightline.records.reports import Presence
@@ -118,6 +120,8 @@ class Renderer:
             runtimes=tuple(machine.spec.runtimes),
             set_aside=bool(machine.set_aside_until),
             default_runtime=machine.spec.default_runtime,
+            custody=len(self._state.custody_on.get(machine.name, ())),
+            room_ready=not (report and report.custody and report.custody.ready_bytes is not None),
         )
 
     def machine_state(self, machine: Machine) -> MachineState:
@@ -141,13 +145,23 @@ class Renderer:
         for start in self._state.starts_on.get(machine, {}).values():
             for version in start.spec.versions if start.placed_at is not None else ():
                 pins[version] = (*pins.get(version, ()), start.name)
+        leases = self._state.leases_on.get(machine, {}).values()
+        leased = {lease.version for lease in leases if lease.purpose is Purpose.KEEP}
+        starts = self._state.starts_on.get(machine, {}).values()
+        needed = {lease.version for lease in leases}.union(*(start.spec.versions for start in starts))
         unsynced = pins.keys() & inventory.unsynced
         versions = (*inventory.versions, *unsynced)
         for version in sorted(versions) if only is None else {only}.intersection(versions):
             if version > after:
                 path = f"{inventory.copies_dir}/{copy_folder(version)}"
                 pinned_by = tuple(sorted(pins.get(version, ())))
-                yield views.CopyView(version, machine, path, pinned_by, version not in unsynced)
+                custody = self._state.custody.get(version)
+                kept, in_custody = version in leased, version in self._state.custody_on.get(machine, ())
+                is_free = record.spec.level >= LEVEL and not (kept or in_custody or version in needed)
+                evictable = is_free and custody is not None and custody.covered
+                yield views.CopyView(
+                    version, machine, path, pinned_by, version not in unsynced, kept, in_custody, evictable
+                )
 
     def is_serving(self, start: Start) -> bool:
         """Only what the leader has committed is alike on every controller, and is taken back by an event."""

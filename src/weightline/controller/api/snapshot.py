@@ -56,6 +56,7 @@ class MachineRow(View, array_like=True):
     """Servers that are not counted as running, because the machine is silent or a health check fails."""
     waiting: int
     work: list[WorkRow]
+    custody: int
 
 
 class VersionRow(View):
@@ -218,6 +219,7 @@ class _Survey:
             in_doubt=states.count(State.RUNNING) - running,
             waiting=states.count(State.QUEUED) + states.count(State.PLACED),
             work=work,
+            custody=view.custody,
         )
 
     def count(self, start: Start) -> None:
