@@ -14,7 +14,7 @@ from random import Random
 
 import psutil
 
-from tests.faults import custody, clones, floods, origin_damage, procedures, stubborn, successors
+from tests.faults import clones, custody, floods, origin_damage, procedures, stubborn, successors
 from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load

@@ -246,6 +246,14 @@ def test_placement_prefers_a_machine_whose_room_is_ready():
     assert cluster.latest(cluster.start("huge:1")).machine == "m4"
 
 
+def test_and_among_those_one_that_need_give_up_no_last_copy():
+    cluster = full_of_last_copies()
+    cluster.origin_is_away, cluster.proof_counts_s = False, 3600
+    cluster.run(15)
+    assert all(report.custody.ready_bytes is None for report in cluster.reports.values())
+    assert cluster.latest(cluster.start("huge:1")).machine == "m4"
+
+
 def test_a_start_moves_off_a_machine_that_cannot_make_room():
     cluster = full_of_last_copies()
     cluster.submit(commands.SetDuty(("m4",), Duty.CORDONED))

@@ -31,10 +31,14 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
         "copy_work",
         "Fetches, re-reads, and the reads that custody is waiting for",
         {p: work[p] for p in (Phase.WAITING, Phase.FETCHING, Phase.VERIFYING)}
-        | {"custody": state.custodian.reads_due + state.store.unready},
+        | {"custody": state.custodian.reads_due + state.store.room.pending},
     )
     yield "custody_copies", "Copies that the fleet relies on", len(state.store.leases.custody)
-    yield "room_ready", "Whether the largest version fits without a read", state.store.ready_bytes is None
+    yield (
+        "room_ready",
+        "Whether the largest version fits without a read",
+        state.store.room.ready_bytes is None,
+    )
     yield "fetched_bytes_total", "Received from peers and the origin", fetched_bytes
     yield "wire_bytes_total", "What those bytes took on the link", state.wire_bytes
     yield "evictions_total", "Copies given up for space", state.store.evictions

@@ -88,3 +88,5 @@ class CustodyReport(Data):
     """Those of `spare` and `pressing` whose files it has lately read right at the origin."""
     ready_bytes: int | None = None
     """The room that it can have without a read, if that is less than `CustodyOrders.room_bytes`."""
+    plain_bytes: int | None = None
+    """The same without any last copy, whose eviction still takes a look at the origin."""

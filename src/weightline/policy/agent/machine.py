@@ -185,7 +185,8 @@ class AgentState:
             spare=last_copies.spare,
             pressing=last_copies.pressing(),
             proved=last_copies.proved(),
-            ready_bytes=self.store.ready_bytes,
+            ready_bytes=self.store.room.ready_bytes,
+            plain_bytes=self.store.room.plain_bytes,
         )
 
     @property

@@ -25,6 +25,7 @@ from weightline.policy.agent.layout import version_in
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.recovery import recover
+from weightline.policy.agent.room import ReadyRoom
 from weightline.policy.agent.stages import Admit, Stages
 from weightline.policy.footprint import Footprint, Room, footprint, total_of
 from weightline.records.guidance import Wants
@@ -47,11 +48,6 @@ MAX_DISK_FAILURES = 4
 """A version fails at this many disk errors. Earlier ones may be down to a file that vanished."""
 LAUNCH_ROOM = Room(128 * 1024, 8)
 """What the file system should have free for a server's log."""
-LOOK_AHEAD_S = 1.0
-READY_SHARE = 0.5
-"""Room is kept ready for the largest version, but for no more than this share of the disk."""
-SETTLED_S = 5.0
-"""A copy that was used more recently than this keeps its custody until the room is needed."""
 
 
 class Needs(NamedTuple):
@@ -105,10 +101,7 @@ class Store:
         self.health = DiskHealth()
         self.leases = Leases()
         self.last_copies = LastCopies(self.leases, actions_due)
-        self.ready_bytes: int | None = None
-        """The room that can be had without a read, if that is too little for the largest version."""
-        self.unready = 0
-        """How many of its next victims have yet to be offered for release, or read at the origin."""
+        self.room = ReadyRoom(self.leases, self.last_copies)
         self.damage = KnownDamage(actions_due)
         self.failures: dict[str, Reason] = {}
         """Versions that cannot be had. The caller rejects the pins that wait for them, and clears this."""
@@ -129,7 +122,7 @@ class Store:
         self._survey_failure = (Reason(Code.DISK_ERROR, ""), -inf)
         self._launch_lack: Room | None = None
         self._launch_job = 0
-        self._cramped_until = self._look_ahead_at = -inf
+        self._cramped_until = -inf
 
     @property
     def usage(self) -> DiskUsage:
@@ -320,14 +313,16 @@ class Store:
             self._discard_purged(needs, now)
             self.last_copies.settle()
             self._stages.advance(needs.awaited, needs.plans, admit, now)
-            if now >= self._look_ahead_at:
-                self._look_ahead(needs, now)
+            if now >= self.room.review_at:
+                self.room.review(
+                    self.usage, lambda: self._unleased(needs, True), self._kept_leftovers(needs), now
+                )
 
     def obey(self, orders: Orders, now: float) -> None:
         before = self.leases.orders
         self.leases.obey(orders, now)
         if self.leases.orders.prove != before.prove:
-            self._look_ahead_at = now
+            self.room.review_at = now
 
     def has_lease(self, version: str, needs: Needs) -> bool:
         """A copy with a lease never goes. For one in custody, `LastCopies` asks for the lease to end.
@@ -460,7 +455,7 @@ class Store:
                 for attempt in attempts:
                     attempt.lack, attempt.freed = None, attempt.freed.plus(freed)
                 self._release(eviction, needs)
-                self._look_ahead_at = min(self._look_ahead_at, now)
+                self.room.review_at = now if eviction.copies else self.room.review_at
                 self._repairs |= {manifest.version: manifest for manifest in kin}
                 copies = {
                     Copy(group[v].manifest, now, advanced_at=now): room for v, room in newcomers.items()
@@ -550,37 +545,6 @@ class Store:
             unconfirmed = set(self.last_copies.unconfirmed(self.usage.at_stake(purged), now))
             self._release(going := purged.where(lambda version: version not in unconfirmed), needs)
             self._stages.evict(going)
-
-    def _look_ahead(self, needs: Needs, now: float) -> None:
-        """Works out which copies the next fetch would evict, so that they can be freed of their custody."""
-        usage, leases, last_copies = self.usage, self.leases, self.last_copies
-        free, largest = usage.capacity_bytes - usage.used_bytes, leases.orders.room_bytes
-        self._look_ahead_at, self.ready_bytes, self.unready = now + LOOK_AHEAD_S, None, 0
-        for version, copy in usage.copies.items():
-            copy.in_custody = version in leases.custody
-        if free >= largest or not largest:
-            return last_copies.look_ahead({}, now)
-        victims = last_copies.order(self._unleased(needs, urgent=True), now, ahead=True)
-        ready = free + usage.freed_by([copy for copy in victims if last_copies.is_ready(copy, now)])
-        ready += sum(
-            room.bytes
-            for name, room in usage.leftovers.items()
-            if not usage.is_precious(name) or last_copies.may_go(version_in(name), now)
-        )
-        self.ready_bytes = max(0, ready) if ready < largest else None
-        lack = Room(min(largest, int(READY_SHARE * usage.capacity_bytes)) - free)
-        plan = usage.plan_eviction({}, victims, self._kept_leftovers(needs), lack)
-        going = [
-            c
-            for c in (plan.copies if plan else victims)
-            if c.stage is Stage.LISTED and (leases.expects_starts or not c.in_custody)
-        ]
-        unready = (copy for copy in going if not last_copies.is_ready(copy, now))
-        self.unready = sum(
-            now < c.used_at + SETTLED_S or not leases.has_other_custodian(c.version) for c in unready
-        )
-        settled = (copy for copy in going if now >= copy.used_at + SETTLED_S)
-        return last_copies.look_ahead({copy.version: copy.manifest for copy in settled}, now)
 
     def _evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
         """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""

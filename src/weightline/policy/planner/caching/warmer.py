@@ -72,7 +72,8 @@ class Warmer:
         index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL), []
         for relative, _ in index.shared_files.relatives(version):
             others = prefer(others, relative.holders)
-        for host in index.some_of(shun(others, self._fleet.unready(version))):
+        others = shun(shun(others, self._fleet.unready(version)), self._fleet.unready(version, "plain"))
+        for host in index.some_of(others):
             if (victims := self.values.disk_victims(host, version, now, asked, spared)) is not None:
                 offers.append((self.values.loss(host, version, victims, now), host, victims))
         if not offers or (best := min(offers, key=itemgetter(0)))[0] > worth:

@@ -219,7 +219,9 @@ class CopyIndex:
         if report.slow_disk != last.slow_disk:
             self.fleet.slow_disks ^= host.bit
             self.dirty_versions |= dict.fromkeys(host.fetches)
-        self.fleet.set_ready_bytes(host, report.custody.ready_bytes if report.custody else None)
+        if (custody := report.custody) != last.custody:
+            self.fleet.set_room(host, "ready", custody.ready_bytes if custody else None)
+            self.fleet.set_room(host, "plain", custody.plain_bytes if custody else None)
         if report.read_bytes_per_s not in (0.0, last.read_bytes_per_s):
             mattered = self.rates.reads_matter
             self.rates.saw_read(host.name, report.read_bytes_per_s)

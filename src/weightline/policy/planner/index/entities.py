@@ -69,8 +69,6 @@ class MachineEntry:
     spec: MachineSpec = UNREGISTERED
     report: Report = field(default_factory=lambda: Report("", 0, 0, 0, 0))
     usable: bool = False
-    ready_bytes: int | None = None
-    """The room that it can have without a read, if that is too little for some version."""
     level: int | None = None
     """Its free GPUs as the fleet's index has them; None while it takes no work."""
     busy_gpus: Mask = 0

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import reduce
 from operator import and_, or_
+from typing import Literal
 
 from weightline.policy.planner.index.entities import UNREGISTERED, MachineEntry, VersionState
 from weightline.policy.planner.index.gpus import free_gpus, largest_free_block
@@ -82,8 +83,8 @@ class Fleet:
         self._taken: Mask = 0
         self._cramped: dict[Versions, Mask] = {}
         self._disk_digits = 0
-        self._short: Mask = 0
-        """The machines that have `ready_bytes`."""
+        self._rooms: dict[tuple[str, MachineEntry], int] = {}
+        """What machines report as `ready_bytes` and `plain_bytes`."""
         self._uncounted: dict[MachineEntry, None] = {}
 
     @property
@@ -228,16 +229,21 @@ class Fleet:
         levels = self.by_free_gpus
         return sum([(levels[n] & machines).bit_count() * (n // gpus) for n in range(gpus, len(levels))])
 
-    def set_ready_bytes(self, host: MachineEntry, size: int | None) -> None:
-        if size != host.ready_bytes:
-            for digit in members((size or 0) ^ (host.ready_bytes or 0)):
-                self._toggle(("ready", digit), host.bit)
-            host.ready_bytes, self._short = size, assign(self._short, host.bit, size is not None)
+    def set_room(self, host: MachineEntry, kind: Literal["ready", "plain"], size: int | None) -> None:
+        if size != (before := self._rooms.get((kind, host))):
+            for digit in members((size or 0) ^ (before or 0)):
+                self._toggle((kind, digit), host.bit)
+            if size is None or before is None:
+                self._toggle((kind,), host.bit)
+            if size is None:
+                del self._rooms[kind, host]
+            else:
+                self._rooms[kind, host] = size
 
-    def unready(self, version: VersionState) -> Mask:
-        """The machines that lack it, and where its room would have to wait for a last copy to be read."""
-        short = without(self._short, version.holders)
-        return short and without(short, self._at_least("ready", version.room_bytes, short))
+    def unready(self, version: VersionState, kind: Literal["ready", "plain"] = "ready") -> Mask:
+        """The machines that lack it, and where its room would take a read, or any last copy if `plain`."""
+        short = without(self.having(kind), version.holders)
+        return short and without(short, self._at_least(kind, version.room_bytes, short))
 
     def large_enough(self, size: int) -> Mask:
         return self._at_least("disk", size, self.registered)

@@ -93,7 +93,7 @@ class SoonestReady:
             share = shared / version.bytes
             seconds = fetch_s * (1 - share) + read_s * share
             yield seconds, clear & other.holders, f"holds {share:.0%} of it in {other.name}"
-        if roomy := without(clear, fleet.unready(version)):
+        if roomy := shun(without(clear, fleet.unready(version)), fleet.unready(version, "plain")):
             yield fetch_s, roomy, "fits best; no machine with free GPUs has a copy ready"
         else:
             yield 2 * fetch_s, clear, "fits best, although a last copy must be read before it can make room"
