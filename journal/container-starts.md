@@ -39,6 +39,8 @@ The copy is mounted beside the kubelet's target, and the target is a symbolic li
 The driver answers `readlink` only after a check, and names the real mount. With no driver the kernel fails the look-up, so no container is made and the kubelet tries again.
 It needs no setting of the runtime and no change to a Pod. Containers that mount no copy no longer wait.
 
+The tests of containers' starts run on containerd 1.6.20. On 1.7.24 they pass up to the one that kills the runtime: in the sandbox that release loses every Pod when it restarts, also with no Weightline installed.
+
 The file system has six operations and no state, in about 120 lines. libfuse would have added a native package to the image, and a second event loop.
 
 - A runtime follows the link several times for one container. With a check for each, the second would count as relying on the first, which orders a read of the disk. So a verdict serves for 0.2 s.
@@ -54,6 +56,21 @@ the target there, and exchanges it with the link. The mount moves in every other
 
 Going back cannot be automatic. `helm rollback` runs only the older chart's hooks, and a driver that handed its Pods back whenever it stopped would leave them unguarded in every upgrade.
 Notes have a new suffix, because a driver of 0.6.0 would crash on one whose target is a dead link, and so serve no new Pod either.
+
+## A warm Pod
+
+The kubelet looks for a Pod's volumes every 0.3 s, so a mount that takes 0.1 s often costs a second wait. `bench/warm_pod.py` on a busy host, as the median beyond a Pod with no volume:
+
+| | Claim to mount | Later by | Over 0.5 s |
+|---|---|---|---|
+| 0.6.0, 200 MB | 0.11 s | 0.30 s | 3 of 8 |
+| The turnstile, 200 MB, on a busier host | 0.13 s | 0.61 s | 8 of 12 |
+| The turnstile, 1 MB | 0.03 s | 0.30 s | 0 of 10 |
+| The turnstile, 400 MB | 0.03 s | 0.32 s | 0 of 8 |
+| 200 MB, with its disk read after the mount | 0.03 s | 0.32 s | 0 of 8, and 2 of 8 with the gate |
+
+The turnstile was not the cause. A copy of up to 256 MiB had its disk read before its pin. A Pod now follows the servers' rule there, and the rest of that read is awaited by its first container,
+while the kubelet polls. Rot beneath such a copy now costs the Pod, where a repair used to save it. And a container that shares the check of another Pod does not wait for the read, as with any larger copy.
 
 ## Cost
 

@@ -3,7 +3,8 @@
 import pytest
 
 from tests.agent.scene import MB, Scene
-from tests.agent.test_pods import A, B, run_pod
+from tests.agent.test_pods import A, B, ask, commit_claim, run_pod
+from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import events
 from weightline.policy.agent.container_checks import DISK_READ_COUNTS_S
 from weightline.records.pods import COPY_DAMAGED
@@ -93,3 +94,21 @@ def test_a_start_that_relies_on_a_slow_check_is_refused_after_a_write_and_follow
     scene.agent.corrupt("a", silently=silently)
     assert (start_container(scene) is None) == silently
     assert scene.holding(name).reason.cause == COPY_DAMAGED
+
+
+def test_the_disk_beneath_a_small_copy_is_read_before_the_first_container_and_not_before_the_mount() -> None:
+    """The kubelet takes long enough between the two to hide that read."""
+    scene = Scene(memory_bytes=1000 * MB)
+    run_pod(scene, "earlier", small := manifest_of("small:1", a=100 * MB))
+    scene.wait(60)
+    scene.agent.state.verifier.disk_bytes_per_s = MB
+    scene.agent.rot_beneath("a")
+    ask(scene, "pod", small)
+    scene.place(commit_claim(scene))
+    while "pod/0" not in scene.agent.volume_answers:
+        scene.agent.chores()[0]()
+    assert scene.agent.volume_answers.pop("pod/0") is None
+    scene.agent.tell(events.ContainerStarting("pod/0"))
+    while "pod/0" not in scene.agent.volume_answers:
+        scene.agent.chores()[-1]()
+    assert scene.agent.volume_answers["pod/0"].cause == COPY_DAMAGED
