@@ -34,6 +34,9 @@ _MNT_DETACH = 2
 OnMounted = Callable[[Pod, dict[str, Path]], None]
 """Gets a Pod whose volumes are all there, and the folder of each version."""
 
+DEAD_PROXY = {"https_proxy": "http://127.0.0.1:0", "no_proxy": "", "NO_PROXY": ""}
+"""Some clusters give every Pod a proxy, which the driver must not use for the API server."""
+
 
 class Kubelets:
     """Mounts the volumes of each bound Pod and marks it as running, and unmounts them when it is deleted."""
@@ -68,7 +71,7 @@ class Kubelets:
             with (folder / "driver.log").open("ab") as log:
                 self.drivers[node] = subprocess.Popen(
                     [sys.executable, "-m", "weightline", "csi", *flags],
-                    env=os.environ | {"KUBECONFIG": str(self._plane.kubeconfig), "NO_PROXY": "127.0.0.1"},
+                    env=os.environ | {"KUBECONFIG": str(self._plane.kubeconfig)} | DEAD_PROXY,
                     stdout=log,
                     stderr=log,
                 )

@@ -36,7 +36,8 @@ async def _serve(node: str, agent_socket: Path, kubelet_dir: Path, check_contain
     if not endpoint.parent.is_dir():
         message = f"there is no {endpoint.parent}; set `kubeletDir` to the kubelet's root folder"
         raise WeightlineError(Code.BAD_CONFIG, message)
-    client, server = AsyncClient(kube_config()), grpc.aio.server()
+    # Like the gate controller, it uses no proxy to reach its own cluster.
+    client, server = AsyncClient(kube_config(), trust_env=False), grpc.aio.server()
     links = kubelet_dir / "plugins" / DRIVER / "turnstile" if check_containers else None
     async with asyncio.TaskGroup() as tasks:
         device = _mount_turnstile(links) if links else None
