@@ -105,6 +105,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [console](console.md) | The web console | |
 | [publishing](publishing.md) | Uploads, and the origin's layout | |
 | [layouts](layouts.md) | Telling whether a model is whole | |
+| [replaced-checks](replaced-checks.md) | Reproductions that expect an earlier design, and the tests in their place | |
 | [proxies](proxies.md) | Which requests go through a proxy, and one path for a bucket's requests | |
 | [origin-damage](origin-damage.md) | Files that the origin has lost | |
 

@@ -44,7 +44,29 @@ Folders were made by transformers, diffusers, PEFT, `torch.distributed.checkpoin
 All 15 whole folders passed and all 16 broken ones were refused. A killed `rsync --inplace` over an older checkpoint passed, since it leaves no trace.
 vLLM and TensorRT-LLM were not run; their readers follow descriptions of their files.
 
+## A second trial
+
+Another 153 small folders were written after popular repositories and after other programs' leftovers. Those that were judged wrongly led to these changes.
+
+| Folder | Was | Change |
+|---|---|---|
+| `config.json` empty, an error page, or cut short after an inner `}`; `tokenizer.json` cut short | Saved | The JSON parser says whether a text is cut short, in place of a pattern |
+| An adapter with no weights, beside `runs/`, a `.tiktoken` file or an earlier checkpoint | Saved | Only weights in its own folder count |
+| A pipeline with no weights but an example LoRA, as SDXL has | Saved | An adapter stands in for no model |
+| 3 of vLLM's 4 ranks, or 7 of 8 | Saved | The ranks must divide the attention heads. 1 of 2 still passes |
+| An engine of zeros; a gap in Tensorizer's ranks | Saved | Both now count as weights |
+| `Sparse-Llama-2of4.gguf`; `model.safetensors.checksum` | Refused | Accepted |
+
+These still pass, since they have no reader: sentence-transformers without a module's folder, OpenVINO without its `.bin`, TensorFlow with only one of its
+index and its data, and MLC without its last shard. So does a mix of two checkpoints beside a temporary file that does not carry the weights' name. `--check` covers them.
+A companion with a long and unknown ending, such as `.preview`, and weights in `split_1`, `split_2` and `split_4` still need `--accept`.
+
 ## Cost
 
 On four cores of a busy host, inspection takes as long with the readers as it did before: 0.3 s for 163 shards with an index of 91,000 tensors, and 1.3 s for 5,000 small files.
 Most of the latter was handing each read to a thread. Reading the heads in batches alone brought it to 0.65 s.
+
+A whole publish misses its target of 1.3 times the slowest stage on four cores, also when nothing else runs on them. Four files of 512 MiB took 1.9 times the upload alone (1.66 to 2.46) on ext4.
+The publisher uses 3.0 s of processor time for them and the stand-in origin about 2 s, so four cores need 1.25 s where the upload alone takes 1.0 s. The cores also idle for a quarter of the time.
+Reusing the buffers saved 5% of the publisher's time on the processor, and deeper queues nothing; neither shortened the publish, so neither was kept.
+On a tmpfs each file is read again to see that it has not changed, which adds 0.4 s and gave 2.5 times (2.24 to 3.00). The figure of 1.28 on 16 cores was taken before that second read existed.

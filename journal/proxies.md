@@ -17,3 +17,5 @@ A link that is published in place records the style beside its endpoint.
 
 **Credentials.** Their service was known by three paths. A failed request now counts as the service's if its URL is not the bucket's. That also keeps an `AccessDenied`
 from the service from counting as a denied object, which for one in place means damage.
+
+**Two clients were missed at first.** Google's library fetches its token with `requests`, so a local service's token still went to the proxy. The CSI driver followed the variables, although the gate controller did not.
