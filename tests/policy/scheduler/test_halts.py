@@ -273,6 +273,10 @@ def test_a_halt_that_waits_for_room_says_so_and_gets_a_freed_gpu_before_a_later_
     assert chat(fleet).reason == chat(fleet).why_halted
 
 
+def test_a_good_release_that_fails_too_says_that_it_has_no_other_room():
+    assert simulate_small_roll(3125, controls=True)["halts"]
+
+
 # Records of earlier releases
 
 

@@ -373,12 +373,24 @@ class Rollout:
             refusal = Reason(refusal.code, f"it has no room to be tried again: {refusal.message}", "no_retry")
         if plan.is_partial and plan.good and self._lacking_stand_ins > 0:
             refusal = self._lasting_refusal(plan.good) or self._stand_in_refusal or refusal
-        failure = self.failures.of_stand_ins.reason if plan.is_partial else None
+        failure = self._stand_in_failure() if plan.is_partial else None
         if not plan.is_retry:
             pause = _PAUSED if self._paused and census.missing > 0 else None
             failure = self.failures.of_new.reason or failure or pause
         reason = reason_for(self._context, deployment, census, refusal, failure)
         return replace(deployment, reason=reason, room_due=self._room.claimed)
+
+    def _stand_in_failure(self) -> Reason | None:
+        """A good release most likely fails because of its machines, so this says if it can have no others."""
+        failure, good = self.failures.of_stand_ins.reason, self._plan.good
+        if not (failure and good and self._lacking_stand_ins):
+            return failure
+        spot = self._context.starts.find_spot(good, self.failures.stand_ins_failed_on, self._deployment.name)
+        return (
+            replace(failure, message=f"{failure.message}; {spot.message}")
+            if isinstance(spot, Reason)
+            else failure
+        )
 
 
 def _is_placeable(refusal: Reason | None) -> bool:
