@@ -213,6 +213,15 @@ def test_room_is_made_ready_ahead_one_read_at_a_time_and_the_copies_stay():
     )
 
 
+def test_two_holders_that_both_need_the_room_next_are_both_ready_after_one_read_of_each_kind():
+    cluster = Cluster(2, HUGE, manifest_of("pair:1", pair=900 * MB))
+    cluster.proof_counts_s = 3600
+    cluster.cache("pair:1", "m0", "m1")
+    cluster.run(15)
+    assert len(cluster.origin_reads) == len(cluster.custodians("pair:1")) == 1
+    assert all(report.custody.ready_bytes is None for report in cluster.reports.values())
+
+
 def test_a_copy_that_is_used_again_is_back_in_custody():
     cluster = Cluster(1, HUGE, manifest_of("sole:1", sole=900 * MB))
     cluster.proof_counts_s = 3600

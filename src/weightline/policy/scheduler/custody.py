@@ -1,6 +1,6 @@
 """Which versions' custody needs a look, from what machines report, and whose turn it is at the origin."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import islice
 
 from weightline.policy.planner import Planner
@@ -15,6 +15,7 @@ from weightline.records.machines import Duty, Inventory, Machine
 from weightline.records.versions import Version
 
 VERSIONS_A_STEP = 200
+HOLDERS_A_STEP = 10_000
 FIRST_REPORTS_S = 4.0
 """A new leader waits this long for machines to report, before it takes custodians to be away."""
 FRESH_READ_S = 10.0
@@ -30,13 +31,14 @@ class Custodies:
         self._planner = planner
         self._liveness = liveness
         self._leading = False
+        self._racks = Counter[str]()
         self._reset()
         cache.listen(Inventory, self._inventory_changed)
         cache.listen(Version, self._version_changed)
         cache.listen(Machine, self._machine_changed)
 
     def _reset(self) -> None:
-        self._holders = Holders({}, set(), defaultdict(dict), defaultdict(dict))
+        self._holders = Holders({}, set(), self._racks, defaultdict(dict), defaultdict(dict))
         self._due: dict[str, None] = {}
         self._unseen: dict[str, None] = {}
         """The versions that this term has yet to look at. They give way to those with news."""
@@ -107,8 +109,10 @@ class Custodies:
             del self._fresh_until[version]
             self._due[version] = None
         names = list(islice(self._due, VERSIONS_A_STEP))
+        searched = 0
         for name in names + list(islice(self._unseen, VERSIONS_A_STEP - len(names))):
-            self._decide(name)
+            if (searched := searched + self._decide(name)) > HOLDERS_A_STEP:
+                break
         # A read ahead of need must not slow a fetch that a start is waiting for.
         turn = next(iter(self._in_line)) if self._in_line and not self._planner.origin_is_awaited() else None
         if turn != self._turn:
@@ -129,24 +133,26 @@ class Custodies:
         is_early = cache.working_s < self._led_from_s + FIRST_REPORTS_S and not self._liveness.settled
         return cache.format >= LEVEL and not is_early
 
-    def _decide(self, name: str) -> None:
+    def _decide(self, name: str) -> int:
+        """Returns how many holders it searched."""
         cache = self._cache
         self._due.pop(name, None)
         self._unseen.pop(name, None)
         old, new = cache.state.custody.get(name), None
-        waits_for_origin = False
+        waits_for_origin, searched = False, 0
         if version := cache.state.versions.get(name):
             handover = Handover(cache, self._holders, version)
             if handover.was_just_read and version.origin_broken:
                 self._fresh_until[name] = cache.working_s + FRESH_READ_S
             new = handover.decide(name in self._fresh_until, has_turn=name == self._turn)
-            waits_for_origin = handover.waits_for_origin
+            waits_for_origin, searched = handover.waits_for_origin, handover.searched
         if waits_for_origin:
             self._in_line[name] = None
         else:
             self._in_line.pop(name, None)
         if new != old:
             cache.write(new or Deletion(Custody, name))
+        return searched
 
     def _report_of(self, name: str) -> CustodyReport | None:
         """Only from a machine that is heard, and whose present agent has listed its disk."""
@@ -175,6 +181,12 @@ class Custodies:
             self._due[version.name] = None
 
     def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:
+        if new:
+            self._racks[new.spec.rack] += 1
+        if old:
+            self._racks[old.spec.rack] -= 1
+            if not self._racks[old.spec.rack]:
+                del self._racks[old.spec.rack]
         if self._leading and old and _standing(old) != (new and _standing(new)):
             self._look_at_all_of(old.name)
 

@@ -5,9 +5,10 @@ been read. A custodian counts only once it has answered the order that made it o
 rely on each other.
 """
 
-from collections import defaultdict
-from collections.abc import Collection
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection
 from typing import NamedTuple
+from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -18,6 +19,9 @@ from weightline.records.leases import Purpose, lease_name
 from weightline.records.machines import Duty
 from weightline.records.versions import Archived, Version
 
+MOST_COMPARED = 24
+MOST_OF_A_RACK = 8
+
 
 class Holders(NamedTuple):
     """What the machines that are heard have said of custody."""
@@ -25,6 +29,8 @@ class Holders(NamedTuple):
     reports: dict[str, CustodyReport]
     answering: set[str]
     """Those whose disks answer too."""
+    racks: Counter[str]
+    """How many machines each has."""
     sparing: defaultdict[str, dict[str, None]]
     """By version: the machines that will evict it next."""
     pressing: defaultdict[str, dict[str, None]]
@@ -35,6 +41,8 @@ class Handover:
     """One look at one version's custody."""
 
     def __init__(self, cache: SchedulerCache, holders: Holders, version: Version) -> None:
+        self.searched = 0
+        """How many holders it has looked at."""
         self.waits_for_origin = False
         """Its only custodian wants to be let go ahead of need, which takes a read of the origin."""
         self._cache, self._state, self._known, self._version = cache, cache.state, holders, version
@@ -115,29 +123,38 @@ class Handover:
         willing = [name for name in counted if not self._is_leaving(name)]
         racks = {self._rack(name) for name in willing}
         if len(willing) < CUSTODIANS:
-            others = [
-                name for name in self._holders if name not in self._sparing and name not in self._pressing
-            ]
-            self._take(others, CUSTODIANS - len(willing), counted)
-            others = [name for name in self._holders if name not in self._pressing]
+            self._take(CUSTODIANS - len(willing), counted, self._is_leaving)
             least = 1 if len(self._holders) <= CUSTODIANS else CUSTODIANS
-            self._take(others, least - len([name for name in counted if name not in self._pressing]), counted)
-            self._take(self._holders, 1 - len([name for name in counted if not self._drains(name)]), counted)
-        elif len(racks) < CUSTODIANS == len(custodians) == len(self._firm()):
-            others = [
-                name for name in self._holders if self._rack(name) not in racks and name not in self._sparing
-            ]
-            self._take([name for name in others if name not in self._pressing], 1, counted)
+            unpressed = [name for name in counted if name not in self._pressing]
+            self._take(least - len(unpressed), counted, self._pressing.__contains__)
+            self._take(
+                1 - len([name for name in counted if not self._drains(name)]), counted, lambda _: False
+            )
+        elif len(racks) < min(CUSTODIANS, len(self._known.racks)) and len(self._firm()) == len(custodians):
+            self._take(1, counted, lambda name: self._rack(name) in racks or self._is_leaving(name))
 
-    def _take(self, holders: Collection[str], count: int, counted: list[str]) -> None:
-        """Appoints so many of them, and adds them to `counted`."""
-        able = [name for name in holders if self._can_take(name)] if count > 0 else []
+    def _take(self, count: int, counted: list[str], is_passed_over: Callable[[str], bool]) -> None:
+        """Appoints up to so many holders, and adds them to `counted`."""
+        able = self._some_holders(is_passed_over) if count > 0 else []
         for _ in range(min(count, len(able))):
             racks = {self._rack(name) for name in counted if not self._is_leaving(name)}
             best = min(able, key=lambda name: (self._rack(name) in racks, *self._burden(name)))
             able.remove(best)
             counted.append(best)
             self._custodians[best] = Custodian(best)
+
+    def _some_holders(self, is_passed_over: Callable[[str], bool]) -> list[str]:
+        """A few that could take custody. The search begins anywhere, since there may be thousands."""
+        holders, found, in_rack = list(self._holders), [], Counter[str]()
+        first = crc32(f"{self._name} {self._cache.revision}".encode()) % max(1, len(holders))
+        for name in holders[first:] + holders[:first]:
+            rack, self.searched = self._rack(name), self.searched + 1
+            if in_rack[rack] < MOST_OF_A_RACK and not is_passed_over(name) and self._can_take(name):
+                found.append(name)
+                in_rack[rack] += 1
+                if len(found) == MOST_COMPARED:
+                    break
+        return found
 
     def _ask_for_reads(self, waiting: list[str], covered: bool) -> None:
         custodians = self._custodians
@@ -171,13 +188,17 @@ class Handover:
         return name in self._pressing or (name in self._sparing and is_rare)
 
     def _has_proved(self, name: str) -> bool:
-        report = self._known.reports.get(name)
-        is_proved = report is not None and self._name in report.proved
-        return is_proved and (name in self._pressing or self._is_alone(name))
+        """Ahead of need it stays in custody while others' marks rest on it. Its read counts all the same."""
+        return self._is_proved_by(name) and (name in self._pressing or self._is_alone(name))
+
+    def _is_proved_by(self, name: str) -> bool:
+        return name in self._known.reports and self._name in self._known.reports[name].proved
 
     def _needs_origin_ahead(self, name: str) -> bool:
-        is_ahead = name in self._sparing and name not in self._pressing and not self._version.origin_broken
-        return is_ahead and self._answers(name) and self._is_alone(name)
+        if name not in self._sparing or name in self._pressing or self._version.origin_broken:
+            return False
+        is_last = self._is_alone(name) or (len(self._custodians) == 1 and len(self._holders) <= CUSTODIANS)
+        return is_last and self._answers(name) and not self._is_proved_by(name)
 
     def _is_alone(self, name: str) -> bool:
         return not any(
@@ -187,7 +208,7 @@ class Handover:
     def _can_take(self, name: str) -> bool:
         if name in self._custodians or not self._answers(name) or self._drains(name):
             return False
-        return self._name not in self._known.reports[name].proved
+        return not self._is_proved_by(name)
 
     def _eagerness(self, name: str) -> tuple[object, ...]:
         """The highest is let go first, and the lowest reads for it."""
