@@ -57,8 +57,9 @@ Another 153 small folders were written after popular repositories and after othe
 | An engine of zeros; a gap in Tensorizer's ranks | Saved | Both now count as weights |
 | `Sparse-Llama-2of4.gguf`; `model.safetensors.checksum` | Refused | Accepted |
 
-These still pass, since they have no reader: sentence-transformers without a module's folder, OpenVINO without its `.bin`, TensorFlow with only one of its
-index and its data, and MLC without its last shard. So does a mix of two checkpoints beside a temporary file that does not carry the weights' name. `--check` covers them.
+Four more passed for want of a reader, and got one: sentence-transformers without a module's folder, OpenVINO without its `.bin`, TensorFlow with only one of its
+index and its data, and MLC without its last shard. Those readers were tried on made-up files only. A mix of two checkpoints beside a temporary file that does not carry
+the weights' name still passes, and `--check` covers it.
 A companion with a long and unknown ending, such as `.preview`, and weights in `split_1`, `split_2` and `split_4` still need `--accept`.
 
 ## Cost

@@ -91,9 +91,10 @@ async def test_sound_and_synthetic_weights_pass_and_a_second_format_can_be_left_
 )
 async def test_any_part_of_a_stated_total_is_missed(tmp_path, pattern, numbers):
     names = [pattern.format(number) for number in numbers]
-    await check(tmp_path / "whole", dict.fromkeys(names, b"synthetic"))
+    beside = {"variables/variables.index": b"synthetic"} if pattern.startswith("variables") else {}
+    await check(tmp_path / "whole", beside | dict.fromkeys(names, b"synthetic"))
     for number, lost in enumerate(names):
-        files = {name: b"synthetic" for name in names if name != lost}
+        files = beside | {name: b"synthetic" for name in names if name != lost}
         with pytest.raises(WeightlineError, match=r"which is missing.*--allow-incomplete"):
             await check(tmp_path / str(number), files)
         await check(tmp_path / str(number), files, allow_incomplete=True)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from weightline.publish.formats import is_weights
 from weightline.publish.layouts import (
     distributed,
+    exports,
     headers,
     indexes,
     orbax,
@@ -22,7 +23,7 @@ from weightline.publish.layouts import (
 )
 from weightline.publish.layouts.base import Listing, Verdict
 
-STATEMENTS = (*pretrained.SETTINGS, "_CHECKPOINT_METADATA", "_METADATA")
+STATEMENTS = (*pretrained.SETTINGS, *exports.STATEMENTS, "_CHECKPOINT_METADATA", "_METADATA")
 """The files, besides indexes and headers, in which layouts say what they consist of."""
 _BY_METADATA = (
     indexes.read,
@@ -32,6 +33,9 @@ _BY_METADATA = (
     headers.read_external_data,
     tensorrt.read,
     orbax.read,
+    exports.read_modules,
+    exports.read_mlc,
+    exports.read_pairs,
     pretrained.read_damaged_settings,
     pretrained.read_adapters,
     pretrained.read_models,
