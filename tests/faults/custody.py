@@ -24,11 +24,13 @@ async def purge(local: Local, load: Load, rng: Random) -> None:
         return call["status"] == 200
 
     async def has_left() -> bool:
-        folder = version.replace(":", "@")
+        """An agent of 0.6.0 keeps its copy until it needs the room."""
+        folder, upgraded = version.replace(":", "@"), {*local.machines} - {*local.not_upgraded}
         is_on_disk = await asyncio.to_thread(
-            lambda: any(any(local.disks[name].glob(f"*/{folder}")) for name in local.machines)
+            lambda: any(any(local.disks[name].glob(f"*/{folder}")) for name in upgraded)
         )
-        return not is_on_disk and not await caller.list_all(f"/v1/copies?version={version}&")
+        copies = await caller.list_all(f"/v1/copies?version={version}&")
+        return not is_on_disk and upgraded.isdisjoint(copy["machine"] for copy in copies)
 
     with caller.recorder.fault("purge", "origin"):
         async with expecting(caller.recorder, f"{version} is saved, copied and purged"):
