@@ -1,0 +1,72 @@
+# Custody in place of a proof before each eviction
+
+## The problem
+
+0.6.0 gave up no copy until another holder had read its own, or the origin had been read. That is right, but it happened in front of a start.
+Our benchmarks hid it, since their disks read at the speed of memory and all machines evicted the same versions. With disks as fast as links and different
+contents, a burst took 2.1 to 3.1 floors and read about 30 copies. If every victim was a version's only copy, it took 5.6 floors and 19 copies from the origin.
+With the origin away, a start could wait for five minutes on a machine that could not make room, beside idle ones that could.
+
+The agents also traded promises that expired, with a rule to break circles, although a consensus catalog was at hand. A kept copy rested on advice, and a restarted agent evicted one.
+
+## What was chosen
+
+The leader commits custody on three copies, and marks the others. Three facts make that safe.
+
+1. A custodian counts only once it has answered the order that made it one. By then it has dropped its own mark, so there are no circles, however late a message is.
+2. A mark counts for 10 s after the sending of a heartbeat that a current controller has echoed. Timing it from the arrival of orders would let a paused agent act on what waited in its socket.
+3. A read of the origin is safe whatever others do. So everything unusual, such as leftovers, unknown versions and old controllers, falls back on that one rule.
+
+Each machine names its next victims in its report. The leader ends their custody ahead of need, and placement knows whose room is ready.
+
+## Options
+
+Only the options with figures were built. The others were rejected on paper.
+
+| Question | Option | Result |
+|---|---|---|
+| Room ahead | Evict ahead of need | A trial on 0.6.0 gave 1.03 to 1.08 floors, but loses hits, and deletes sole copies for a start that may never come |
+| | Mark ahead, and evict at need | Chosen |
+| Records | A `Lease` for each custodian | 210,000 records at 70,000 versions, and the marks need a fact about the whole version anyway |
+| | One `Custody` for each version | Chosen. Other leases are few, and have records of their own |
+| Who reads the origin | The leader | Every sole copy would pass through one controller's link. An agent must be able to do it anyway, when others fill its disk and no controller answers |
+| | The agent; a controller only for `drain` and `forget`, whose machines may be off | Chosen |
+| A sole copy after that read | A mark for good | The origin could lose the file a week later, and the copy would go unasked |
+| | The read counts as before, 1 s for 10 MB | For a version of 32 MB that is 3 s, so 18 machines would need eleven times the lab's origin to stay ready |
+| | The same, or 100 times as long as the read took, and a quick look at the eviction | Chosen. It is a longer window for unseen rot than 0.6.0 had, where the origin is slower than 1 GB/s |
+| Last copies | Always last | With a release every five minutes, old versions would in the end fill every disk |
+| | Last until idle for an hour, or retired | Chosen. Its effect on hits in mixed traffic has not been measured |
+| A purged copy with no controller | Compare the other names' records at the origin | Written and removed again. An origin that has lost a shared file may have lost that record too |
+
+## Figures
+
+Single runs on four cores of a host whose load was about 40, so they are rough. 0.6.0's figures are from earlier runs of the same workloads.
+
+| Case | 0.6.0 | Now |
+|---|---|---|
+| Mixed victims, disks at the link's rate, p99 in floors | 2.1 to 3.1 | 1.08, 1.12 |
+| The same, copies read from disks | 26 to 35 | 0 to 0.44 |
+| Disks at half of it, over a floor that allows for that | 1.7 to 1.9, worked out from 3.3 to 3.8 over the link's floor | 1.04 |
+| Three such bursts in a row | Not run | 1.11, with 0.8 copies read |
+| Sole victims after a quiet spell | 5.6, with 19 origin copies | 1.14, 1.18, 1.20, with 1.02. The quiet spell needs 37 s and 18 origin copies |
+| The origin away, 18 starts on 40 machines of which half cannot make room | Some still wait after 45 s | All run within 8.4 s, where a fetch takes 2 s |
+
+What each change gives alone was not separated, except for these.
+
+- Two looks at the origin before a proved copy's eviction gave 1.19 and 1.22. One gives the figures above. It still takes 0.2 to 0.5 s when 18 agents and the origin share four cores, which is why sole victims miss 1.15 in two runs of three.
+- In the last row, eight starts first went to machines whose last copies had been read ahead, and lost 5 s on the look. Placement now prefers machines that need no last copy at all.
+
+At 10,000 machines, 70,000 versions and 500,000 copies, in processor time of the leader alone: giving every version its custodians takes 4 s in steps of at most 32 ms, a new leader's review takes 1.3 to 2 s in steps of
+at most 14 ms, and 400 machines that fall silent take 0.2 s. The marks make a machine's orders 890 bytes in place of 240, and 0.5 µs slower to encode. They are worked out again only when its copies or their custody change, in 0.1 ms.
+
+## What failed
+
+- The first choice of custodians ranked all holders. For a version on 10,000 machines one step took 1.3 s, which would have cost the lead. It now compares 24.
+- A custodian that was reading for the others was also told to read the origin, to save time. It finished first and left, and so did the next: three reads of the origin where one would do.
+- The first seeded simulation only checked that lost files survive, and noticed none of five deliberate breakages, since the dangerous races rarely meet a loss. It now also checks that no file's last bytes go without a read, and what would
+  follow if every machine acted on its marks at once. That notices a custodian that counts too early and an eviction with no read. It still misses a mark that never lapses and a drain that relies on the wrong holder, which have tests of their own.
+
+## Tests that changed
+
+`tests/simulation/losses.py` replaces two seeded tests whose controller was played by hand. It runs the real leader, and allows one thing more: a copy may go while a custodian's has rotted unseen.
+The tests of vouching between agents became stories in `tests/policy/test_custody.py`. A purged copy may now go on any list of the origin's other versions that was made for this catalog, where it needed one made after its purge.
