@@ -115,3 +115,13 @@ def test_what_weightline_cannot_do_yet_is_refused(tmp_path, command, change, mor
     result = weightline(command, write_workload(tmp_path, two_sites(), [A | change], events), "--json")
     assert result.returncode and field in result.stderr and "this release has no" in result.stderr
     assert "starts" not in result.stdout
+
+
+def test_a_corrupt_origin_cannot_serve_what_no_machine_holds(play):
+    events = [
+        fault(0, "corrupt", "origin", 0),
+        start(2, "a:1", expect="refused"),
+        start(2, "b:1", label="held"),
+    ]
+    result = play(lone_fleet(), [A, B], events, preload=[{"machine": 0, "versions": ["b:1"]}])
+    assert (result["starts"], result["labels"]["held"]["not_ready"], result["violations"]) == (2, 0, 0)
