@@ -7,6 +7,8 @@ as it receives.
 from weightline.records.base import Data
 
 MAX_STRIPES = 32
+TINY_BYTES = 512 * 1024
+"""Up to this size, a further thread or request costs more than it gains."""
 
 
 def stripe_count(version_bytes: int) -> int:
@@ -14,6 +16,8 @@ def stripe_count(version_bytes: int) -> int:
 
     `choose_stripes` in policy/fanout/planner.py picks a burst's number.
     """
+    if version_bytes <= TINY_BYTES:
+        return 1
     return 2 if version_bytes < 512 * 1024**2 else 4 if version_bytes < 8 * 1024**3 else 8
 
 

@@ -17,6 +17,7 @@ from weightline.net.pki.refusals import REFUSED
 from weightline.origin.errors import Unauthorized
 from weightline.origin.tasks import together
 from weightline.records.manifests import FileEntry
+from weightline.records.plans import TINY_BYTES
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.origin_reader import OriginReader
 from weightline.transfer.source import Delivery, runs
@@ -223,6 +224,8 @@ class OriginSource:
         """Neighbouring pieces are cut into equal ranges, since a short remainder costs a whole request."""
         window = self._window_bytes
         aim_bytes = min(max(window / 8, min(self._bytes_per_request, window / 2)), RANGE_BYTES)
+        if (file_bytes := self._unsent[0].file.entry.bytes) <= TINY_BYTES:
+            aim_bytes = max(aim_bytes, file_bytes)
         near = next(runs(self._unsent, 3 * aim_bytes))
         ranges = max(round(len(near) * near[0].size / max(aim_bytes, 1)), 1)
         return near[: -(-len(near) // ranges)]

@@ -28,6 +28,7 @@ from weightline.common.rate_limiter import RateLimiter
 from weightline.common.threads import WorkerPool, in_thread
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Inspect
+from weightline.policy.agent.disk_usage import MIN_MAPPED_BYTES
 from weightline.policy.agent.events import Inspected
 from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
 from weightline.records.manifests import FileEntry
@@ -261,7 +262,7 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
     for path, entry in order.files.items():
         # It comes before the stamp, which it would move. A file that cannot be opened fails its hash.
         with suppress(OSError), disk.delays.timing(), files.open_file(disk.path(path)) as file:
-            if entry.bytes > SMALL_FILE_BYTES and not order.from_disk:
+            if entry.bytes >= MIN_MAPPED_BYTES and not order.from_disk:
                 # Its first bytes are about to be read in.
                 recent.of(entry, files.stamp_of(os.fstat(file.fileno()))).look_at_cache(disk.path(path), 0, 0)
             files.settle_mode(file.fileno())
@@ -269,7 +270,9 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
     sized = {
         path: order.files[path] for path, stamp in before.items() if stamp.bytes == order.files[path].bytes
     }
-    on_disk = {p: recent.of(entry, before[p]) for p, entry in sized.items() if entry.bytes > SMALL_FILE_BYTES}
+    on_disk = {
+        p: recent.of(entry, before[p]) for p, entry in sized.items() if entry.bytes >= MIN_MAPPED_BYTES
+    }
     with ExitStack() as locks:
         usable = _lock({path: file for path, file in mapped.items() if path in sized}, locks)
         if order.from_disk:
