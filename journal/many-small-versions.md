@@ -14,7 +14,7 @@ The controller used 33 s, since each commit sent whole orders, and each version'
 | Send changes in place of whole states | It needs acknowledgements and a way to catch up, in three kinds of message. Not built |
 | Keep an index for each question that a step asks | Each is state that can go stale. Only a filter with no memory was kept: a step passes over starts that are running or waiting in line |
 | Handle a whole state less often the larger it is | Chosen. The agent rests after a costly step or report, in proportion to its processor time. Controllers go by the size, so that simulations stay exact |
-| Work on all pins at once | They fill the disk's queue ahead of every other start. Small ones now stand in a line, with 48 at work |
+| Work on all pins at once | They fill the disk's queue ahead of every other start. Small ones now stand in a line, with 64 at work |
 
 Routine events share a step, but a check that allows a launch is always judged after a step on the newest orders. Disk jobs on staged folders share a thread and their last sync.
 

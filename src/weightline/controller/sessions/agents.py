@@ -17,6 +17,7 @@ from weightline.controller.sessions.relay import Relay
 from weightline.controller.sessions.revocations import Revocations
 from weightline.controller.sessions.tls_proxy import HEARTBEAT
 from weightline.net.channel import Channel, frame
+from weightline.policy.agent.line import stands_in_line
 from weightline.policy.orders import LargestVersion, adoption_for, custody_for, leases_changed, orders_for
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.messages import (
@@ -54,7 +55,7 @@ ABANDONED_AFTER_S = 30.0
 GREETINGS_A_TICK = 200
 MANIFEST_BYTES_A_BEAT = 4 * 1024 * 1024
 """More than this is sent in parts, one for each of the agent's heartbeats, so that no link chokes on it."""
-UNPAUSED_STARTS, PAUSE_S_A_START, LONGEST_PAUSE_S = 64, 0.000_05, 0.5
+UNPAUSED_STARTS, PAUSE_S_A_START, LONGEST_PAUSE_S = 64, 0.000_2, 0.5
 CROWD = 50
 """From this many Hellos a second on, agents are told to put off their standby connections."""
 INVITATION_S = 3.0
@@ -196,10 +197,10 @@ class AgentSessions:
         for name in dict.fromkeys(changed) | leased:
             if session := self._sessions.get(name):
                 session.custody = None if name in leased else session.custody
-                self._send_orders_soon(session)
+                self._send_orders_soon(session, transitions)
 
-    def _send_orders_soon(self, session: _Session) -> None:
-        """Orders take time in proportion to their size, so large ones gather the changes of a moment."""
+    def _send_orders_soon(self, session: _Session, transitions: list[Transition]) -> None:
+        """Orders take time in proportion to their size, so large ones gather the changes of small pins."""
 
         def send() -> None:
             session.orders_timer = None
@@ -207,7 +208,8 @@ class AgentSessions:
                 self._send_orders(session)
 
         size = len(session.orders.starts) + len(session.orders.leases) if session.orders else 0
-        if size <= UNPAUSED_STARTS:
+        starts = (new for _, new in transitions if type(new) is Start and new.machine == session.name)
+        if size <= UNPAUSED_STARTS or not all(map(self._stands_in_line, starts)):
             self._send_orders(session)
         elif not session.orders_timer:
             loop = asyncio.get_running_loop()
@@ -215,6 +217,10 @@ class AgentSessions:
                 loop.time(), session.orders_at + min(size * PAUSE_S_A_START, LONGEST_PAUSE_S)
             )
             session.orders_timer = loop.call_at(session.orders_at, send)
+
+    def _stands_in_line(self, start: Start) -> bool:
+        saved = filter(None, map(self._catalog.state.versions.get, start.spec.versions))
+        return stands_in_line(start, [version.manifest for version in saved])
 
     def _leases_changed(self, transitions: list[Transition]) -> dict[str, None]:
         had_custody, self._has_custody = self._has_custody, self._catalog.format >= LEVEL

@@ -52,7 +52,9 @@ class Holdings:
         self._pins_before: tuple[Start, ...] = ()
 
     def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
-        return {v: None for hold in self.holds.values() if hold.phase in phases for v in hold.pin.versions}
+        return {
+            v: None for hold in self.holds.values() if hold.phase in phases for v in hold.start.spec.versions
+        }
 
     def pinned(self) -> dict[str, None]:
         """The versions whose copies must stay as they are."""
@@ -92,7 +94,7 @@ class Holdings:
                 # A server is stopped only when the orders say so, and never because they omit its start.
                 continue
             if start and start.attempt == hold.start.attempt:
-                hold.start = hold.start if start == hold.start else start
+                hold.start = start
             else:
                 self._end(hold, Phase.REJECTED, None)
                 del self.holds[name]
@@ -123,15 +125,15 @@ class Holdings:
 
     def unsettled(self) -> list[Hold]:
         """Those that may have a step to take even while every pinned copy is sound, oldest first."""
-        ordered, lost = self._ordered, self._lost
+        ordered, lost, exited, waiting = self._ordered, self._lost, Phase.EXITED, Phase.WAITING
         return [
             hold
             for name, hold in self.holds.items()
-            if hold.phase is not Phase.EXITED
+            if hold.phase is not exited
             and not (
                 (start := ordered.get(name))
                 and start.state is _SETTLED.get(hold.phase)
-                and (hold.is_in_line or hold.phase is not Phase.WAITING)
+                and (hold.is_in_line or hold.phase is not waiting)
                 and not (hold.unconfirmed or start.owner or name in lost)
             )
         ]

@@ -9,18 +9,20 @@ from math import inf
 
 from weightline.policy.agent.pins import Hold
 from weightline.records.manifests import Manifest
+from weightline.records.starts import Start
 
 SMALL_BYTES = 4 * 1024 * 1024
-AT_ONCE = 48
+AT_ONCE = 64
 TURN_S = 5.0
 """One that takes longer, as for want of a source, goes on but no longer keeps others waiting."""
 
 
-def admit(waiting: Iterable[Hold], manifest_of: Callable[[str], Manifest | None], now: float) -> None:
-    """Lets in from both ends, so that the oldest are served, and one that comes later need not wait for all.
+def stands_in_line(start: Start, manifests: Iterable[Manifest]) -> bool:
+    return not (start.gpus or start.owner) and sum(each.bytes for each in manifests) <= SMALL_BYTES
 
-    A start with GPUs, a Pod and a larger version do not stand in line.
-    """
+
+def admit(waiting: Iterable[Hold], manifest_of: Callable[[str], Manifest | None], now: float) -> None:
+    """Lets in from both ends, so that the oldest are served, and a later one need not wait for all."""
     line, busy = deque[Hold](), 0
     for hold in waiting:
         if hold.is_in_line:
@@ -28,8 +30,7 @@ def admit(waiting: Iterable[Hold], manifest_of: Callable[[str], Manifest | None]
         elif hold.admitted_at < inf:
             busy += now < hold.admitted_at + TURN_S
         elif all(manifests := [manifest_of(version) for version in hold.pin.versions]):
-            is_small = sum(manifest.bytes for manifest in manifests if manifest) <= SMALL_BYTES
-            if is_small and not (hold.start.gpus or hold.start.owner):
+            if stands_in_line(hold.start, filter(None, manifests)):
                 hold.is_in_line = True
                 line.append(hold)
             else:

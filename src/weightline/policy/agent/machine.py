@@ -341,22 +341,24 @@ class AgentState:
         self._reject_hopeless()
         self.store.damage.advance(self.store.usage.copies, now)
         everyone = self.holdings.holds.values()
-        in_doubt = not self._are_sound(self.holdings.pinned())
+        withdrawn = self._withdrawn()
+        in_doubt = withdrawn or damaged or self.store.condition is not Condition.SOUND
         holds = list(everyone) if in_doubt else self.holdings.unsettled()
         self.holdings.advance(holds, self.incarnation, self.store.may_be_sound, damaged, blind, now)
         self._beneath.offer(holds, now)
         # Before the store's work is ordered, since no locked file may be deleted.
         self.memory.locks.release_all_but({h.page_lock for h in everyone if h.page_lock and h.phase in ALIVE})
         pinned = self.holdings.pinned()
-        for copy in filter(None, map(self.store.listed, pinned)):
+        for copy in filter(None, map(self.store.usage.copies.get, pinned)):
             copy.used_at = now
-        queued = [hold for hold in everyone if hold.phase is Phase.WAITING]
+        is_waiting = Phase.WAITING
+        queued = [hold for hold in everyone if hold.phase is is_waiting]
         line.admit(queued, self._manifest_of, now)
         admitted = [hold for hold in queued if hold.admitted_at < inf]
         waiting = self._with_manifests(hold.pin for hold in admitted)
         # Those in line keep their copies, too.
         awaited = self._manifests_of(
-            v for h in queued if h.is_in_line or h.admitted_at < inf for v in h.pin.versions
+            v for h in queued if h.is_in_line or h.admitted_at < inf for v in h.start.spec.versions
         )
         self.memory.priorities = Priorities(wants.unload, pinned)
         # Until the first orders, nobody knows which of the copies starts are about to need.
@@ -367,6 +369,7 @@ class AgentState:
             needs = Needs(awaited, pinned, ahead, wants, self._guidance.plans, guided, unlaunched, waiting)
             self.store.advance(needs, now, partial(self.verifier.admit_fetch, awaited, wants.reread))
             if not self._are_sound(pinned):
+                withdrawn = self._withdrawn()
                 # No report may show a pin on a copy that was just withdrawn.
                 self.holdings.advance(
                     everyone, self.incarnation, self.store.may_be_sound, damaged, blind, now
@@ -380,23 +383,26 @@ class AgentState:
         self.memory.give_back(lambda: self.holdings.versions(UNLAUNCHED))
         admitted = [hold for hold in admitted if hold.phase is Phase.WAITING]
         first = {version: hold.began_at for hold in admitted for version in self._to_read_first(hold, now)}
-        self._beneath.read(holds, first, self._withdrawn_in_use(pinned, now), now)
+        self._beneath.read(holds, first, self._withdrawn_in_use(pinned, withdrawn, now), now)
         due = self._due([*admitted, *(hold for hold in holds if hold.due)], now)
         self.verifier.advance({} if self.store.making_launch_room else due, wants.reread, now)
 
+    def _withdrawn(self) -> list[str]:
+        stage = Stage.WITHDRAWN
+        return [version for version, copy in self.store.usage.copies.items() if copy.stage is stage]
+
     def _are_sound(self, versions: Iterable[str]) -> bool:
-        copies, store = self.store.usage.copies, self.store
+        copies, store, listed = self.store.usage.copies, self.store, Stage.LISTED
         if store.condition is Condition.SOUND and not store.damage.versions:
-            versions = [v for v in versions if v not in copies or copies[v].stage is not Stage.LISTED]
+            versions = [v for v in versions if v not in copies or copies[v].stage is not listed]
         return all(map(store.may_be_sound, versions))
 
-    def _withdrawn_in_use(self, pinned: Collection[str], now: float) -> dict[str, float]:
+    def _withdrawn_in_use(
+        self, pinned: Collection[str], withdrawn: list[str], now: float
+    ) -> dict[str, float]:
         """What a stray file has withdrawn under a server is still read for `verify` and the scrub."""
         since = max(self._verify_asked_at, now - (self.settings.scrub_period_s or inf))
-        withdrawn = [
-            v for v, c in self.store.usage.copies.items() if c.stage is Stage.WITHDRAWN and v in pinned
-        ]
-        return {version: since for version in withdrawn if not self.verifier.is_confirmed(version, since)}
+        return {v: since for v in withdrawn if v in pinned and not self.verifier.is_confirmed(v, since)}
 
     def _reject_hopeless(self) -> None:
         self.holdings.reject(self.store.failures, self.store.refusals)

@@ -4,12 +4,12 @@ from itertools import islice
 from math import inf
 
 from weightline.policy.planner.caching.value import Values
-from weightline.policy.planner.index.copies import CopyIndex
+from weightline.policy.planner.index.copies import MANY_COPIES, CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL
 from weightline.records.guidance import Wants
 
-PAUSE_S_A_COPY, UNPAUSED_COPIES = 0.000_05, 100
+PAUSE_S_A_COPY = 0.000_05
 """Advice takes time in proportion to a machine's copies, so one with thousands gets it less often."""
 
 
@@ -29,7 +29,7 @@ class Advisor:
         self._resting.clear()
         for host in list(islice(dirty, EFFORT_PER_CALL)):
             del dirty[host]
-            pause_s = PAUSE_S_A_COPY * (len(host.held) + len(host.fetches) - UNPAUSED_COPIES)
+            pause_s = PAUSE_S_A_COPY * (len(host.held) + len(host.fetches) - MANY_COPIES)
             if host in self.sent and 0 <= now - self._advised_at.get(host.name, -inf) < pause_s:
                 self._resting.append(host)
                 continue

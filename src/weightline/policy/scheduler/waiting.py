@@ -19,6 +19,8 @@ from weightline.records.reports import Phase
 from weightline.records.starts import Start, State
 
 NOTE_STALLED_AFTER_S = 3.0
+NOTE_IN_LINE_AFTER_S = 10.0
+"""Each note is a write, and thousands of starts may stand in one line."""
 MOVE_STALLED_AFTER_S = 20.0
 MAX_REJECTIONS = 8
 SWEEP_STARTS = 5_000
@@ -177,7 +179,8 @@ class Waiting:
         message = f"machine {start.machine} made no progress for {stalled_s:.0f} s"
         turn = None if silent else in_line(holding_of(report, start))
         reason = known_cause or turn or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
-        note_delay(cache, start, reason, cache.now - stalled_s)
+        if reason is not turn or stalled_s >= NOTE_IN_LINE_AFTER_S:
+            note_delay(cache, start, reason, cache.now - stalled_s)
         start = cache.state.starts[start.name]
         if stalled_s >= self._stall_timeout_s:
             cache.end(start, State.FAILED, reason)

@@ -20,6 +20,8 @@ COMPARED_MACHINES = 4
 _PRIOR_SHARE = 0.15
 """A fetch's rate is estimated as if it had first run at full speed for this share of a fetch time."""
 
+MANY_COPIES = 200
+
 
 class CopyIndex:
     """The state that all parts of the planner share, and the only place that changes it."""
@@ -124,7 +126,7 @@ class CopyIndex:
             host = self.fleet.host(old.machine)
             if not stays:
                 self._count_start(host, old, -1)
-            for fetch in host.fetches.values():
+            for fetch in filter(None, (host.fetches.get(self.version(name)) for name in old.spec.versions)):
                 still = new and new.machine == old.machine and fetch.version.name in awaited
                 if not still and old.name in fetch.waiting:
                     del fetch.waiting[old.name]
@@ -146,8 +148,7 @@ class CopyIndex:
                 self.fleet.room_changed(host)
             unread = self.memory_bytes(host) and not version.verified & host.bit
             if version in host.held and (unread or version not in host.warm):
-                self.review_warm(host)
-                self.dirty_machines[host] = None
+                self._warm_changed(host)
             spread = version.spread or Spread()
             spread.count(host.spec.rack, self.fleet.having("rack", host.spec.rack), change)
             version.spread = spread if spread.total else None
@@ -198,8 +199,14 @@ class CopyIndex:
         host.load, host.reads = version, reads
         self.reading = assign(self.reading, host.bit, bool(reads))
         self.pinning = assign(self.pinning, host.bit, not reads.isdisjoint(host.live))
-        self.review_warm(host)
-        self.dirty_machines[host] = self.fleet.freed[host] = None
+        self._warm_changed(host)
+        self.fleet.freed[host] = None
+
+    def _warm_changed(self, host: MachineEntry) -> None:
+        """A machine with very many copies is reviewed only with its advice, which follows in a moment."""
+        self.dirty_machines[host] = None
+        if len(host.held) + len(host.fetches) <= MANY_COPIES:
+            self.review_warm(host)
 
     def set_slow(self, version: VersionState, slow: Mask) -> None:
         self.fleet.slow = without(self.fleet.slow, version.slow) | slow

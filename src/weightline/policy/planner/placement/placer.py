@@ -76,7 +76,7 @@ class Placer:
         """Starts that wait for the version and would be ready sooner elsewhere, the latest first."""
         index, fleet = self._index, self._fleet
         margin_s, slow_ones = NEGLIGIBLE_SHARE * index.rates.fetch_s(version), version.slow | fleet.slow_disks
-        awaited = [fetch for fetch in version.fetches.values() if fetch.waiting]
+        awaited = [f for f in version.fetches.values() if not all(s.spec.machine for s in f.waiting.values())]
         awaited.sort(key=lambda fetch: (not slow_ones & fetch.host.bit, -fetch.remaining_s(now)))
         settled: list[tuple[StartSpec, str | None]] = []
         for fetch in awaited:
