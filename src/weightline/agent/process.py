@@ -67,6 +67,8 @@ async def _serve(config: AgentConfig, config_file: Path | None, network: Network
         raise WeightlineError(Code.BAD_CONFIG, message)
     home = directory.Directory(config.dir)
     gc.freeze()
+    # Orders with thousands of starts would set off a collection every few hundred objects.
+    gc.set_threshold(20_000)
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
         _log_from_a_thread(cleanup)
         await Agent(config, home, config_file, watcher, tasks, network).start(cleanup)
@@ -74,6 +76,7 @@ async def _serve(config: AgentConfig, config_file: Path | None, network: Network
         # Or an idle agent would keep the memory of its busiest fetch.
         while True:
             await asyncio.sleep(TRIM_EVERY_S)
+            gc.collect(1)
             kernel.trim_heap()
 
 

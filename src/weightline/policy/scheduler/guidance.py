@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from math import inf
 from random import Random
 
 from weightline.policy.fanout import Fanout, Receiver
@@ -25,6 +26,8 @@ LEAST_FEEDS = 20
 """The smallest fan-out takes as long to review as so many."""
 REST_SAVED_S = 0.1
 """How much unused pause may be saved up, so that several small fan-outs can be planned in one step."""
+PAUSE_S_A_PLAN, UNPAUSED_PLANS = 0.000_2, 64
+"""A machine with thousands of fetches gets its guidance less often."""
 MIN_HOLDERS_OFFERED = 32
 MOST_HOLDERS_OFFERED = 1000
 """While a receiver has no source and the origin fails it, since it may reach only a few of them."""
@@ -67,6 +70,7 @@ class Guide:
         self._unsent: dict[str, None] = {}
         self._awaited: dict[str, set[str]] = {}
         """By machine, for one step: the versions of its queued starts."""
+        self._sent_at: dict[str, float] = {}
         self._sequence = 0
         self._rested_at = 0.0
 
@@ -147,9 +151,14 @@ class Guide:
         for name in list(self._unsent):
             if name not in self._wants and self._planner.owes_wants(name):
                 continue
+            pause_s = PAUSE_S_A_PLAN * (len(self._fetching.get(name, ())) - UNPAUSED_PLANS)
+            if 0 <= self._cache.now - self._sent_at.get(name, -inf) < pause_s:
+                continue
             swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}
             if all(name in swarm.plans or not swarm.owes_plans for swarm in swarms.values()):
                 del self._unsent[name]
+                if pause_s > 0:
+                    self._sent_at[name] = self._cache.now
                 plans = {
                     version: swarm.plans[name] for version, swarm in swarms.items() if name in swarm.plans
                 }
