@@ -70,7 +70,11 @@ The kubelet looks for a Pod's volumes every 0.3 s, so a mount that takes 0.1 s o
 | 200 MB, with its disk read after the mount | 0.03 s | 0.32 s | 0 of 8, and 2 of 8 with the gate |
 
 The turnstile was not the cause. A copy of up to 256 MiB had its disk read before its pin. A Pod now follows the servers' rule there, and the rest of that read is awaited by its first container,
-while the kubelet polls. Rot beneath such a copy now costs the Pod, where a repair used to save it. And a container that shares the check of another Pod does not wait for the read, as with any larger copy.
+while the kubelet polls. Rot beneath such a copy now costs the Pod, where a repair used to save it.
+
+The first version only put off the container's own check until the read had passed. That left three ways round the read, none of which 0.6.0 had: another Pod's check of the same copy,
+the credit of a slow check before the mount, and a restart of the agent, which forgot that the read was owed. Now the request itself waits, until this agent has let one of the Pod's containers start.
+The price is one more read of a small copy, at a Pod's first restart under a new agent.
 
 ## Cost
 

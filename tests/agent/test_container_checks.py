@@ -3,8 +3,8 @@
 import pytest
 
 from tests.agent.scene import MB, Scene
-from tests.agent.test_pods import A, B, ask, commit_claim, run_pod
 from tests.support.fake_agent import manifest_of
+from tests.support.fake_pods import A, B, ask, commit_claim, run_pod
 from weightline.policy.agent import events
 from weightline.policy.agent.container_checks import DISK_READ_COUNTS_S
 from weightline.records.pods import COPY_DAMAGED
@@ -96,19 +96,36 @@ def test_a_start_that_relies_on_a_slow_check_is_refused_after_a_write_and_follow
     assert scene.holding(name).reason.cause == COPY_DAMAGED
 
 
-def test_the_disk_beneath_a_small_copy_is_read_before_the_first_container_and_not_before_the_mount() -> None:
+@pytest.mark.parametrize("is_rotten", [False, True])
+@pytest.mark.parametrize("newest_first", [False, True])
+@pytest.mark.parametrize("meanwhile", ["nothing", "another's check", "a slow check", "the agent's restart"])
+def test_the_disk_beneath_a_small_copy_is_read_before_the_first_container_and_not_before_the_mount(
+    meanwhile: str, newest_first: bool, is_rotten: bool
+) -> None:
     """The kubelet takes long enough between the two to hide that read."""
     scene = Scene(memory_bytes=1000 * MB)
-    run_pod(scene, "earlier", small := manifest_of("small:1", a=100 * MB))
+    run_pod(scene, "earlier", small := manifest_of("small:1", a=40 * MB, b=40 * MB, c=40 * MB))
+    scene.agent.tell(events.ContainerStarting("earlier/0"))
+    scene.settle()
     scene.wait(60)
     scene.agent.state.verifier.disk_bytes_per_s = MB
-    scene.agent.rot_beneath("a")
+    if is_rotten:
+        scene.agent.rot_beneath("c")
+
+    def answer() -> Reason | None:
+        while "pod/0" not in scene.agent.volume_answers:
+            scene.agent.chores()[-newest_first]()
+        return scene.agent.volume_answers.pop("pod/0")
+
     ask(scene, "pod", small)
     scene.place(commit_claim(scene))
-    while "pod/0" not in scene.agent.volume_answers:
-        scene.agent.chores()[0]()
-    assert scene.agent.volume_answers.pop("pod/0") is None
+    scene.now += meanwhile == "a slow check"
+    assert answer() is None
+    scene.agent.mount("pod/0", small.version)
+    if meanwhile == "the agent's restart":
+        scene.crash()
+    if meanwhile == "another's check":
+        scene.agent.tell(events.ContainerStarting("earlier/0"))
     scene.agent.tell(events.ContainerStarting("pod/0"))
-    while "pod/0" not in scene.agent.volume_answers:
-        scene.agent.chores()[-1]()
-    assert scene.agent.volume_answers["pod/0"].cause == COPY_DAMAGED
+    refusal = answer()
+    assert (refusal and refusal.cause) == (COPY_DAMAGED if is_rotten else None)

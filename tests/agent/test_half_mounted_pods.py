@@ -3,7 +3,7 @@
 import pytest
 
 from tests.agent.scene import Scene
-from tests.agent.test_pods import A, B, ask, commit_claim
+from tests.support.fake_pods import A, B, ask, commit_claim
 from weightline.policy.agent import events
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reports import Phase

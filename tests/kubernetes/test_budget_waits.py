@@ -9,7 +9,7 @@ from lightkube import ApiError
 from lightkube.models.meta_v1 import Status
 
 from tests.agent.scene import Scene
-from tests.agent.test_pods import A, ask, commit_claim, run_pod
+from tests.support.fake_pods import A, ask, commit_claim, run_pod
 from tests.support.kubernetes import pod_spec
 from weightline.kubernetes.gate import evictions
 from weightline.kubernetes.gate.cluster import Cluster

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.agent.scene import Scene
-from tests.agent.test_pods import A, run_pod
+from tests.support.fake_pods import A, run_pod
 from tests.support.sandbox import mounted_elsewhere
 from weightline.agent.pods.mounts import identity, is_missing
 from weightline.agent.pods.service import PodService

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from tests.agent.scene import Scene
-from tests.agent.test_pods import A, B, C, ask, commit_claim
+from tests.support.fake_pods import A, B, C, ask, commit_claim
 from tests.support.kubernetes import pod_spec
 from weightline.kubernetes.gate import evictions
 from weightline.kubernetes.objects import Pod

@@ -23,8 +23,6 @@ from weightline.records.reports import Phase
 READ_FIRST_S = 0.05
 """A copy that the disk can read in this time is read before its pin, where a repair still saves the start."""
 GIVE_UP_READING_FIRST_S = 1.0
-POD_READ_FIRST_BYTES = 256 * 1024 * 1024
-"""Nothing shields a Pod, so a copy up to this size is read between its mount and its container."""
 _SERVING = (Phase.STARTING, Phase.READY)
 _READY = Reason(
     Code.STALLED, "its server is ready, and its machine is still checking the copy on its disk", "verifying"
@@ -60,13 +58,10 @@ class Beneath:
         return [v for v in hold.start.spec.versions if not self._verifier.is_confirmed(v, hold.began_at)]
 
     def to_read_first(self, hold: Hold, now: float) -> list[str]:
-        """The copies whose disk is read before this pin, or before this Pod's first container."""
-        is_mounted = hold.start.owner and hold.phase in _SERVING and hold.unconfirmed
-        if hold.phase is not Phase.WAITING and not is_mounted:
+        """The copies whose disk is read before this pin."""
+        if hold.phase is not Phase.WAITING:
             return []
         copies = filter(None, map(self._store.listed, self.unread(hold)))
-        if is_mounted:
-            return [copy.version for copy in copies if copy.manifest.bytes <= POD_READ_FIRST_BYTES]
         if now >= max(hold.began_at, hold.admitted_at) + GIVE_UP_READING_FIRST_S:
             return []
         most_bytes = READ_FIRST_S * self._verifier.disk_bytes_per_s

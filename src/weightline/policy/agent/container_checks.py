@@ -22,6 +22,8 @@ relies on it still gets a look at the files' stamps before it, and a read of the
 """
 DISK_READ_COUNTS_S = 600.0
 """The disk is read behind a container's start, unless it was read or written this lately."""
+READ_FIRST_BYTES = 256 * 1024 * 1024
+"""Nothing shields a Pod, so the disk beneath a copy up to this size is read before its first container."""
 
 _UNPINNED = Reason(Code.DISK_ERROR, "the agent of this node has no pin for the Pod's mounts yet")
 _BLIND = Reason(Code.DISK_ERROR, "the node's store cannot be listed, so the copy cannot be checked")
@@ -37,6 +39,8 @@ class ContainerChecks:
         self._actions_due = actions_due
         self._asked: dict[str, Hold | None] = {}
         """By target."""
+        self._unread: set[str] = set()
+        """The targets that wait for the disk. No check counts for them, be it an earlier one or another's."""
         self._looks: dict[int, tuple[str, list[Copy]]] = {}
         """By job: a target that relies on an earlier check, and its copies."""
 
@@ -45,8 +49,8 @@ class ContainerChecks:
 
     def pins(self) -> list[Pin]:
         """Those whose files must be checked now."""
-        looking = {target for target, _ in self._looks.values()}
-        return [hold.pin for target, hold in self._asked.items() if hold and target not in looking]
+        others = self._unread.union(target for target, _ in self._looks.values())
+        return [hold.pin for target, hold in self._asked.items() if hold and target not in others]
 
     def owns(self, job: int) -> bool:
         return job in self._looks
@@ -63,11 +67,15 @@ class ContainerChecks:
             hold.checked_until = -inf
 
     def advance(self, blind: bool, listed: Listed, now: float) -> None:
+        self._unread.clear()
         for target, hold in list(self._asked.items()):
             if hold is None or hold.phase not in (Phase.STARTING, Phase.READY):
                 self._answer(target, _UNPINNED)
             elif hold.damage or blind:
                 self._answer(target, hold.damage or _BLIND)
+            elif unread := _to_read_first(hold, listed):
+                hold.unconfirmed = sorted({*hold.unconfirmed, *unread})
+                self._unread.add(target)
             elif now < hold.checked_until and all(target != each for each, _ in self._looks.values()):
                 job, copies = self._actions_due.new_job(), [*filter(None, map(listed, hold.pin.versions))]
                 self._looks[job] = target, copies
@@ -83,7 +91,7 @@ class ContainerChecks:
             if hold.checking_since <= now:
                 hold.checked_until = now + min(now - hold.checking_since, LONGEST_CREDIT_S)
         for target, asking in list(self._asked.items()):
-            if asking and asking.pin.versions == versions:
+            if asking and asking.pin.versions == versions and target not in self._unread:
                 asking.began_at = max(asking.began_at, now - DISK_READ_COUNTS_S)
                 asking.unconfirmed = list(versions)
                 self._answer(target, None)
@@ -94,5 +102,16 @@ class ContainerChecks:
                 self._answer(target, reason)
 
     def _answer(self, target: str, refusal: Reason | None) -> None:
-        del self._asked[target]
+        if (hold := self._asked.pop(target)) and refusal is None:
+            hold.has_container = True
         self._actions_due.add(AnswerVolume(target, refusal))
+
+
+def _to_read_first(hold: Hold, listed: Listed) -> list[str]:
+    copies = () if hold.has_container else filter(None, map(listed, hold.pin.versions))
+    return [
+        copy.version
+        for copy in copies
+        if copy.manifest.bytes <= READ_FIRST_BYTES
+        and any(file.on_disk_at < hold.began_at for file in copy.files.values())
+    ]

@@ -41,6 +41,8 @@ class Hold:
     checking_since: float = inf
     checked_until: float = -inf
     """Until then its Pod's containers start on the latest check."""
+    has_container: bool = False
+    """This agent has let a container of its Pod start."""
     unconfirmed: list[str] = field(default_factory=list)
     """The versions that its server was launched on, and whose bytes on the disk have yet to be read."""
     ready_at: float = inf
