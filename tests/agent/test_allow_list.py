@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.confined import NOBODY, confined, either_user, home, needs_root, shell
+from tests.support.confined import NOBODY, confined, either_user, home, needs_root, output_of, shell, write
 from tests.support.launcher import launcher, until
 from weightline.agent.launcher import allow_list, mount_table
 from weightline.agent.launcher.keeper_record import Exposure
@@ -21,18 +21,6 @@ from weightline.records.reasons import WeightlineError
 
 __all__ = ["home"]
 READY = {"stdout": "ready"}
-
-
-def write(path: Path, text: str) -> Path:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_text(text)
-    path.chmod(0o755 if text.startswith("#!") else 0o644)
-    return path
-
-
-async def output_of(home: Path, runtime: dict[str, object], **spec: object) -> str:
-    async with launcher(home, {"r": runtime}) as agent:
-        return (await agent.output(await agent.run("r", **spec))).removesuffix("ready\n")
 
 
 @pytest.mark.parametrize(

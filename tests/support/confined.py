@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.launcher import kill_servers
+from tests.support.launcher import kill_servers, launcher
 from tests.support.loop_disk import can_mount
 
 NOBODY = 65534
@@ -31,7 +31,8 @@ if child := os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
 mounting.begin_mounts()
 confinement.confine(Exposure(**json.loads(exposure)), {})
-os.chdir(home)
+if os.path.isdir(home):
+    os.chdir(home)
 os.execv("/bin/sh", ["sh", "-c", script])
 """
 
@@ -39,6 +40,18 @@ os.execv("/bin/sh", ["sh", "-c", script])
 def shell(script: str, *arguments: object, **settings: object) -> dict[str, object]:
     command = ["sh", "-c", f"{script}; echo ready; exec sleep 600", *map(str, arguments)]
     return {"command": command, "ready": {"stdout": "ready"}, **settings}
+
+
+def write(path: Path, text: str) -> Path:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+    path.chmod(0o755 if text.startswith("#!") else 0o644)
+    return path
+
+
+async def output_of(home: Path, runtime: dict[str, object], **spec: object) -> str:
+    async with launcher(home, {"r": runtime}) as agent:
+        return (await agent.output(await agent.run("r", **spec))).removesuffix("ready\n")
 
 
 @pytest.fixture

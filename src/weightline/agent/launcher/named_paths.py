@@ -1,6 +1,12 @@
-"""Finds the paths and programs that a text names. Keepers run it, and `re` is slow to import."""
+"""Finds the paths and programs that a text or a compiled program names.
+
+Keepers run it, and `re` is slow to import.
+"""
 
 import os
+import struct
+
+from weightline.agent.launcher.machine_tree import read
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -10,6 +16,9 @@ _BETWEEN_WORDS = str.maketrans("=,;|&<>([`", " " * 10)
 _QUOTES = str.maketrans("", "", "\"'")
 _ENDS_OF_PATHS = str.maketrans("{}$*?%\\)]", "\0" * 9)
 """What follows one of these is not known yet, or is no part of the path."""
+_ELF_64 = b"\x7fELF\x02\x01"
+_LOADED, _DYNAMIC = 1, 2
+_STRINGS, _RPATH, _RUNPATH = 5, 15, 29
 
 
 def named_in(text: str, home: str) -> "Iterator[tuple[str, bool]]":
@@ -25,6 +34,44 @@ def named_in(text: str, home: str) -> "Iterator[tuple[str, bool]]":
         for part in (parts := word.split(":")):
             if name := _bare(part, home):
                 yield name.replace("\1", " "), len(parts) > 1
+
+
+def relative_in(text: str) -> "Iterator[str]":
+    """Each word that may be a relative path, less a beginning such as `$HERE/` or `$(dirname $0)/`."""
+    for line in text.splitlines():
+        # These say what `..` says, without naming it.
+        levels = line.partition(".parents[")[2][:1]
+        if (steps := line.count("dirname") + line.count(".parent") + int(levels.isdecimal() and levels)) > 1:
+            yield "/".join([".."] * (steps - 1))
+        for word in _words(line.replace(":", " ").translate(_QUOTES)):
+            _, is_computed, word = word.replace(")/", "}/").rpartition("}/")
+            if word.startswith("$") and not is_computed:
+                word = word.partition("/")[2]
+            word = word.translate(_ENDS_OF_PATHS).partition("\0")[0]
+            if word[:1] not in ("", "/", "~", "-") and word != ".":
+                yield word.removeprefix("./")
+
+
+def library_folders(program: str) -> list[str]:
+    """The search path that was linked into a compiled program."""
+    header = read(program, 64)
+    try:
+        start, size, count = struct.unpack("<32xQ14xHH6x", header if header.startswith(_ELF_64) else b"")
+        segments = [*struct.iter_unpack("<I4xQQ8xQ16x", read(program, size * count, start))]
+        tables = (read(program, min(size, 1 << 16), at) for kind, at, _, size in segments if kind == _DYNAMIC)
+        tags = dict(struct.iter_unpack("<qQ", next(tables, b"")))
+    except struct.error:
+        return []
+    if (entry := tags.get(_RUNPATH, tags.get(_RPATH))) is None:
+        return []
+    address = tags.get(_STRINGS, 0) + entry
+    for kind, at, loaded_at, size in segments:
+        if kind == _LOADED and 0 <= address - loaded_at < size:
+            text = os.fsdecode(read(program, 1 << 16, at + address - loaded_at).partition(b"\0")[0])
+            return (
+                text.replace("${ORIGIN}", "$ORIGIN").replace("$ORIGIN", os.path.dirname(program)).split(":")
+            )
+    return []
 
 
 def _words(text: str) -> list[str]:

@@ -2,7 +2,8 @@
 
 SYSTEM = (
     # Programs and libraries.
-    "/usr /bin /sbin /lib* /nix/store /gnu/store /snap /sys /run/current-system /run/opengl-driver "
+    "/usr /usr/local/* /bin /sbin /lib* /nix/store /gnu/store /snap /sys "
+    "/run/current-system /run/opengl-driver "
     "/etc/alternatives /etc/ld.so.* /etc/ld-musl-* /etc/python* /etc/java* /etc/perl /etc/fonts "
     "/etc/terminfo /etc/profile /etc/profile.d /etc/bash.bashrc /etc/bashrc /etc/mime.types /etc/magic "
     # Facts of the machine.
@@ -26,9 +27,17 @@ SYSTEM = (
     "/dev/vfio /dev/infiniband /dev/gdrdrv /dev/cxi* /dev/knem /dev/xpmem /dev/shm/cuda.shm.* "
     "/run/nvidia* /tmp/nvidia-mps /etc/nvidia* /etc/nccl.conf /etc/cufile.json /etc/libibverbs.d /etc/rdma "
     "/etc/OpenCL /etc/vulkan /etc/glvnd /opt/rocm* /opt/amdgpu /opt/amazon /opt/aws/neuron "
-    # What `pip install --user` installs.
-    "~/.local/lib"
+    "/opt/cuda /dev/char /etc/ucx /etc/openmpi ~/.nccl.conf "
+    # Where libraries keep the models that they have fetched and the kernels that they have compiled.
+    "~/.cache/huggingface ~/.cache/torch* ~/.cache/vllm ~/.cache/sglang ~/.cache/flashinfer "
+    "~/.cache/llama.cpp ~/.triton ~/.nv ~/nltk_data "
+    # What `pip install --user` and uv install.
+    "~/.local/lib ~/.local/share/uv/python ~/.local/share/uv/tools ~/.cache/uv"
 )
+LINKS = ("/var/run", "/etc/mtab")
+"""These are kept as links, and show nothing by themselves. Docker's and NVIDIA's clients look in /var/run."""
+SYSTEM_PREFIXES = ("/usr", "/usr/local", "~/.local")
+"""The system's Python finds its packages under all of these."""
 
 DAEMON_CLIENTS = (
     "/run/docker.sock /run/containerd /run/podman /run/containers /run/dbus /run/systemd /run/cdi "
