@@ -27,9 +27,10 @@ The scheduler with scripted agents, for 600 s each: 1, 2 or 4 replicas, three li
 | Bad release, `max_unavailable` 0 | 18 | 0.6.0 | 18 | | 58 | 329 |
 | | | Now | 18 | | 189 | 326 |
 | Bad release, `max_unavailable` 1 | 36 | 0.6.0 | 36 | | 149 | 1,805 |
-| | | Now | 36 | | 282 | 2,423 |
+| | | Retries may displace | 36 | | 282 | 2,423 |
+| | | Now | 36 | | 264 | 1,754 |
 
-So a bad release costs more than it did: its retries fail, with traffic, about once a minute until somebody rolls back. Where `max_unavailable` allows, a retry also takes a good replica's place after 5, 15 and 35 minutes.
+So a bad release costs more than it did: its retries fail, with traffic, about once a minute until somebody rolls back.
 A good release on broken machines does better.
 
 In a roll of 5,000 replicas on 800 machines, a step of the scheduler took 82 ms of CPU on average, against 78 ms; with no surge, both took 53 ms. Each is one run on a loaded host.
@@ -39,7 +40,11 @@ In a roll of 5,000 replicas on 800 machines, a step of the scheduler took 82 ms 
 - **When to halt.** Three failures, as before. But while an untried machine has room, they must be on three machines, and a release with something to fall back to never goes back to a machine where it failed once.
   That is what ends the false halts on two or three machines that kill ready servers. If the only room is on broken machines, it halts. That is new, and it is the price of having no trial.
 - **Only a replacement's end completes a loop.** One seed in 2,000 halted a sound release on a hung worker, a broken machine and a crash, although the last replacement served.
-- **A retry that stops a good replica.** Never doing so would make a halt final on a full fleet, or with `max_surge` 0. Doing so each minute would take the count down for a good part of the time. Hence five minutes, doubling.
+- **A retry that stops a good replica.** The first version did that after five minutes, doubling, so that no halt was final on a full fleet or with `max_surge` 0. It cost 38% more replica-seconds in the first ten minutes alone,
+  for a release that is most likely bad, and with one replica it was an outage. Now a retry takes only spare room. A halt without any lasts, as every halt did in 0.6.0, and says how to try again.
+- **Retries framed sound machines.** After a long outage of something that the servers need, every machine had three failures of a release that now ran elsewhere, so a third of the fleet was set aside just as the halt cleared.
+  A release that comes up where it had failed now takes its strikes back. And a fall-back that failed for 15 s on its only machine had that set aside for ten minutes, on the strength of a server that the roll had stopped long before. That no longer counts.
+- **A `PUT` keeps the canary of the same release.** An autoscaler that reads a deployment and puts it back with another count knows nothing of the field, and would promote every canary at once.
 - **After a halt clears,** the machines that had failed are `unsound`: tried last, and their failures excused. Otherwise the rest of the roll would halt on them again.
 - **Claims count GPUs.** Whatever a replica frees is its deployment's until the next pass, which keeps what it has a use for. The old code claimed only where there was no other room, since a claim closed a machine,
   and that check was the bug. A machine is still closed while a roll frees disk room on it. Only `room.py` knows how room is booked.
@@ -58,7 +63,7 @@ The simulations keep their seeds and workloads, and `--controls` adds canaries, 
 
 | Check | Was | Is |
 |---|---|---|
-| Blame, in `small_rolls.py` | A sound release never halts | It may, if it has failed on the broken machine and no untried machine has room. Every halt must then clear once nothing fails, wherever a retry can have room |
-| Count | Exactly the count runs | The same, or during a halt: the good release has the count, beside at most one retry. After five minutes, and with `max_unavailable`, it may be one short |
+| Blame, in `small_rolls.py` | A sound release never halts | It may, if it has failed on the broken machine and no untried machine has room. Every halt must then clear once nothing fails, wherever a retry can have room beside the count |
+| Count | Exactly the count runs | The same, or during a halt: the good release has the count, beside at most one retry. |
 
 Unit tests that expected a trial to acquit a release now expect that no good replica is lost, and that the roll finishes once the machines are mended. Those about a trial's own workings went with it.

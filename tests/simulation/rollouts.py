@@ -31,7 +31,7 @@ class JudgedFleet(Fleet):
     def __init__(self, machines: int, gpus: int) -> None:
         self.counts: Counter[str] = Counter()
         self.stopped_by_hand: set[str] = set()
-        self.disturbed_s = self.raised_s = self.failed_over_s = self.halted_s = 0.0
+        self.disturbed_s = self.raised_s = self.failed_over_s = 0.0
         self.linger_s = 0.0
         """How long a stopped server's workers outlive it."""
         self._unhealthy_as_reported: set[str] = set()
@@ -67,14 +67,13 @@ class JudgedFleet(Fleet):
         return kind_of(deployment.spec) in ("broken", "crashing")
 
     def keeps_count(self, deployment: Deployment) -> bool:
-        """Whether just the count serves, apart from one retry, which may take a place in a long halt."""
+        """Whether just the count serves, apart from one retry."""
         serving = list(filter(self.serves, self.replicas))
         if not deployment.halted:
             return len(serving) == deployment.replicas
         good = sum(start.spec == deployment.last_good for start in serving)
         tried = [s for s in self.replicas if s.spec == deployment.spec and not self.is_absent(s)]
-        is_displaced = bool(deployment.limits.max_unavailable) and self.elapsed_s - self.halted_s >= 300
-        return len(tried) <= 1 and deployment.replicas - is_displaced <= good <= deployment.replicas
+        return len(tried) <= 1 and good == deployment.replicas
 
     def report(self, name, *holdings, incarnation=None) -> None:
         for held in holdings:
@@ -91,7 +90,7 @@ class JudgedFleet(Fleet):
                 self._ready_s.setdefault(start.name, self.elapsed_s)
                 self.proven += [start.spec] * (start.spec not in self.proven)
             if deployment.halted and not (earlier and earlier.halted):
-                self.halted_s, self._before_halt = self.elapsed_s, set(before)
+                self._before_halt = set(before)
             self._check_stops(deployment, before)
             self._check_starts(deployment, [start for start in self.replicas if start.name not in before])
             self._check_drains(deployment, before)

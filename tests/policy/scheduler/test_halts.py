@@ -14,11 +14,13 @@ from tests.support.deployments import (
     chat,
     deployed,
     end_servers,
+    move,
     rolled,
     run_until,
     versions,
 )
 from tests.support.scheduling import Fleet, holding
+from weightline.policy.scheduler.deployments.rollout import Rollout
 from weightline.records import commands
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty
@@ -100,6 +102,19 @@ def test_a_roll_that_halted_on_broken_machines_finishes_on_sound_ones_and_does_n
     halts = []
     fleet.run(300, lambda: halts.append(chat(fleet).halted))
     assert (any(halts), versions(fleet)) == (False, 6 * ["a:2"])
+
+
+@pytest.mark.parametrize("remedy", ["mended", "room"])
+def test_a_halt_whose_only_room_is_a_broken_machine_names_it_and_clears_by_itself(remedy):
+    fleet = deployed(4, 3, drain_s=0)
+    (broken,) = (name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name])
+    fleet.breaks, good = lambda start: start.machine == broken, fleet.running()
+    change(fleet, version="a:2")
+    fleet.run(400)
+    assert chat(fleet).halted and fleet.running() == good
+    assert f"only on {broken}, which may be at fault" in chat(fleet).reason.message
+    mend(fleet) if remedy == "mended" else fleet.join("sound")
+    run_until(fleet, lambda: versions(fleet) == 3 * ["a:2"], 90)
 
 
 def test_a_release_that_has_left_bad_machines_is_the_one_to_go_back_to():
@@ -231,14 +246,46 @@ def test_the_halt_clears_and_the_roll_finishes_once_a_retry_serves(fails_over):
 
 
 @pytest.mark.parametrize(("machines", "surge"), [(3, 1), (8, 0)])
-def test_a_retry_with_no_spare_place_takes_one_within_max_unavailable_but_seldom(machines, surge):
+@pytest.mark.parametrize("remedy", ["room", "setting it again"])
+def test_a_retry_takes_no_good_replicas_place_and_the_reason_says_what_would_help(machines, surge, remedy):
     fleet = halted(machines, 3, max_surge=surge, max_unavailable=1)
-    counts = []
-    fleet.run(1_000, lambda: counts.append(len(fleet.running("a:1"))))
-    dips = sum(later < earlier for earlier, later in pairwise(counts))
-    assert (dips, min(counts)) == (2, 2) and counts.count(2) < 20
+    good = fleet.running()
+    fleet.run(1_000)
+    assert list(fleet.catalog.starts.values()) == good
+    reason = chat(fleet).reason
+    assert reason.cause == "no_retry" and ("free GPU" if surge else "max_surge") in reason.message
     mend(fleet)
-    run_until(fleet, lambda: versions(fleet) == 3 * ["a:2"], 1_300)
+    if remedy == "room":
+        fleet.join("spare")
+        change(fleet, max_surge=1)
+    else:
+        assert move(fleet, "rollback") is None
+        change(fleet, version="a:2")
+    run_until(fleet, lambda: versions(fleet) == 3 * ["a:2"], 45)
+
+
+def test_a_halt_says_that_a_retired_release_is_not_retried():
+    fleet = halted(4, 2)
+    assert fleet.submit(commands.RetireVersion("a:2")).refusal is None
+    fleet.run(1)
+    reason = chat(fleet).reason
+    assert (reason.code, reason.cause) == (Code.BAD_RELEASE, "no_retry") and "retired" in reason.message
+
+
+def test_a_halt_that_clears_after_an_outage_sets_no_sound_machine_aside():
+    fleet = halted(6, 2, gpus=2)
+    fleet.run(1_500)
+    mend(fleet)
+    run_until(fleet, lambda: versions(fleet) == 2 * ["a:2"], 90)
+    assert not any(machine.set_aside_until for machine in fleet.catalog.machines.values())
+
+
+def test_a_halt_between_its_retries_is_seldom_looked_at(monkeypatch):
+    fleet, passes, advance = halted(6, 2), [], Rollout.advance
+    fleet.run(200)
+    monkeypatch.setattr(Rollout, "advance", lambda *given: passes.append(1) or advance(*given))
+    fleet.run(60)
+    assert 0 < len(passes) < 20
 
 
 def test_a_halt_says_when_no_retry_can_have_room():

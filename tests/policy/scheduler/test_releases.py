@@ -130,9 +130,18 @@ def test_a_canary_that_fails_halts_and_comes_back_as_a_canary():
     fleet.breaks = lambda start: start.spec.version == "a:2"
     fleet.run(30)
     assert (chat(fleet).halted, versions(fleet)) == (True, 4 * ["a:1"])
+    assert move(fleet, "promote").cause == "halted"
     fleet.breaks = lambda _: False
     fleet.run(200)
     assert (chat(fleet).halted, versions(fleet)) == (False, ["a:1", "a:1", "a:1", "a:2"])
+
+
+@pytest.mark.parametrize(("version", "moved"), [("a:2", 1), ("a:3", 5)])
+def test_an_autoscaler_that_puts_back_what_it_read_promotes_no_canary(version, moved):
+    fleet = with_canary()
+    fleet.scale(version, 5, drain_s=0)
+    fleet.run(30)
+    assert versions(fleet) == (5 - moved) * ["a:1"] + moved * [version]
 
 
 def test_a_canary_needs_a_release_to_run_beside():

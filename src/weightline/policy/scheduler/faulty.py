@@ -29,7 +29,7 @@ class _Record:
 
 
 class FaultyMachines:
-    """A machine is set aside after three failures in a row of releases that work on another machine."""
+    """A machine is set aside after three failures in a row of releases that run on another machine."""
 
     def __init__(self, cache: SchedulerCache) -> None:
         self._cache = cache
@@ -88,8 +88,14 @@ class FaultyMachines:
         ]
 
     def _works_elsewhere(self, release: Release, machine: str) -> bool:
-        record = self._releases.get(release)
-        return record is not None and record.worked_on not in (None, machine, *record.failed_on)
+        """Or did until that machine died. One that was stopped, as by a roll, may not start any more."""
+        record, state = self._releases.get(release), self._cache.state
+        if record is None or record.worked_on is None or record.worked_on in (machine, *record.failed_on):
+            return False
+        witness = state.machines.get(record.worked_on)
+        there = state.starts_on.get(record.worked_on, {}).values()
+        runs = any(start.state is State.RUNNING and _release(start.spec) == release for start in there)
+        return runs or witness is None or witness.dead
 
     def _record(self, spec: StartSpec) -> _Record:
         release = _release(spec)
@@ -108,7 +114,12 @@ class FaultyMachines:
         if new and new.state is State.RUNNING and new.machine:
             record = self._record(new.spec)
             record.worked_on = new.machine
-            record.failed_on.pop(new.machine, None)
+            if new.machine in record.failed_on:
+                # It works where it did not, so its other failures may also have had a cause that has passed.
+                del record.failed_on[new.machine]
+                release = _release(new.spec)
+                for strikes in self._strikes.values():
+                    strikes[:] = (each for each in strikes if each != release)
             self._strikes.pop(new.machine, None)
 
     def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:

@@ -55,17 +55,13 @@ class Deployments:
             self._context.starts.claims.set(deployment.name, deployment.room_due)
 
     def set(self, command: SetDeployment) -> None:
-        desired.check_etag(self._cache.state.deployments.get(command.name), command.name, command.if_match)
-        self._set(
-            Desired(
-                command.name,
-                command.spec,
-                command.replicas,
-                command.limits,
-                self._cache.now,
-                canary=command.canary,
-            )
-        )
+        name, canary = command.name, command.canary
+        known = self._cache.state.deployments.get(name)
+        desired.check_etag(known, name, command.if_match)
+        # A program that knows nothing of canaries promotes none by sending back what it has read.
+        if known and known.canary and not (canary or known.restored):
+            canary = known.canary if self._context.starts.resolve(command.spec) == known.spec else None
+        self._set(Desired(name, command.spec, command.replicas, command.limits, self._cache.now, canary))
 
     def change(self, command: ChangeDeployment) -> None:
         name = command.name

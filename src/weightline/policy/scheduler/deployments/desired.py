@@ -39,6 +39,12 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
         if known.canary is None:
             message = f"the deployment {known.name} has no canary to promote"
             raise WeightlineError(Code.CONFLICT, message, "no_canary")
+        if known.halted:
+            message = (
+                f"the canary of the deployment {known.name} keeps failing; "
+                "promote it once the halt has cleared, or use `rollback`"
+            )
+            raise WeightlineError(Code.CONFLICT, message, "halted")
         return replace(known.desired, canary=None)
     saved = cache.state.versions.get(known.spec.version)
     return command.changes.applied_to(known.desired, saved.gpus if saved else None)

@@ -20,8 +20,6 @@ MAX_PAUSE_S = 60.0
 MAX_RESUMED_PAUSE_S = 10.0
 """A new scheduler cannot tell how much of a pause is over, so it begins it again, up to this length."""
 ROUNDS_TO_SAY_SO = 4
-DISPLACE_AFTER_S = 300.0
-"""How long a halt lasts before a retry may take a good replica's place. It doubles each time that fails."""
 MACHINES_REMEMBERED = 32
 
 _MACHINE_FAULTS = (Code.MACHINE_RESTARTED, Code.MACHINE_SILENT, Code.MACHINE_DEAD)
@@ -73,14 +71,9 @@ class Failures:
             self.of_new.reason = deployment.reason
         self._rounds_s: deque[float] = deque(maxlen=ROUNDS_TO_SAY_SO)
         """When the latest rounds of failures began."""
-        self._displace_after_s, self._undisturbed_since_s = DISPLACE_AFTER_S, cache.working_s
 
     def is_paused(self, spec: StartSpec) -> bool:
         return self._cache.working_s < (self.of_new if spec == self._spec else self.of_stand_ins).until_s
-
-    @property
-    def may_displace(self) -> bool:
-        return self._cache.working_s - self._undisturbed_since_s >= self._displace_after_s
 
     def record(self, deployment: Deployment, start: Start) -> Deployment:
         """The deployment after this replica of it has failed."""
@@ -103,8 +96,6 @@ class Failures:
             self._note(deployment, reason, healthy_s)
         elif start.name == deployment.retry:
             self.of_new.failed(start, (), 0, now_s)
-            if self.may_displace:
-                self._displace_after_s, self._undisturbed_since_s = 2 * self._displace_after_s, now_s
         deployment = replace(deployment, rounds=self.of_new.rounds)
         if reason.code not in SERVER_FAULTS:
             return deployment
@@ -200,11 +191,13 @@ class Failures:
         if not bad or good is None or not self._can_go_back(deployment, good):
             return deployment
         now_s, rounds = self._cache.working_s, max(self.of_new.rounds, ROUNDS_TO_SAY_SO)
-        self.of_new, self._undisturbed_since_s = BackOff(rounds, now_s + _pause_s(rounds)), now_s
+        self.of_new = BackOff(rounds, now_s + _pause_s(rounds))
         message = (
             f"rolled back to {good.version} until a retry serves, "
             f"as {total} replicas of {deployment.spec.version} failed: {reason.message}"
         )
+        if 0 < len(deployment.failed_on) < HALT_AFTER_FAILURES:
+            message += f"; it had room only on {' and '.join(deployment.failed_on)}, which may be at fault"
         return replace(
             _gone_back(deployment, good),
             halted=True,

@@ -28,15 +28,13 @@ class Plan:
     """How long a new replica must serve before it is relied on."""
 
 
-def plan_for(deployment: Deployment, can_retry: bool, may_displace: bool) -> Plan:
-    """`may_displace`: the retry of a halted release may take the place of a good replica."""
+def plan_for(deployment: Deployment, can_retry: bool) -> Plan:
     count, good, ready_s = deployment.replicas, deployment.last_good, deployment.limits.min_ready_s or 0.0
     if deployment.restored or good is None or good == deployment.spec:
         return Plan(deployment.target, count)
     if deployment.halted:
         wanted = min(count, int(can_retry))
-        kept = count - wanted if may_displace and deployment.limits.max_unavailable else count
-        return Plan(deployment.spec, wanted, good, kept, True, True, max(ready_s, _outlast_s(deployment)))
+        return Plan(deployment.spec, wanted, good, count, True, True, max(ready_s, _outlast_s(deployment)))
     wanted = min(count, deployment.canary or count)
     return Plan(deployment.spec, wanted, good, count - wanted, deployment.canary is not None, False, ready_s)
 

@@ -15,6 +15,7 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
 8. Reasons. A deployment that is short of its count has replicas under way, or a reason.
 9. Room. While it lacks replicas, no other start takes the room that its stopping replicas free.
 10. Canary. No replica of the new release is added beyond the canary's count, or beyond one during a halt.
+    That one is beside the count, and takes only room that is spare.
 
 Nothing here reads the wall clock. What is kept in memory only delays things, so a new leader does without it.
 """
@@ -44,6 +45,7 @@ LEAST_DRAIN_S = 2.0
 PROBATION_LOOK_S = 10.0
 STARTS_PER_STEP = 1_000
 """More would keep the leader from its commits for so long that a standby might take over."""
+NO_RETRY = "no_retry"
 _PAUSED = Reason(Code.SERVER_EXITED, "its last replicas failed, so it pauses before it starts the next")
 
 
@@ -85,8 +87,8 @@ class Rollout:
 
     def _take_census(self, deployment: Deployment) -> None:
         context, now_s = self._context, self._cache.working_s
-        can_retry = deployment.halted and self._lasting_refusal(deployment.spec) is None
-        plan = self._plan = plan_for(deployment, can_retry, self.failures.may_displace)
+        self._bar_to_retry = self._lasting_refusal(deployment.spec) if deployment.halted else None
+        plan = self._plan = plan_for(deployment, self._bar_to_retry is None)
         census = self._census = Census(context, self._ages, deployment, plan)
         running_old = sum(start.state is State.RUNNING for start in (*census.old, *census.absent))
         self._deployment = replace(
@@ -162,7 +164,7 @@ class Rollout:
     @property
     def _presses(self) -> bool:
         """Whether the new release has a right to room. A retry beside the count takes only what is spare."""
-        return not self._plan.is_retry or self._plan.kept < self._deployment.replicas
+        return not self._plan.is_retry
 
     def _start_missing(self) -> Reason | None:
         """Returns why there is no room for more of the new release."""
@@ -193,7 +195,7 @@ class Rollout:
     def _start_new(self) -> Reason | None:
         census, deployment, new = self._census, self._deployment, self._plan.new
         # Room can be made on a sound machine, so there is no need to go back to one that keeps failing.
-        worn = [name for name, count in deployment.failed_on.items() if count > (not self._plan.is_retry)]
+        worn = [name for name, count in deployment.failed_on.items() if count > 1]
         if (worn := [*worn, *deployment.unsound]) and self._presses and census.old:
             lack = Lack(new, census.missing, worn)
             if self._outgoing.could_make_room(lack, deployment.limits.max_unavailable):
@@ -280,8 +282,7 @@ class Rollout:
     def _make_room(self, refusal: Reason | None) -> None:
         """Stops replicas within `max_unavailable`, but only where that lets a lacking one start."""
         census, plan = self._census, self._plan
-        is_due = self._presses and not self._paused and (census.has_kept or not plan.is_retry)
-        if census.missing > 0 and is_due and _is_placeable(refusal):
+        if census.missing > 0 and self._presses and not self._paused and _is_placeable(refusal):
             if refusal:
                 self._shorten_drains(census.missing)
             lack = Lack(plan.new, census.missing, self._shunned)
@@ -365,12 +366,9 @@ class Rollout:
         settled = is_full and not (deployment.stale or any(map(census.must_go, census.old)))
         if settled and deployment.replicas:
             deployment = self.failures.forgive(deployment, census)
-        on_probation = bool(deployment.replicas and (deployment.previous or deployment.crashes))
-        is_busy = census.leaving or census.missing > 0 or census.proven < plan.wanted or not settled
-        pause_s = 0.0 if is_busy else PROBATION_LOOK_S if on_probation or deployment.halted else math.inf
-        self.next_look_s = self._cache.working_s + pause_s
-        if plan.is_retry and refusal:
-            refusal = Reason(refusal.code, f"it has no room to be tried again: {refusal.message}", "no_retry")
+        self.next_look_s = self._next_look_s(deployment, settled)
+        if plan.is_retry:
+            refusal = self._why_no_retry(refusal) if census.has_kept else None
         if plan.is_partial and plan.good and self._lacking_stand_ins > 0:
             refusal = self._lasting_refusal(plan.good) or self._stand_in_refusal or refusal
         failure = self._stand_in_failure() if plan.is_partial else None
@@ -379,6 +377,32 @@ class Rollout:
             failure = self.failures.of_new.reason or failure or pause
         reason = reason_for(self._context, deployment, census, refusal, failure)
         return replace(deployment, reason=reason, room_due=self._room.claimed)
+
+    def _next_look_s(self, deployment: Deployment, settled: bool) -> float:
+        census, plan, now_s = self._census, self._plan, self._cache.working_s
+        if (
+            census.leaving
+            or not settled
+            or (census.current if plan.is_retry else census.proven < plan.wanted)
+        ):
+            return now_s
+        if plan.is_retry:
+            return min(now_s + PROBATION_LOOK_S, self.failures.of_new.until_s if self._paused else math.inf)
+        on_probation = deployment.replicas and (deployment.previous or deployment.crashes)
+        return now_s + PROBATION_LOOK_S if on_probation else math.inf
+
+    def _why_no_retry(self, refusal: Reason | None) -> Reason | None:
+        if bar := self._bar_to_retry:
+            return Reason(bar.code, f"it is not tried again: {bar.message}", NO_RETRY)
+        if self._deployment.limits.max_surge == 0:
+            refusal = Reason(Code.CONFLICT, "max_surge is 0")
+        if refusal is None:
+            return None
+        message = (
+            f"it has no room to be tried again beside the count: {refusal.message}; "
+            "to try it within max_unavailable, use `rollback` and set it again"
+        )
+        return Reason(refusal.code, message, NO_RETRY)
 
     def _stand_in_failure(self) -> Reason | None:
         """A good release most likely fails because of its machines, so this says if it can have no others."""
