@@ -58,6 +58,24 @@ Lists are now merged by union, or by the later of two dated values, in any order
 
 At first the fleets seldom shared a version, and 24 seeds missed a planted union of all retirements. Both now begin with two shared versions, so the seeds below 1000 tell other stories today.
 
+## Purges on a shared origin
+
+Two live clusters could save one version, and a purge in either deleted the files of both. The same happened to an heir whose predecessor came back to life. The origin already said who had saved a version
+(the claim and `.by-ID`), who had inherited it (`predecessors`) and who had purged it (the lists). So a purge now deletes only if nobody is left, and `controller/purging.py` needs no new record of consent.
+
+| Option | Why not |
+|---|---|
+| A mark by which each cluster gives the version up | An heir would have to write one for every version that its predecessors had purged. The lists are inherited already |
+| One look for other savers | A cluster that saves the version just after it loses its files. Hence `.purging`, a second look, and a refusal of the save |
+| `.purged` itself as that announcement | If the second look finds a saver, the mark would make its next restore take the version for purged |
+| Refusing the purge | A cluster could not free its own disks while a neighbour kept the version |
+| Counting 0.6.0's `claimants` as heirs | A standby that had a drill would hold all of production's files for good. The audit notes a real heir's versions |
+
+A cluster that is abandoned with no heir keeps its versions' files, since nothing shows that it is gone. That is what `purge --force` is for.
+
+Three smaller faults were found with this one. A purge marked every old file of a neighbour as doomed before it read the holds, and the marks stayed. An heir's restore took over what a revived predecessor had retired since.
+And facts were written up to 0.4 s after their acknowledgement, so that a disaster just then undid a retirement; `Recovery.secure` now waits for both copies. Refusing such commands while the origin is away was rejected, since `forget` must revoke a key at once.
+
 ## Damage at the origin
 
 A restore dropped damage that had been found since the backup, and the version showed as `saved` until its file had been read again. Flagging the files that the origin has marked was not enough:

@@ -1,75 +1,38 @@
 """A standby restores production's backup on the same origin, while production runs."""
 
 import json
+import re
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from tests.support.clusters import eventually, write_model
-from tests.support.real_cluster import RealCluster, real_cluster
+from tests.support.real_cluster import RealCluster
 from tests.support.restoring import (
     back_up,
     enrol_again,
+    generation_of,
     listed_at_origin,
+    objects_at_origin,
+    production_cluster,
+    refusal,
     restore_over,
     set_up_afresh,
-    share_origin,
+    shown,
+    standby_of,
 )
-from weightline.lab.disks import remove_tree
-
-
-@contextmanager
-def standby_of(production: RealCluster, token: str) -> Iterator[RealCluster]:
-    (root := production.root / "standby").mkdir()
-    standby = RealCluster(root, 1, origin=production.host("origin"))
-    share_origin(root / "c0", production.root / "c0", token)
-    try:
-        standby.start("controller", "c0")
-        standby.await_voters()
-        yield standby
-    finally:
-        standby.close()
-        print(*standby.log("c0").splitlines()[-15:], sep="\n")
-        remove_tree(root)
+from weightline.net.pki.authority import signing_request
+from weightline.records.pods import KeyBody
+from weightline.records.reasons import WeightlineError
 
 
 @pytest.fixture
 def production() -> Iterator[RealCluster]:
-    """With a server on m0, a backup called "first", and a version that is later than that."""
-    with real_cluster(controllers=1) as real:
-        real.join("m0")
-        real.await_ready("m0")
-        publish(real, "m:1")
-        real.run("start", "m:1", "--gpus", 1)
-        back_up(real, "first")
-        publish(real, "later:1")
-        eventually(lambda: listed_at_origin(real, '"enrolled".*"m0"'))
+    with production_cluster() as real:
         yield real
-
-
-def publish(real: RealCluster, version: str) -> None:
-    source = write_model(real.root / f"source-{version}", {"a.bin": 1000}, version)
-    real.run("publish", version, source, "--warm", 0)
-
-
-def shown(real: RealCluster) -> tuple[list[str | None], dict[str, bool]]:
-    """The machines with a server, and whether each version is retired."""
-    with real.client() as client:
-        running = [each.machine for each in client.starts(state="running")]
-        return running, {each.version: each.retired for each in client.versions()}
-
-
-def objects_at_origin(real: RealCluster) -> dict[Path, bytes]:
-    return {path: path.read_bytes() for path in (real.root / "origin/data").rglob("*") if path.is_file()}
-
-
-def refusal(real: RealCluster, *words: object) -> str:
-    with pytest.raises(AssertionError) as refused:
-        real.run(*words)
-    return str(refused.value)
 
 
 def rehearse(standby: RealCluster, backup: Path) -> None:
@@ -127,6 +90,9 @@ def test_a_drill_is_never_promoted_and_changes_nothing_at_the_real_takeover(prod
             assert "never go into service" in refusal(standby, "catalog", "restore", backup, *options)
         standby.join("m0")
         assert "is a drill" in standby.failure("m0")
+        with standby.client() as client, pytest.raises(WeightlineError, match="is a drill"):
+            request = signing_request("m0", ec.generate_private_key(ec.SECP256R1()))
+            client.call("PUT", "/v1/kubernetes/nodes/m0/key", KeyBody, KeyBody(request))
         of_drill = shutil.copy(back_up(standby, "drill"), production.root)
     set_up_afresh(production)
     assert "drill" in refusal(production, "catalog", "restore", of_drill, "--take-over")
@@ -137,24 +103,40 @@ def test_a_drill_is_never_promoted_and_changes_nothing_at_the_real_takeover(prod
     assert shown(production) == UNTOUCHED
 
 
-def test_a_second_cluster_on_the_origin_keeps_its_versions_and_retirements_to_itself(
+def test_no_drill_or_takeover_begins_while_the_origin_is_away(production: RealCluster) -> None:
+    backup = production.root / "first"
+    production.run("retire", "later:1")
+    set_up_afresh(production)
+    before = generation_of(production)
+    production.stop("origin")
+    for word in ("--drill", "--take-over"):
+        assert "needs the origin" in refusal(
+            production, "catalog", "restore", backup, "--discard", before, word
+        )
+    production.start("origin", "origin")
+    assert (generation_of(production), shown(production)) == (before, ([], {}))
+    eventually(lambda: production.log("origin").count('"url"') == 3)
+    restore_over(production, backup, "--take-over")
+    assert shown(production)[1] == {"m:1": False, "later:1": True}
+
+
+def test_what_must_outlast_a_restore_is_kept_outside_the_catalog_before_it_is_acknowledged(
     production: RealCluster,
 ) -> None:
-    with standby_of(production, "write") as second:
-        with production.client() as client:
-            files = [(each.path, each.bytes, each.sha256) for each in client.get_version("later:1").files]
-        empty = back_up(second, "empty")
-        with second.client() as client:
-            for name in ("later:1", "theirs:1"):
-                client.save_version(name, files)
-        second.run("retire", "later:1")
-        eventually(lambda: listed_at_origin(production, r'"retired":\["later:1"'))
-        assert "in use" in refusal(second, "catalog", "restore", production.root / "first", "--drill")
-        restore_over(second, empty)
-        assert shown(second)[1] == {"later:1": True, "theirs:1": False}
-    restore_over(production, production.root / "first")
-    assert "--all" in production.run("catalog", "recover-versions")
-    eventually(lambda: shown(production) == UNTOUCHED)
-    assert "Saved theirs:1" in production.run("catalog", "recover-versions", "--all")
-    restore_over(production, production.root / "first")
-    assert shown(production)[1] == UNTOUCHED[1] | {"theirs:1": False}
+    on_disk = next((production.root / "c0").rglob("lasting.json"))
+
+    def is_kept(pattern: str) -> bool:
+        return bool(re.search(pattern, on_disk.read_text())) and listed_at_origin(production, pattern)
+
+    production.stop("m0")
+    with production.client() as client:
+        client.warm("m:1", 1, keep=True)
+        assert is_kept('"kept":."m:1"')
+        for version in ("later:1", "m:1"):
+            client.retire(version)
+            assert is_kept(f'"retired":[^]]*"{version}"')
+        client.manage("declare-dead", ["m0"])
+        client.manage("forget", ["m0"])
+        assert is_kept('"revoked":.."m0"')
+        client.purge("later:1")
+        assert is_kept('"purged":."later:1"')

@@ -31,7 +31,7 @@ async def leader(origin, tmp_path, monkeypatch):
     async def submit(command):
         versions.record_damage(cache, command)
 
-    catalog = SimpleNamespace(state=cache.state, loaded=True, format=2)
+    catalog = SimpleNamespace(state=cache.state, loaded=True, format=2, cluster="")
     audit = Audit(
         catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time, {}, writer
     )
@@ -54,7 +54,7 @@ async def test_overlapping_verifications_share_a_pass_that_began_after_their_cal
         passes.append(answer := asyncio.get_running_loop().create_future())
         return await answer
 
-    catalog = SimpleNamespace(state=state.state)
+    catalog = SimpleNamespace(state=state.state, cluster="")
     audit = Audit(
         catalog, SimpleNamespace(damage_in=damage_in), AsyncMock(), lambda: True, time.time, {}, AsyncMock()
     )

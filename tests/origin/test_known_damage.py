@@ -41,7 +41,7 @@ class Controllers:
         async def submit(command):
             versions.record_damage(self.cache, command)
 
-        catalog = SimpleNamespace(state=self.cache.state, loaded=True, format=2)
+        catalog = SimpleNamespace(state=self.cache.state, loaded=True, format=2, cluster="")
         examiner = Examiner(self.origin.bucket, self.origin.copies)
         audit = Audit(catalog, examiner, submit, lambda: True, time.time, self.reports, self.origin)
         self.cache.listen(Version, lambda old, new: audit.catalog_changed([(old, new)]))

@@ -4,11 +4,16 @@ import asyncio
 import random
 import time
 from contextlib import suppress
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from tests.support.origin import listing, noise, read_all, save, write_folder
+from weightline.controller.purging import delete_files
+from weightline.etcd.lasting import Lasting
 from weightline.origin.bucket import Bucket
+from weightline.policy.state import CatalogState
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
@@ -98,6 +103,48 @@ async def test_a_publish_that_succeeds_keeps_its_bytes_wherever_either_pauses(or
         results.append(await task)
     (new,) = (result for result in results if not isinstance(result, int))
     assert await read_all(origin.reader(), new.files) == SHARED
+
+
+async def test_another_clusters_files_are_not_even_marked(origin, tmp_path):
+    writer = origin.writer()
+    old = await save(writer, "m:1", write_folder(tmp_path / "1", {"tiny": b"tiny"}))
+    theirs = await save(writer, "theirs:1", write_folder(tmp_path / "2", SHARED))
+    assert await writer.purge(old, [], time.time() + 8 * 86_400) == 0
+    found = await writer.copies.find([file.sha256 for file in theirs.files])
+    assert [copy.marked for copies in found.values() for copy in copies] == [False, False]
+
+
+def purge_in_cluster(name: str, writer, manifest):
+    recovery = AsyncMock(facts=Lasting(name), lists_at_origin=AsyncMock(return_value={}))
+    catalog = SimpleNamespace(cluster=name, predecessors=frozenset(), state=CatalogState())
+    core = SimpleNamespace(origin=writer, recovery=recovery, catalog=catalog, now=time.time)
+    return delete_files(core, manifest, force=False)
+
+
+@pytest.mark.parametrize("requests", range(12))
+async def test_another_cluster_that_saves_the_version_meanwhile_is_refused_or_keeps_it(
+    origin, tmp_path, requests
+):
+    purger, saver = origin.writer(), origin.writer()
+    files = listing(await upload(write_folder(tmp_path / "m", {"w": b"w"}), saver))
+    manifest = await saver.claim(await saver.complete_manifest("m:1", files), cluster="first")
+    pauses = Pauses(purger.bucket, requests)
+    purge = await pauses.run_until_paused(purge_in_cluster("first", purger, manifest))
+    saved = None
+    with suppress(WeightlineError):
+        saved = await saver.claim(await saver.complete_manifest("m:1", files), cluster="second")
+    pauses.resume.set()
+    assert (await purge).spared_for == ("second",) * bool(saved)
+    assert (await saver.record_of("m:1"))[1] is (saved is None)
+    assert saved is None or await read_all(origin.reader(), saved.files) == {"w": b"w"}
+
+
+async def test_the_audit_notes_a_version_that_two_clusters_saved_under_the_last_release(origin, tmp_path):
+    writer = origin.writer()
+    files = listing(await upload(write_folder(tmp_path / "m", SHARED), writer))
+    manifest = await writer.claim(await writer.complete_manifest("m:1", files), cluster="first")
+    await writer.mend_claim(manifest, 1, "second")
+    assert (await purge_in_cluster("first", writer, manifest)).spared_for == ("second",)
 
 
 @pytest.mark.parametrize("requests", range(1, 15, 2))

@@ -20,6 +20,7 @@ from tests.simulation.referee import Referee
 from tests.simulation.storage import MemoryStore
 from tests.simulation.world import MB, play
 from tests.support.fake_agent import manifest_of
+from weightline.controller import purging
 from weightline.controller.core import Core
 from weightline.origin import layout
 from weightline.records import commands
@@ -88,18 +89,19 @@ class Disasters:
             await asyncio.sleep(SETTLE_S)
             for each in self.fleets:
                 await self._check(each)
+            self._check_files()
 
     async def publish(self, fleet: Fleet) -> None:
         """Both fleets may save a common name, with the same bytes."""
         name = f"{self.rng.choice([fleet.name, 'common'])}:{self.rng.randrange(3)}"
-        if name not in fleet.versions:
+        if name not in fleet.versions and layout.purged_key(name) not in self.store.objects:
             await self._publish(fleet, name)
 
     async def retire(self, fleet: Fleet) -> None:
         if names := [name for name, state in fleet.versions.items() if state == "saved" and name != SERVED]:
             await fleet.cluster.submit(commands.RetireVersion(name := self.rng.choice(names)))
             fleet.versions[name] = "retired"
-            if name.startswith(fleet.name) and self.rng.random() < 0.5:
+            if self.rng.random() < 0.5:
                 await self._purge(fleet.cluster, name)
                 fleet.versions[name] = "purged"
 
@@ -207,7 +209,7 @@ class Disasters:
 
     async def _purge(self, cluster: Cluster, name: str) -> None:
         await cluster.submit(commands.PurgeVersion(name))
-        await cluster.on_one(lambda core: core.origin.purge(manifest_of(name, **{name: MB}), [], core.now()))
+        await cluster.on_one(lambda core: purging.delete_files(core, manifest_of(name, **{name: MB}), False))
 
     async def _add_machine(self, fleet: Fleet, name: str) -> None:
         cluster, key = fleet.cluster, self._new_key()
@@ -245,6 +247,16 @@ class Disasters:
     def _check_writer(self, process: Process | None, key: str) -> None:
         drilling = [each.process for each in self._standby.controllers] if self._standby else []
         assert process not in drilling, f"a drill wrote to the origin: {key}; {self.story}"
+
+    def _check_files(self) -> None:
+        """A version's files go when the last fleet that has it purges it."""
+        for name in sorted({name for fleet in self.fleets for name in fleet.versions}):
+            is_needed = any(fleet.versions.get(name, "purged") != "purged" for fleet in self.fleets)
+            is_deleted = layout.purged_key(name) in self.store.objects
+            assert not (is_needed and is_deleted), (
+                f"another cluster's files were deleted: {name}; {self.story}"
+            )
+            assert is_needed or is_deleted, f"files that nobody needs were spared: {name}; {self.story}"
 
     async def _check(self, fleet: Fleet) -> None:
         await self._until(lambda: _wrong_versions(fleet.cluster, fleet.versions), fleet.name)

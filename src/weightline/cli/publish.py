@@ -133,18 +133,27 @@ def _print_plan(version: str, plan: "PublishPlan", json: bool) -> None:
     print("\n".join(map(printable, lines)))
 
 
-def purge(version: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def purge(
+    version: str, /, *, force: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
     """Delete a retired version's bytes from the origin, except those that other versions share.
 
     Parameters
     ----------
     version
         NAME:TAG. The name stays taken.
+    force
+        Delete them although another cluster on the origin has the version, which it then loses.
     """
     with Client.from_file(cluster) as client:
-        purged = client.purge(version)
+        purged = client.purge(version, force=force)
     if json:
         print_json(purged)
+    elif purged.spared_for:
+        print(
+            f"Purged {purged.version} here. Its files stay at the origin until the other clusters that have "
+            f"it purge it too: {', '.join(purged.spared_for)}. If those are gone for good, add --force."
+        )
     else:
         print(f"Purged {purged.version}: {format_bytes(purged.freed_bytes)} freed at the origin.")
 

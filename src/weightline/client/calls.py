@@ -265,8 +265,10 @@ class Client:
         path = f"/v1/versions/{_segment(version)}/retire" + ("?force=true" if force else "")
         return self._change("POST", path, views.VersionView)
 
-    def purge(self, version: str) -> views.Purged:
-        return self._long_call(f"/v1/versions/{_segment(version)}/purge", views.Purged, None)
+    def purge(self, version: str, *, force: bool = False) -> views.Purged:
+        """Spares the files while another cluster on the origin has the version, unless forced."""
+        path = f"/v1/versions/{_segment(version)}/purge" + ("?force=true" if force else "")
+        return self._long_call(path, views.Purged, None)
 
     def copies(self, *, version: str | None = None, machine: str | None = None) -> Iterator[views.CopyView]:
         return self._pages("/v1/copies", Page[views.CopyView], {"version": version, "machine": machine})

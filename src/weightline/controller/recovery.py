@@ -13,6 +13,7 @@ from weightline.catalog import operations
 from weightline.catalog.catalog import Catalog
 from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
+from weightline.controller.chores import Chore
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
 from weightline.etcd.lasting import Finding, Kept, Lasting, Serial
@@ -33,6 +34,7 @@ _REFUSED_RETRY_S = 10.0
 _LISTINGS = 10
 _MERGED_AT_ONCE = 100
 _SAVE_EVERY_S = 0.2
+_SECURE_S = 2.0
 _DRILL_NOTICE = (
     "this cluster is a drill: it only reads the origin, commands none of the machines in its backup, "
     "and can never go into service"
@@ -55,8 +57,8 @@ class Recovery:
         self._submitter = submitter
         self._lasting = Lasting()
         self._unsaved: list[Lasting] = []
-        self._to_save = asyncio.Event()
-        self._to_upload = asyncio.Event()
+        self._saving = Chore(_SAVE_EVERY_S)
+        self._uploading = Chore(_SAVE_EVERY_S, _ORIGIN_RETRY_S)
         self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = ""
         origin.bucket.check_writable = lambda: self.refuse_in_drill("write to the origin")
@@ -64,9 +66,11 @@ class Recovery:
     async def run(self) -> None:
         self._lasting = await asyncio.to_thread(lasting.recall, self._config)
         self._tell_others()
+        # The origin may have missed the last change before a restart.
+        self._uploading.request()
         await asyncio.gather(
-            self._keep_on_disk(),
-            self._keep_at_origin(),
+            self._saving.repeat(self._write_to_disk),
+            self._uploading.repeat(self._write_to_origin),
             self._recover_while_leading(),
             self._repeat_own_facts(),
         )
@@ -78,6 +82,10 @@ class Recovery:
     def refuse_in_drill(self, action: str) -> None:
         if self.is_drill:
             raise WeightlineError(Code.CONFLICT, f"this cluster is a drill, so it cannot {action}", "drill")
+
+    def check_enrolment(self, name: str, credential: str) -> None:
+        if (known := self._catalog.state.enrolments.get(name)) and known.credential != credential:
+            self.refuse_in_drill(f"enrol {name}; give a trial machine a name that is new")
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         catalog = self._catalog
@@ -106,8 +114,10 @@ class Recovery:
         cause = f" ({self._problem})" if self._problem else ""
         return [f"the versions that only the origin remembers are still to be saved again{cause}"]
 
-    async def lists_at_origin(self, clusters: Collection[str] | None = None) -> dict[str, Lasting]:
-        """The facts of those clusters, or of all, by their ids."""
+    async def lists_at_origin(
+        self, clusters: Collection[str] | None = None, but: Collection[str] = ()
+    ) -> dict[str, Lasting]:
+        """The facts of those clusters, or of all but some, by their ids."""
         lists: dict[str, Lasting] = {}
         read: set[str] = set()
         # A live cluster writes a longer list and then deletes the old one, perhaps just after it was listed.
@@ -116,7 +126,8 @@ class Recovery:
             keys = [
                 key
                 for key in sizes
-                if key not in read and (clusters is None or key.split("/")[2] in clusters)
+                if key not in read and (owner := key.split("/")[2]) not in but
+                if clusters is None or owner in clusters
             ]
             found = await in_parallel(
                 lambda listed: self._download(*listed), [(key, sizes[key]) for key in keys]
@@ -139,7 +150,17 @@ class Recovery:
 
     def remember(self, facts: Lasting) -> None:
         self._unsaved.append(facts)
-        self._to_save.set()
+        self._saving.request()
+
+    async def secure(self) -> None:
+        """Call it between a commit and its acknowledgement, so that a restore repeats what was acknowledged.
+
+        The facts are then on this controller's disk and at the origin, as far as those take writes.
+        """
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SECURE_S):
+                await self._saving.turn()
+                await self._uploading.turn()
 
     @property
     def cluster(self) -> str:
@@ -181,13 +202,19 @@ class Recovery:
         return [each.claim.manifest.version for each in foreign if not (of_all or each.purged)]
 
     async def _whole_facts(self) -> Lasting:
-        """This cluster's, and what its predecessors knew of versions. No other cluster's list is read."""
+        """This cluster's, and what its predecessors knew of versions. No other cluster's list is read.
+
+        A predecessor may have come back to life, so it has no say in the versions that the catalog has.
+        """
         cluster = self._catalog.cluster
         facts = self.facts.merged(Lasting(cluster, predecessors=self._catalog.predecessors))
         facts = reduce(Lasting.merged, (await self.lists_at_origin([cluster])).values(), facts)
         if facts.predecessors:
             for each in (await self.lists_at_origin(facts.predecessors)).values():
-                facts = facts.merged(replace(each.without_keys(), revoked=frozenset()))
+                saved = self._catalog.state.versions
+                retired, purged = each.retired.difference(saved), each.purged.difference(saved)
+                theirs = replace(each.without_keys(), revoked=frozenset(), retired=retired, purged=purged)
+                facts = facts.merged(theirs)
         return facts
 
     async def _save(self, versions: list[Saved], facts: Lasting) -> None:
@@ -202,8 +229,9 @@ class Recovery:
         """Saves other clusters' versions, as retired if any cluster has retired them."""
         lists = (each.without_keys() for each in (await self.lists_at_origin()).values())
         names = [each.claim.manifest.version for each in foreign]
-        await in_parallel(lambda name: self._origin.note_saved(name, self._catalog.cluster), names)
-        await self._save(foreign, reduce(Lasting.merged, lists, Lasting()))
+        whole = await in_parallel(lambda name: self._origin.note_saved(name, self._catalog.cluster), names)
+        purged = frozenset(name for name, is_whole in zip(names, whole, strict=True) if not is_whole)
+        await self._save(foreign, reduce(Lasting.merged, lists, Lasting(purged=purged)))
 
     def _tell_others(self) -> None:
         self._catalog.replica.rejoin.update(cluster=self._lasting.cluster)
@@ -277,35 +305,26 @@ class Recovery:
                     if error.reason.code is not Code.CATALOG_UNAVAILABLE:
                         await asyncio.sleep(_ORIGIN_RETRY_S)
 
-    async def _keep_on_disk(self) -> None:
-        # The origin may have missed the last change before a restart.
-        self._to_upload.set()
-        while await self._to_save.wait():
-            self._to_save.clear()
-            before = self._lasting
-            while self._unsaved:
-                # Among themselves first, since the whole list is long and a fleet may enrol at once.
-                some, self._unsaved = self._unsaved[:_MERGED_AT_ONCE], self._unsaved[_MERGED_AT_ONCE:]
-                self._lasting = self._lasting.merged(reduce(Lasting.merged, some))
-            if self._lasting != before:
-                self._tell_others()
-                self._to_upload.set()
-                await asyncio.to_thread(lasting.remember, self._config, self._lasting)
-                await asyncio.sleep(_SAVE_EVERY_S)
+    async def _write_to_disk(self) -> bool:
+        before = self._lasting
+        while self._unsaved:
+            # Among themselves first, since the whole list is long and a fleet may enrol at once.
+            some, self._unsaved = self._unsaved[:_MERGED_AT_ONCE], self._unsaved[_MERGED_AT_ONCE:]
+            self._lasting = self._lasting.merged(reduce(Lasting.merged, some))
+        if self._lasting != before:
+            self._tell_others()
+            self._uploading.request()
+            await asyncio.to_thread(lasting.remember, self._config, self._lasting)
+        return True
 
-    async def _keep_at_origin(self) -> None:
-        while await self._to_upload.wait():
-            self._to_upload.clear()
-            if (cluster := self._lasting.cluster) and not self.is_drill:
-                try:
-                    await self._upload(cluster)
-                    await asyncio.sleep(_SAVE_EVERY_S)
-                except (WeightlineError, Gone) as error:
-                    log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
-                    # A new fact does not wait for this pause to end, since the origin may be back.
-                    with suppress(TimeoutError):
-                        await asyncio.wait_for(self._to_upload.wait(), _ORIGIN_RETRY_S)
-                    self._to_upload.set()
+    async def _write_to_origin(self) -> bool:
+        if (cluster := self._lasting.cluster) and not self.is_drill:
+            try:
+                await self._upload(cluster)
+            except (WeightlineError, Gone) as error:
+                log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
+                return False
+        return True
 
 
 def savers_of(facts: Lasting) -> set[str]:

@@ -42,9 +42,11 @@ async def plan_restore(
             # A claim that names no cluster would make every new one seem to be in use.
             own = savers_of(facts) - ({""} if drill or take_over else set())
             saved = frozenset(each.claim.manifest.version for each in claimed if each.clusters & own)
-    except WeightlineError:
+    except WeightlineError as error:
         if drill or take_over:
-            raise
+            # Not a 503, which would tell the caller that the outcome is unknown.
+            message = f"nothing was restored, since another cluster's backup needs the origin: {error}"
+            raise WeightlineError(Code.CONFLICT, message, "origin_away") from None
     versions, keys = await asyncio.to_thread(_read, path, manifests)
     serials = {
         *info.serials.values(),
@@ -58,7 +60,10 @@ async def plan_restore(
     if drill or take_over:
         return versions, *succession.inherit(backup, facts, lists, drill)
     cluster = info.cluster or facts.cluster
-    facts = replace(facts, cluster=cluster).merged(lists.get(cluster, Lasting()))
+    # Controllers that had lost their id may have saved versions under a new one.
+    interim = frozenset({facts.cluster} - {cluster, ""})
+    facts = replace(facts, cluster=cluster, claimants=facts.claimants | interim)
+    facts = facts.merged(lists.get(cluster, Lasting()))
     return versions, facts.merged(Lasting(predecessors=info.predecessors)), None
 
 

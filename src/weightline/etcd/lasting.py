@@ -98,7 +98,7 @@ class Lasting(Data):
     predecessors: frozenset[str] = frozenset()
     """The clusters that an operator has told it to go on from, and those that they went on from."""
     claimants: frozenset[str] = frozenset()
-    """Clusters that release 0.6.0 took for predecessors. Their versions are its own, but not their facts."""
+    """Ids whose versions are its own, but not their facts: its interim ones, and 0.6.0's predecessors."""
 
     @property
     def keys(self) -> set[tuple[str, str]]:

@@ -6,6 +6,7 @@
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
     versions/VERSION    the manifest that owns a name, for ever
     versions/*.purged   the version of that name has been purged
+    versions/*.purging  it is about to be, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
     catalogs/ID/...     that cluster's lists of what a restore must not undo
     hints/HASH          shortcuts for publishers; losing one costs only time
@@ -201,6 +202,10 @@ def version_key(version: str) -> str:
 
 def purged_key(version: str) -> str:
     return f"{VERSIONS}/{_hashed(version)}.purged"
+
+
+def purging_key(version: str) -> str:
+    return f"{VERSIONS}/{_hashed(version)}.purging"
 
 
 def saver_key(version: str, cluster: str) -> str:

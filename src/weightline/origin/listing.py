@@ -5,7 +5,7 @@ listing proves nothing. These listings run on beyond their folder instead: keys 
 shows that none was missed. The witness is an object that sorts last, so that there always is a later key.
 """
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 async def whole_pages(
     bucket: Bucket, folder: str, strict: bool = False, after: str = ""
-) -> AsyncIterator[list["ObjectMeta"]]:
+) -> AsyncGenerator[list["ObjectMeta"], None]:
     """Every object in the folder that sorts after `after`, or an error.
 
     `strict` is for a caller that knows of a later key, and so does not accept a bucket that has none.

@@ -43,19 +43,22 @@ class Purge:
             if count % _VERSIONS_AT_A_TIME == 0:
                 await asyncio.sleep(0)
         await self._bucket.put(layout.purged_key(manifest.version), b"")
+        await self._bucket.delete(layout.purging_key(manifest.version))
         own_holds = await whole_sizes(self._bucket, layout.holds_folder(manifest.version), strict=True)
         await in_parallel(self._bucket.delete, own_holds)
         await self._drop_abandoned_holds(known)
         doomed, unlisted = await self._survey(used, {file.sha256 for file in manifest.files})
         freed = await self._clear_unrecorded({used[sha256] for sha256 in unlisted})
-        if not doomed:
-            return freed
+        # A mark is for good, and the cluster that holds the copy would take it for a sign of damage.
+        doomed = await self._unheld(doomed, known)
         await in_parallel(lambda copy: self._bucket.put(copy.mark_key, b""), doomed)
-        holds = await whole_sizes(self._bucket, layout.HOLDS, strict=True)
+        return freed + sum(await in_parallel(self._delete, await self._unheld(doomed, known)))
+
+    async def _unheld(self, copies: list[StoredCopy], known: set[str]) -> list[StoredCopy]:
+        holds = await whole_sizes(self._bucket, layout.HOLDS, strict=True) if copies else {}
         unknown = [(key, size) for key, size in holds.items() if key.rpartition("/")[0] not in known]
         held = set[str]().union(*await in_parallel(lambda hold: self._held_by(*hold), unknown))
-        unheld = [copy for copy in doomed if copy.sha256 not in held]
-        return freed + sum(await in_parallel(self._delete, unheld))
+        return [copy for copy in copies if copy.sha256 not in held]
 
     async def _drop_abandoned_holds(self, known: set[str]) -> None:
         """Deletes the old holds of publishes that never claimed their name.

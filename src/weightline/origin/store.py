@@ -3,7 +3,7 @@
 import logging
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
-from contextlib import suppress
+from contextlib import aclosing, suppress
 
 import msgspec
 
@@ -14,7 +14,7 @@ from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
 from weightline.origin.layout import Claim, Kind, StoredCopy
-from weightline.origin.listing import exists, read_listed, whole_sizes
+from weightline.origin.listing import exists, read_listed, whole_pages, whole_sizes
 from weightline.origin.purge import Purge
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.base import Data
@@ -180,28 +180,64 @@ class Origin:
             )
         if not owner.manifest.same_bytes(manifest):
             raise name_taken(manifest.version)
-        if cluster and owner.cluster != cluster:
-            await self.note_saved(manifest.version, cluster)
+        name, is_anothers = manifest.version, cluster and owner.cluster != cluster
+        if is_anothers and (await self._is_given_up(name) or not await self.note_saved(name, cluster)):
+            message = f"another cluster on the origin has purged {name}; publish under a new tag"
+            raise WeightlineError(Code.VERSION_RETIRED, message)
         return msgspec.structs.replace(manifest, folders=owner.manifest.folders)
 
-    async def note_saved(self, version: str, cluster: str) -> None:
-        """Call it before committing a version that another cluster has claimed, or a restore may lose it."""
+    async def note_saved(self, version: str, cluster: str) -> bool:
+        """Call it before committing a version that another cluster has claimed. False if that is purged.
+
+        Without the note, a restore would lose the version, and the other cluster's purge its files.
+        """
+        await self._put_empty(layout.saver_key(version, cluster))
+        return not await self._is_given_up(version)
+
+    async def _is_given_up(self, version: str) -> bool:
+        # In this order, since a purge replaces the first with the second.
+        keys = layout.purging_key(version), layout.purged_key(version)
+        return any([await exists(self.bucket, key) for key in keys])
+
+    async def announce_purge(self, version: str) -> None:
+        await self._put_empty(layout.purging_key(version))
+
+    async def savers_of(self, version: str) -> set[str]:
+        """As `Saved.clusters`."""
+        key, listed = layout.version_key(version), dict[str, int]()
+        stem = key.removesuffix(".json")
+        async with aclosing(whole_pages(self.bucket, layout.VERSIONS, after=stem)) as pages:
+            async for page in pages:
+                listed |= {one["path"]: one["size"] for one in page if one["path"].startswith(stem)}
+                if page and page[-1]["path"] not in listed:
+                    break
+        content = await read_listed(self.bucket, key, listed[key]) if key in listed else None
+        claim = Claim.read(key, content or b"")
+        return {claim.cluster if claim else "", *layout.savers_in(listed).get(key, ())}
+
+    async def _put_empty(self, key: str) -> None:
         try:
-            await self.bucket.put(layout.saver_key(version, cluster), b"")
+            await self.bucket.put(key, b"")
         except Gone:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
-    async def mend_claim(self, saved: Manifest, gpus: int) -> None:
-        """Writes the record of a saved version again if it is missing or wrong. A restore has no other."""
+    async def mend_claim(self, saved: Manifest, gpus: int, cluster: str = "") -> None:
+        """Writes the record of a saved version again if it is missing or wrong. A restore has no other.
+
+        It also notes that `cluster` has another's version, which release 0.6.0 did not.
+        """
         key = layout.version_key(saved.version)
 
-        def is_right(content: bytes | None) -> bool:
+        def is_right(content: bytes | None) -> Claim | None:
             owner = Claim.read(key, content or b"")
-            return owner is not None and owner.manifest.files == saved.files
+            return owner if owner and owner.manifest.files == saved.files else None
 
         with suppress(Gone):
-            if is_right(await self.bucket.get(key)):
+            if owner := is_right(await self.bucket.get(key)):
+                note = layout.saver_key(saved.version, cluster)
+                if cluster and owner.cluster not in ("", cluster) and not await exists(self.bucket, note):
+                    await self._put_empty(note)
                 return
             # That may have been a gateway's page, which a listing would not bear out.
             size = (await whole_sizes(self.bucket, layout.VERSIONS)).get(key)

@@ -173,6 +173,8 @@ class WarmBody(Body):
 class Purged(View):
     version: str
     freed_bytes: int
+    spared_for: tuple[str, ...] = ()
+    """The other clusters on the origin that still have the version, for which its files were left."""
 
 
 class MachineState(OpenEnum):

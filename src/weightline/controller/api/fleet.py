@@ -156,6 +156,8 @@ async def _change(
         await api.core.submit(command, key)
     else:
         await _submit_in_slices(api, command, key)
+    if not isinstance(command, SetDuty):
+        await api.core.recovery.secure()
     return Page(await api.pacer.collect(_rendered(api, dict.fromkeys(command.machines))))
 
 

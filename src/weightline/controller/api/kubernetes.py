@@ -90,7 +90,9 @@ async def enrol_node(api: Api, name: str, body: pods.KeyBody, key: str | None) -
     asked_name, public_key = read_signing_request(body.signing_request)
     if asked_name != name:
         raise WeightlineError(Code.BAD_REQUEST, f"`signing_request` is not for the name {name}")
-    await api.core.submit(EnrolMachine(name, credential_of(name, public_key), for_pods=True), key)
+    await api.catch_up()
+    api.core.recovery.check_enrolment(name, credential := credential_of(name, public_key))
+    await api.core.submit(EnrolMachine(name, credential, for_pods=True), key)
     return body
 
 
@@ -108,6 +110,7 @@ async def forget_node(api: Api, name: str, key: str | None) -> pods.Described:
             await refuse_if_used(api, key)
             await api.core.submit(DeclareDead((name,)), key and f"{key}/dead", unless_used=key)
     await api.core.submit(ForgetMachines((name,)), key)
+    await api.core.recovery.secure()
     return pods.Described((name,))
 
 

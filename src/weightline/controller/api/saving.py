@@ -12,7 +12,7 @@ from contextlib import suppress
 from msgspec import msgpack
 
 from weightline.controller.api.context import Api
-from weightline.origin.layout import new_id
+from weightline.origin.layout import holds_folder, new_id
 from weightline.records.commands import SaveVersion, StopStarts
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.limits import MAX_COMMIT_BYTES
@@ -32,6 +32,8 @@ async def save_new(
     try:
         manifest = await origin.claim(manifest, body.gpus, body.warm, api.core.catalog.cluster)
     except WeightlineError as error:
+        if error.reason.code is Code.VERSION_RETIRED:
+            await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
         if error.reason.code is Code.VERSION_CONFLICT and not await finish_save(api, version):
             message = (
                 f"the origin ties {version} to other bytes, from another cluster or an interrupted publish; "

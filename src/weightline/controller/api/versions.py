@@ -15,9 +15,9 @@ from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.refusals import use_up
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.saving import finish_save, save_new, take_key
+from weightline.controller.purging import delete_files
 from weightline.origin.store import name_taken
 from weightline.protocol.messages import VerifyCopies
-from weightline.publish.abandoned import abort_old_uploads
 from weightline.records import views
 from weightline.records.commands import PurgeVersion, RetireVersion, WarmVersion
 from weightline.records.machines import Machine
@@ -78,36 +78,38 @@ async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
 async def warm_version(api: Api, version: str, body: views.WarmBody, key: str | None) -> VersionView:
     """Fetch copies ahead of any start. With `keep`, that many stay on disk while idle."""
     await api.core.submit(WarmVersion(version, body.copies, body.keep), key)
+    if body.keep:
+        await api.core.recovery.secure()
     return api.render.version(api.version(version))
 
 
-class RetireQuery(views.Body):
+class ForceQuery(views.Body):
     force: bool = False
 
 
 @routes(f"POST {_VERSION}/retire", "admin", Lane.WRITE)
-async def retire_version(api: Api, version: str, query: RetireQuery, key: str | None) -> VersionView:
+async def retire_version(api: Api, version: str, query: ForceQuery, key: str | None) -> VersionView:
     """Refuse new starts of a version. Running ones stay.
 
     It is refused while a deployment needs the version to replace replicas, unless `force` is set.
     """
     await api.core.submit(RetireVersion(version, query.force), key)
+    await api.core.recovery.secure()
     return api.render.version(await api.whole_version(version))
 
 
 @routes(f"POST {_VERSION}/purge", "admin", Lane.LONG)
-async def purge_version(api: Api, version: str, key: str | None) -> views.Purged:
-    """Delete from the origin those files of a retired version that no other version uses."""
+async def purge_version(api: Api, version: str, query: ForceQuery, key: str | None) -> views.Purged:
+    """Delete from the origin those files of a retired version that no other version uses.
+
+    They stay while another cluster on the origin has the version, unless `force` is set.
+    """
     api.core.recovery.refuse_in_drill("purge a version")
     api.require_all_versions()
     await api.core.submit(PurgeVersion(version), key)
     if not api.version(version).purged:
         raise WeightlineError(Code.CONFLICT, f"{version} was published again meanwhile")
-    others = [each.manifest for each in api.state.versions.values() if not each.purged]
-    manifest = (await api.whole_version(version)).manifest
-    freed = await api.core.origin.purge(manifest, others, api.core.now())
-    await abort_old_uploads(api.core.origin.bucket.access, api.core.now())
-    return views.Purged(version, freed)
+    return await delete_files(api.core, (await api.whole_version(version)).manifest, query.force)
 
 
 @routes(f"GET {_VERSION}", "read", Lane.READ)

@@ -62,8 +62,7 @@ class _EnrolmentHandler:
         else:
             self._check_unexpired(token)
         await self._core.barrier()
-        if (known := self._core.catalog.state.enrolments.get(name)) and known.credential != credential:
-            self._core.recovery.refuse_in_drill(f"enrol {name}; give a trial machine a name that is new")
+        self._core.recovery.check_enrolment(name, credential)
         await self._core.submit(EnrolMachine(name, credential))
         log.info("enrolled a machine", extra={"machine": name, "credential": credential})
 
