@@ -82,10 +82,10 @@ class Machine:
         for _ in range(count):
             time.sleep(every_s * bool(asked))
             began = time.time()
-            asked[self.client.start("m:1", runtime=runtime)[0]] = began
-        starts = self.client.wait(list(asked), PATIENCE_S)
+            asked[self.client.start("m:1", runtime=runtime)[0].id] = began
+        starts = self.client.wait(self.client.lookup(list(asked)), PATIENCE_S)
         assert all(start.state is State.RUNNING for start in starts), starts
-        waits = (start.running_at - began for start, began in zip(starts, asked.values(), strict=True))
+        waits = (start.running_at - asked[start.id] for start in starts)
         eventually(lambda: not self.has_locks(), PATIENCE_S)
         read = f"{self.read_copies() - before:.2f} copies read in {time.time() - min(asked.values()):.0f} s"
         print(f"{label}: {', '.join(f'{wait:.3f}' for wait in waits)} s; {read}", flush=True)

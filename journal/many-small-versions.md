@@ -23,3 +23,19 @@ Routine events share a step, but a check that allows a launch is always judged a
 The reason was a guess: work that stood still for 3 s was put down to the disk, and an operation's wall time marked the disk as slow. Both also count waits for the interpreter and for a core.
 Now the agent reads the state of its oldest disk threads from `/proc` twice a second. One that sleeps in the kernel waits for the disk. One that is runnable, or keeps waking on a lock, waits for the agent.
 
+## Figures
+
+The workload is that of `python -m bench.many_versions`. Agent, controller, origin and clients shared four cores of a machine whose load was 36 to 66 on 32 cores, so read these as sizes. Most are single runs.
+
+| After | 300 versions | 3,000 | A cold start of 20 MB amid 300; amid 3,000 |
+|---|---|---|---|
+| A book in place of a process for each pin (profiled) | 59 s | | 48 s |
+| Shared steps, the line, paced orders and advice, shared disk jobs | 8.6 s | | 2.6 s |
+| One stripe and one range for up to 512 KiB | 7.6 to 8.0 s | 119 s (profiled) | 0.4 to 2.6 s; 1.8 s |
+| No search of a machine's starts or copies for each start | | 81 s | 12.6 s amid 3,000 |
+| Paced guidance, and fewer garbage collections in the agent | 6.2 and 7.6 s | 64 s | 0.25 and 0.42 s; 3.8 s |
+
+The agent grew by up to 25 MB for 300 and by 70 MB for 3,000. The targets of 2 s and 20 s are **missed** by a factor of three, and beside 3,000 pins a warm start takes 1 s.
+
+Lines of 12, 48 and 128 took 7.7, 7.6 and 6.8 s. What is left is about 21 ms of the agent's processor time for each version, with no hot spot. It starts nine threads for each, and a fifth of its time goes to switching between them.
+The next step would be one thread that takes many tiny copies from the request to the pin, and orders that leave out starts which have not changed.

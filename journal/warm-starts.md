@@ -45,3 +45,19 @@ Reading the code showed a hole of 0.6.0: a server that was ready before its read
 - **Reads share a record of blocks,** with the time at which each came from the disk. That one record lets a check of absent pages count as the read, lets a later start join, and lets a read give way without losing its work.
 - **A read that nobody waits for rests** nine times as long as it took. Without that, a machine that gets a warm start every few seconds reads its disk for ever. The price is memory that stays locked for up to two minutes more.
 
+## Figures
+
+`python -m bench.resident_start`, three runs: 4 GB on ext4, the agent's reads held to 500 MB/s by the kernel, so that one read takes 8.0 s. It had four cores of a machine whose load was twice its cores.
+The figures of 0.6.0 are from an earlier script of the same kind. Each row shows what one change gains.
+
+| Case | 0.6.0 | Now | By |
+|---|---|---|---|
+| In memory; the server by hand takes 0.044 to 0.056 s | 8.1 s | 0.081 to 0.145 s, in 18 starts | The lock |
+| In memory, 1 s after another start | 15 s | The same | The lock |
+| What six such starts read | Not measured | 1.63 copies, spread over 86 s | Joining, and the rest |
+| On the disk alone | Two reads | 8.18 to 8.32 s, and 1.00 copies | Counting absent pages |
+| On the disk alone, three starts 1 s apart | Not measured | 8.2, 7.2 and 6.2 s, and 1.30 copies | The later two read only what they missed, behind their locks |
+
+Before direct reads could be held, the same server waited 4.06 s for 1 GB at 250 MB/s, and 4.17 s if it came a second after another. So joining alone brings the second start down to one read.
+
+A copy that cannot be resident is still hashed for its pin and again for its launch, though the second pass is from the cache if it fits.
