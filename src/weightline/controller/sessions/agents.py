@@ -88,6 +88,8 @@ class _Session:
     orders_due: bool = False
     guidance_due: Guidance | None = None
     """These two wait for the rest of their manifests."""
+    unechoed: int = 0
+    """Heartbeats that came while this controller was unfit. The agent tells echoes apart by counting them."""
     adopting: bool = False
     claiming: set[str] = field(default_factory=set)
     """The UIDs of Pods whose claims are on their way to the leader."""
@@ -262,7 +264,12 @@ class AgentSessions:
             self._send_more(session)
         match message:
             case Heartbeat() if self._health.fit or self._health.starting:
+                for _ in range(session.unechoed):
+                    session.channel.send_framed(frame(Heartbeat(stale=True)))
+                session.unechoed = 0
                 session.channel.send_framed(self._echo_for(session, active))
+            case Heartbeat():
+                session.unechoed += 1
             case Hello():
                 self._hellos_s.append(self._clock.awake_s)
                 self._waiting[session] = message
