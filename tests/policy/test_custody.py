@@ -1,5 +1,6 @@
 """The rules of custody, as stories of a leader and its agents."""
 
+from collections.abc import Iterator
 from math import inf
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from tests.support.custody import MB, Cluster
 from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import actions, events
+from weightline.policy.agent.custodian import DOUBT_S
 from weightline.policy.agent.last_copies import LAST_COPIES_WAIT_S
 from weightline.records import commands
 from weightline.records.machines import Duty, Inventory
@@ -148,6 +150,27 @@ def test_marks_are_withdrawn_while_no_custodians_disk_answers(trouble):
     assert survives(cluster)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_custodian_whose_copy_could_not_be_read_counts_again_only_once_it_has_been(is_restarted):
+    cluster = holding(1)
+    agent, counted = cluster.nodes["m0"].agent, []
+
+    def fail(order: actions.Inspect) -> Iterator[None]:
+        yield
+        agent.tell(events.InspectionFailed(order.job, "Input/output error"))
+
+    agent._inspect = fail
+    cluster.run(10)
+    cluster.on_change = lambda _: counted.append(cluster.state.custody["old:1"].covered)
+    if is_restarted:
+        cluster.restart("m0")
+    cluster.run(2 * DOUBT_S)
+    assert counted and not any(counted)
+    del agent._inspect
+    cluster.run(DOUBT_S + 1)
+    assert counted[-1] and readers(cluster) == ["m0"]
+
+
 @pytest.mark.parametrize("away", ["the machine", "the catalog"])
 def test_a_mark_counts_only_while_the_orders_are_recent(away):
     cluster = holding(4)
@@ -263,16 +286,56 @@ def test_and_among_those_one_that_need_give_up_no_last_copy():
     assert cluster.latest(cluster.start("huge:1")).machine == "m4"
 
 
-def test_a_start_moves_off_a_machine_that_cannot_make_room():
+@pytest.mark.parametrize("waited_s", [5, 60])
+def test_a_start_moves_off_a_machine_that_cannot_make_room(waited_s):
     cluster = full_of_last_copies()
     cluster.submit(commands.SetDuty(("m4",), Duty.CORDONED))
     start = cluster.start("huge:1")
-    cluster.run(5)
+    cluster.run(waited_s)
     (work,) = cluster.reports[cluster.latest(start).machine].work
     assert (work.reason.code, work.reason.cause) == (Code.ORIGIN_UNAVAILABLE, "last_copy")
     cluster.submit(commands.SetDuty(("m4",), Duty.ACTIVE))
     cluster.run(3)
     assert (cluster.latest(start).machine, cluster.latest(start).state) == ("m4", State.RUNNING)
+
+
+@pytest.mark.parametrize("holders", [("m0", "m1"), ("m0", "m1", "m2")])
+@pytest.mark.parametrize("idle_s", [0, 20])
+def test_with_the_origin_away_it_moves_to_a_machine_whose_copies_another_holder_can_take_over(
+    holders, idle_s
+):
+    """After a while each of those has the only custody of one copy, and the others count as read."""
+    soles = [manifest_of(f"sole:{n}", **{f"sole{n}": 800 * MB}) for n in range(3, 23)]
+    cluster = Cluster(23, OLD, OTHER, HUGE, *soles)
+    cluster.proof_counts_s = 3600
+    for n in range(3, 23):
+        cluster.cache(f"sole:{n}", f"m{n}")
+    cluster.run(idle_s)
+    cluster.origin_is_away = True
+    cluster.cache("old:1", *holders)
+    cluster.cache("other:1", *holders)
+    cluster.run(idle_s)
+    cluster.submit(commands.SetDuty(("m0", "m1", "m2"), Duty.CORDONED))
+    start = cluster.start("huge:1")
+    cluster.submit(commands.SetDuty(holders, Duty.ACTIVE))
+    cluster.run(5)
+    assert cluster.latest(start).state is State.RUNNING and cluster.latest(start).machine in holders
+
+
+def test_a_start_does_not_leave_a_holders_read_for_a_machine_that_needs_the_origin():
+    cluster = Cluster(3, OLD, HUGE, manifest_of("sole:1", sole=900 * MB))
+    cluster.proof_counts_s = 3600
+    cluster.cache("sole:1", "m2")
+    cluster.cache("old:1", "m0", "m1")
+    cluster.run(10)
+    cluster.origin_is_away = cluster.nodes["m1"].is_hung = True
+    cluster.submit(commands.SetDuty(("m1", "m2"), Duty.CORDONED))
+    start = cluster.start("huge:1")
+    cluster.submit(commands.SetDuty(("m2",), Duty.ACTIVE))
+    cluster.run(4)
+    cluster.nodes["m1"].is_hung = False
+    cluster.run(1)
+    assert (cluster.latest(start).state, cluster.latest(start).attempt) == (State.RUNNING, 1)
 
 
 def test_a_draining_machine_hands_its_custody_on():
@@ -291,6 +354,26 @@ def test_a_purged_versions_copies_leave_with_no_read_although_the_origin_is_away
     cluster.run(1)
     assert not (cluster.holders("old:1") or readers(cluster) or cluster.state.custody)
     assert not any(node.agent.disk.files() for node in cluster.nodes.values())
+
+
+@pytest.mark.parametrize("is_purged_first", [False, True])
+def test_so_does_what_a_fetch_that_broke_off_has_left(is_purged_first):
+    cluster = Cluster(1, OLD)
+    start, node = cluster.start("old:1", "m0"), cluster.nodes["m0"]
+    while not node.agent.fetches:
+        assert cluster.commit() + cluster.deliver("m0") + cluster.hear("m0") + cluster.work("m0")
+    cluster.work("m0")
+    node.is_hung = True
+    cluster.submit(commands.StopStarts((start,)))
+    cluster.run(1)
+    node.is_hung = is_purged_first
+    cluster.run(1)
+    assert node.agent.disk.files() and not node.held
+    cluster.submit(commands.RetireVersion("old:1"))
+    cluster.submit(commands.PurgeVersion("old:1"))
+    node.is_hung = False
+    cluster.run(1)
+    assert not node.agent.disk.files()
 
 
 def test_but_not_with_the_last_bytes_of_another_versions_file():

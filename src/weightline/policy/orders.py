@@ -33,14 +33,15 @@ def orders_for(
 def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: int) -> CustodyOrders:
     """It takes time in proportion to the machine's copies, so keep it until `leases_changed` names that."""
     inventory = state.inventories.get(machine)
-    names = dict.fromkeys((*inventory.versions, *inventory.remains) if inventory else ())
-    held, last, evictable, guarded, prove = [], [], [], [], []
+    names = dict.fromkeys((*inventory.versions, *inventory.remains, *inventory.begun) if inventory else ())
+    held, last, sole, evictable, guarded, prove = [], [], [], [], [], []
     reads: dict[str, Read] = {}
     for record in filter(None, map(state.custody.get, names | state.custody_on.get(machine, {}))):
         name, is_current = record.name, record.generation == generation
         if own := record.of(machine):
             held.append(name)
             last += [name] * (len(record.custodians) == 1)
+            sole += [name] * record.sole
             if own.read and is_current:
                 reads[name] = own.read
         elif record.covered and is_current:
@@ -53,6 +54,7 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
     return CustodyOrders(
         tuple(held),
         tuple(last),
+        tuple(sole),
         reads,
         tuple(evictable),
         tuple(guarded),

@@ -160,9 +160,9 @@ class CatalogState:
         self.unsynced_on.pop(machine, None)
         if new and new.unsynced:
             self.unsynced_on[machine] = None
-        for version in old.remains if old else ():
+        for version in (*old.remains, *old.begun) if old else ():
             self.remains_on[version].pop(machine, None)
-        for version in new.remains if new else ():
+        for version in (*new.remains, *new.begun) if new else ():
             self.remains_on[version][machine] = None
         before = set(old.versions) if old else set()
         after = set(new.versions) if new else set()

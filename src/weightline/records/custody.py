@@ -38,6 +38,8 @@ class Custody(Data, tag="custody"):
     """A sound custodian answers and stays, so every other copy is marked as evictable."""
     proving: tuple[str, ...] = ()
     """Machines that want to give up their copies and that no holder can relieve. The origin is to be read."""
+    sole: bool = False
+    """There is one custodian, and no other holder could take over from it."""
 
     @property
     def machines(self) -> list[str]:
@@ -54,6 +56,8 @@ class CustodyOrders(Data):
     """Its leases of custody."""
     last: tuple[str, ...] = ()
     """Those of `held` that have no other custodian."""
+    sole: tuple[str, ...] = ()
+    """Those of `last` that no other holder could take over."""
     reads: dict[str, Read] = {}
     evictable: tuple[str, ...] = ()
     """These may go at once, while the orders are recent. Any other needs a read of the origin."""
@@ -90,3 +94,5 @@ class CustodyReport(Data):
     """The room that it can have without a read, if that is less than `CustodyOrders.room_bytes`."""
     plain_bytes: int | None = None
     """The same without any last copy, whose eviction still takes a look at the origin."""
+    shared_bytes: int | None = None
+    """The room that it can have without the origin, if need be after reads by other holders."""

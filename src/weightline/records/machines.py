@@ -111,6 +111,8 @@ class Inventory(Data, tag="inventory"):
     """Versions that may have good files there, but no listed copy. Reports say so too, but do not last."""
     partial: bool = False
     """It may hold any other version too: its store is unlistable, or a restore set `sequence` to 0."""
+    begun: tuple[str, ...] = ()
+    """Versions of which it has only what a fetch that broke off has left. A purge removes that too."""
 
 
 def copy_folder(version: str) -> str:

@@ -94,14 +94,14 @@ class Custodian:
         if self._store.listed(version) is not copy:
             return
         if isinstance(event, InspectionFailed):
-            self._doubt(version, now)
+            self._distrust(copy, now)
         elif job.read is None:
             if not _looks_unchanged(job, event):
-                self._doubt(version, now)
+                self._distrust(copy, now)
         else:
             self._verifier.read_bytes += event.read_bytes
             if not _looks_unchanged(job, event):
-                self._doubt(version, now)
+                self._distrust(copy, now)
                 self._verifier.look_for(version, now)
             elif event.shadowed:
                 self._doubt(version, now, UNFIT_S)
@@ -146,6 +146,12 @@ class Custodian:
 
     def _is_listed(self, job: _Job) -> bool:
         return self._store.listed(job.copy.version) is job.copy
+
+    def _distrust(self, copy: Copy, now: float) -> None:
+        """The leader will ask for another read, for which no earlier one may count."""
+        self._doubt(copy.version, now)
+        for file in copy.files.values():
+            file.on_disk_at = -inf
 
     def _doubt(self, version: str, now: float, for_s: float = DOUBT_S) -> None:
         self.doubted.setdefault(version, now + for_s)

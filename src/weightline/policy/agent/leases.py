@@ -26,6 +26,7 @@ class Leases:
         self._evictable: frozenset[str] = frozenset()
         self._guarded: frozenset[str] = frozenset()
         self._last: frozenset[str] = frozenset()
+        self._sole: frozenset[str] = frozenset()
         self._recent_until = self._heard_at = -inf
 
     def obey(self, orders: Orders, now: float) -> None:
@@ -37,7 +38,7 @@ class Leases:
             self.orders = custody
             self.custody = frozenset(custody.held)
             self._evictable, self._last = frozenset(custody.evictable), frozenset(custody.last)
-            self._guarded = frozenset(custody.guarded)
+            self._guarded, self._sole = frozenset(custody.guarded), frozenset(custody.sole)
 
     def orders_were_current_at(self, then: float) -> None:
         self._recent_until = then + RECENT_S
@@ -50,6 +51,9 @@ class Leases:
 
     def has_other_custodian(self, version: str) -> bool:
         return self.awaits_leader(version) and version not in self._last
+
+    def has_other_holder(self, version: str) -> bool:
+        return self.awaits_leader(version) and version not in self._sole
 
     def is_told_to_prove(self, version: str) -> bool:
         return version in self.orders.prove

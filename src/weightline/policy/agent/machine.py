@@ -96,6 +96,7 @@ class AgentState:
         self._versions: tuple[str, ...] = ()
         self._unsynced: tuple[str, ...] = ()
         self._remains: tuple[str, ...] = ()
+        self._begun: tuple[str, ...] = ()
         self._partial = False
         self._sent_versions: tuple[object, ...] | None = None
         self._sent_report: Report | None = None
@@ -132,14 +133,14 @@ class AgentState:
         # While the disk is being listed again, a running server's copy and pin must stay in the reports.
         if self.store.condition is Condition.SOUND:
             self._versions = tuple(sorted(copy.version for copy in copies))
-            self._remains, self._partial = self.store.remains(), False
+            self._remains, self._begun, self._partial = self.store.remains(), self.store.begun(), False
             pinned = self.holdings.pinned() | self.holdings.recorded()
             self._unsynced = tuple(sorted(filter(self.store.is_unsynced, pinned)))
         elif self.store.condition is Condition.BROKEN:
             in_use = self.holdings.pinned().keys() - self.store.damage.versions
             self._versions, self._unsynced, self._partial = tuple(sorted(in_use)), (), True
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
-        if (lists := (versions, unsynced, self._remains, self._partial)) != self._sent_versions:
+        if (lists := (versions, unsynced, self._remains, self._partial, self._begun)) != self._sent_versions:
             self._sent_versions = lists
             self._sequence += 1
             news.append(Inventory(name, self.incarnation, self._sequence, versions, folder, *lists[1:]))
@@ -187,6 +188,7 @@ class AgentState:
             proved=last_copies.proved(),
             ready_bytes=self.store.room.ready_bytes,
             plain_bytes=self.store.room.plain_bytes,
+            shared_bytes=self.store.room.shared_bytes,
         )
 
     @property

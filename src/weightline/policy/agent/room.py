@@ -25,7 +25,8 @@ class ReadyRoom:
     def __init__(self, leases: Leases, last_copies: LastCopies) -> None:
         self.ready_bytes: int | None = None
         self.plain_bytes: int | None = None
-        """These two are as in `CustodyReport`."""
+        self.shared_bytes: int | None = None
+        """These three are as in `CustodyReport`."""
         self.pending = 0
         """How many of the next victims have yet to be named, or to be read at the origin."""
         self.review_at = -inf
@@ -38,7 +39,8 @@ class ReadyRoom:
         """`unleased` gives the copies in the order of eviction. `kept` are the leftovers that must stay."""
         leases, last_copies = self._leases, self._last_copies
         free, largest = usage.capacity_bytes - usage.used_bytes, leases.orders.room_bytes
-        self.review_at, self.ready_bytes, self.plain_bytes, self.pending = now + REVIEW_EVERY_S, None, None, 0
+        self.review_at, self.pending = now + REVIEW_EVERY_S, 0
+        self.ready_bytes = self.plain_bytes = self.shared_bytes = None
         for version, copy in usage.copies.items():
             copy.in_custody = version in leases.custody
         if free >= largest or not largest:
@@ -47,9 +49,13 @@ class ReadyRoom:
         victims = last_copies.order(unleased(), now, ahead=True)
         ready = [copy for copy in victims if last_copies.is_ready(copy, now)]
         plain = [copy for copy in ready if not copy.precious or leases.is_evictable(copy.version, now)]
+        relieved = {*filter(leases.has_other_holder, usage.copies)}.difference(last_copies.late(now))
+        shared = [copy for copy in victims if copy.version in relieved or not copy.precious]
         spare_bytes = free + self._spare_leftovers(usage, kept, now)
-        sizes = (max(0, spare_bytes + usage.freed_by(copies)) for copies in (ready, plain))
-        self.ready_bytes, self.plain_bytes = (size if size < largest else None for size in sizes)
+        sizes = (max(0, spare_bytes + usage.freed_by(copies)) for copies in (ready, plain, shared))
+        self.ready_bytes, self.plain_bytes, self.shared_bytes = (
+            size if size < largest else None for size in sizes
+        )
 
         lack = Room(min(largest, int(READY_SHARE * usage.capacity_bytes)) - free)
         plan = usage.plan_eviction({}, victims, kept, lack)

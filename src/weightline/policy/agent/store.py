@@ -239,6 +239,12 @@ class Store:
             sorted({*(copy.version for copy in unlisted if copy.stage is not Stage.LISTED), *leftovers})
         )
 
+    def begun(self) -> tuple[str, ...]:
+        """The versions of the leftovers that have no good file."""
+        return tuple(
+            sorted(each.manifest.version for each in self.usage.remains.values() if not each.precious)
+        )
+
     def offer(self, files: Collection[HeldFile]) -> None:
         self._stages.offer(file.entry.digest for file in files)
 

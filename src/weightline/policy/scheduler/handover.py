@@ -83,11 +83,16 @@ class Handover:
             self.waits_for_origin = True
             proving += [sole] * has_turn
         custodians = tuple(self._custodians.values())
-        record = Custody(self._name, self._cache.generation, custodians, covered, tuple(sorted(proving)))
+        is_sole = len(custodians) == 1 and self._is_alone(custodians[0].machine)
+        record = Custody(
+            self._name, self._cache.generation, custodians, covered, tuple(sorted(proving)), is_sole
+        )
         return record if custodians else None
 
     def _heard(self, custodian: Custodian) -> Custodian:
         name, read = custodian.machine, custodian.read
+        if name in self._known.reports and self._name in self._known.reports[name].doubted:
+            return Custodian(name)
         if read is None:
             return custodian
         if not self._answers(name):

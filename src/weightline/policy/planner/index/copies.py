@@ -229,6 +229,7 @@ class CopyIndex:
         if (custody := report.custody) != last.custody:
             self.fleet.set_room(host, "ready", custody.ready_bytes if custody else None)
             self.fleet.set_room(host, "plain", custody.plain_bytes if custody else None)
+            self.fleet.set_room(host, "shared", custody.shared_bytes if custody else None)
         if report.read_bytes_per_s not in (0.0, last.read_bytes_per_s):
             mattered = self.rates.reads_matter
             self.rates.saw_read(host.name, report.read_bytes_per_s)
@@ -257,7 +258,8 @@ class CopyIndex:
                 self.dirty_versions[version] = None
         for version, fetch in list(host.fetches.items()):
             work = shown.get(version.name)
-            fetch.roomless = bool(work and work.reason and work.reason.cause == "last_copy")
+            reason = work.reason if work else None
+            fetch.roomless = reason.code if reason and reason.cause == "last_copy" else None
             if fetch.roomless and fetch.waiting:
                 self.dirty_versions[version] = None
             if work is None:

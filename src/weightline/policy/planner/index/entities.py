@@ -12,6 +12,7 @@ from enum import Enum, auto
 from weightline.policy.footprint import Footprint, Room, footprint
 from weightline.policy.planner.index.masks import Mask, assign, without
 from weightline.records.machines import Machine, MachineSpec
+from weightline.records.reasons import Code
 from weightline.records.reports import Report
 from weightline.records.starts import Start
 from weightline.records.versions import Version
@@ -50,8 +51,8 @@ class Fetch:
     first_done_bytes: int | None = None
     """What the machine had already: shared files, or an earlier try."""
     blocked: bool = False
-    roomless: bool = False
-    """It has waited for a last copy to be read, so that that can make room."""
+    roomless: Code | None = None
+    """Why it waits, if a last copy must be read before that can make room."""
     waiting: dict[str, Start] = field(default_factory=dict)
 
     def remaining_s(self, now: float) -> float:

@@ -15,6 +15,7 @@ from weightline.records.starts import StartSpec
 Trait = tuple[str | int | None, ...]
 Versions = tuple[VersionState, ...]
 """The versions that one start pins."""
+RoomKind = Literal["ready", "plain", "shared"]
 
 SCARCE_IDLE_SHARE = 0.14
 """With a smaller share of the machines idle, large replicas may soon find none."""
@@ -84,7 +85,7 @@ class Fleet:
         self._cramped: dict[Versions, Mask] = {}
         self._disk_digits = 0
         self._rooms: dict[tuple[str, MachineEntry], int] = {}
-        """What machines report as `ready_bytes` and `plain_bytes`."""
+        """What machines report as `ready_bytes`, `plain_bytes` and `shared_bytes`."""
         self._uncounted: dict[MachineEntry, None] = {}
 
     @property
@@ -229,7 +230,7 @@ class Fleet:
         levels = self.by_free_gpus
         return sum([(levels[n] & machines).bit_count() * (n // gpus) for n in range(gpus, len(levels))])
 
-    def set_room(self, host: MachineEntry, kind: Literal["ready", "plain"], size: int | None) -> None:
+    def set_room(self, host: MachineEntry, kind: RoomKind, size: int | None) -> None:
         if size != (before := self._rooms.get((kind, host))):
             for digit in members((size or 0) ^ (before or 0)):
                 self._toggle((kind, digit), host.bit)
@@ -240,8 +241,8 @@ class Fleet:
             else:
                 self._rooms[kind, host] = size
 
-    def unready(self, version: VersionState, kind: Literal["ready", "plain"] = "ready") -> Mask:
-        """The machines that lack it, and where its room would take a read, or any last copy if `plain`."""
+    def unready(self, version: VersionState, kind: RoomKind = "ready") -> Mask:
+        """The machines that lack it, and that have too little room of that kind for it."""
         short = without(self.having(kind), version.holders)
         return short and without(short, self._at_least(kind, version.room_bytes, short))
 

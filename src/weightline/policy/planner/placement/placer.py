@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, VersionState
+from weightline.policy.planner.index.fleet import RoomKind
 from weightline.policy.planner.index.gpus import free_gpus, pick
 from weightline.policy.planner.index.masks import Mask, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
@@ -12,7 +13,7 @@ from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.soonest import Choice, Chooser
 from weightline.policy.planner.placement.spreading import Spreading
 from weightline.records.base import Data
-from weightline.records.reasons import Reason
+from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec
 
 _COMPILE_S = 60.0
@@ -105,18 +106,28 @@ class Placer:
                     settled_here.append((start.spec, start.deployment))
 
     def _to_ready_room(self, fetch: Fetch, need_of: Callable[[Start], Need | Reason], now: float) -> Moves:
-        """Moves the starts of a machine that cannot make room to any that can."""
+        """Moves the starts of a machine that cannot make room to any that is better off."""
         version, fleet = fetch.version, self._fleet
         stuck = sum([other.host.bit for other in version.fetches.values() if other.roomless])
-        avoided = stuck | without(fleet.unready(version), version.incoming) | version.slow | fleet.slow_disks
-        for start in list(fetch.waiting.values()):
-            if isinstance(need := need_of(start), Need) and not start.claimed:
-                self.spreading.count(start, -1)
-                choice = self.choose(need._replace(avoided=need.avoided | avoided), fleet.usable, now)
-                self.spreading.count(start, 1)
-                if choice:
-                    why = f"{choice.why} (moved because {fetch.host.name} cannot make room yet)"
-                    yield start, assignment(need, choice._replace(why=why))
+        avoided = stuck | version.slow | fleet.slow_disks
+        kinds: tuple[RoomKind, ...] = ("ready",)
+        if fetch.roomless is Code.ORIGIN_UNAVAILABLE:
+            kinds = "shared", "ready"
+        elif not fleet.unready(version, "shared") & fetch.host.bit:
+            # It needs no origin here, and nobody may know yet that that is away.
+            kinds = ("plain",)
+        for kind in kinds:
+            lacking = without(fleet.unready(version, kind), version.incoming)
+            for start in list(fetch.waiting.values()):
+                if isinstance(need := need_of(start), Need) and not start.claimed:
+                    self.spreading.count(start, -1)
+                    choice = self.choose(
+                        need._replace(avoided=need.avoided | avoided | lacking), fleet.usable, now
+                    )
+                    self.spreading.count(start, 1)
+                    if choice:
+                        why = f"{choice.why} (moved because {fetch.host.name} cannot make room yet)"
+                        yield start, assignment(need, choice._replace(why=why))
 
 
 def assignment(need: Need, choice: Choice) -> Assignment:

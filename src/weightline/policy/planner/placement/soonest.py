@@ -96,6 +96,7 @@ class SoonestReady:
         if roomy := shun(without(clear, fleet.unready(version)), fleet.unready(version, "plain")):
             yield fetch_s, roomy, "fits best; no machine with free GPUs has a copy ready"
         else:
-            yield 2 * fetch_s, clear, "fits best, although a last copy must be read before it can make room"
+            why = "fits best, although a last copy must be read before it can make room"
+            yield 2 * fetch_s, shun(clear, fleet.unready(version, "shared")), why
         if not (clear or holders or arriving):
             yield 2 * fetch_s, shun(candidates, version.slow), "has room, although its link is busy or slow"
