@@ -59,8 +59,12 @@ What each change gives alone was not separated, except for these.
 At 10,000 machines, 70,000 versions and 500,000 copies, in processor time of the leader alone: giving every version its custodians takes 4 s in steps of at most 32 ms, a new leader's review takes 1.3 to 2 s in steps of
 at most 14 ms, and 400 machines that fall silent take 0.2 s. The marks make a machine's orders 890 bytes in place of 240, and 0.5 µs slower to encode. They are worked out again only when its copies or their custody change, in 0.1 ms.
 
+With 1,500 light machines, 5,000 versions and three controllers on four cores, `bench/control_plane` placed 3,516 and 3,465 starts a second with custody, and 2,952 in one run without. So the host's noise is larger than any cost.
+
 ## What failed
 
+- Freeing evicted blocks beside the fetch on a link with no cap, as is done on capped links. A start that evicts 1 GB took 1.26 s in place of 1.37 on tmpfs, but 1.13 s in place of 0.99 on ext4 (medians of seven, on a noisy host).
+  A likely cause is that a fetch does not allocate its file ahead while blocks are being freed. It was taken out again. The code is in commit 2e94dcb4.
 - The first choice of custodians ranked all holders. For a version on 10,000 machines one step took 1.3 s, which would have cost the lead. It now compares 24.
 - A custodian that was reading for the others was also told to read the origin, to save time. It finished first and left, and so did the next: three reads of the origin where one would do.
 - The first seeded simulation only checked that lost files survive, and noticed none of five deliberate breakages, since the dangerous races rarely meet a loss. It now also checks that no file's last bytes go without a read, and what would

@@ -1,11 +1,9 @@
 """Deleted files are freed bit by bit, and never under someone who can still see them."""
 
-import math
 import os
 import time
 
 from tests.support.clusters import eventually
-from weightline.agent.store import reclaiming
 from weightline.agent.store.reclaiming import Reclaimer
 
 MIB = 2**20
@@ -63,17 +61,3 @@ def test_a_write_that_has_its_blocks_waits_for_no_freeing(tmp_path):
     with reclaimer._lock:
         for count in (2 * MIB, -MIB, MIB):
             reclaimer.take(count)
-
-
-def test_with_no_cap_on_the_link_a_fetch_waits_only_for_the_blocks_that_it_writes(tmp_path, monkeypatch):
-    monkeypatch.setattr(reclaiming, "UNCAPPED_STEP_BYTES", MIB)
-    monkeypatch.setattr(reclaiming, "try_to_start", lambda _, work: started.append(work) or True)
-    (tmp_path / "blob").write_bytes(bytes(8 * MIB))
-    reclaimer, started = Reclaimer(math.inf), []
-    reclaimer.unlink(f"{tmp_path}/blob")
-    reclaimer.get_ahead()
-    assert held_bytes(tmp_path) == 7 * MIB
-    reclaimer.take(3 * MIB)
-    assert 0 < held_bytes(tmp_path) <= 5 * MIB
-    started.pop()()
-    assert held_bytes(tmp_path) == 0

@@ -1,11 +1,10 @@
 """Gives back the space of deleted files just ahead of the fetch that needs it, instead of all before it.
 
-Freeing a large file takes the kernel a while, and the fetch would wait for that. So the freeing gets a head
-start, and goes on beside the fetch: a little faster than a capped link, or else as fast as it can. A write
-that would overtake it waits, which keeps the blocks in use within the disk's cap too.
+Freeing a large file takes the kernel a while, and the fetch would wait for that. No fetch fills space faster
+than a capped link, so a head start and a higher rate normally keep ahead of it. A write that would overtake
+the freeing waits for it, which keeps the blocks in use within the disk's cap too.
 """
 
-import math
 import os
 import sys
 import threading
@@ -20,18 +19,14 @@ HEAD_START_S = 1.0
 SPEED_OVER_LINK = 1.5
 STEP_S = 0.25
 MIN_BYTES = 1024 * 1024
-UNCAPPED_STEP_BYTES = 64 * 1024 * 1024
-"""With no cap on the link, this is the head start and each further step."""
 
 
 class Reclaimer:
     """Deletes files. Their names go at once, and their blocks at a rate that stays ahead of the link."""
 
-    def __init__(self, link_bytes_per_s: float | None) -> None:
-        """It is infinite if there is no cap. With None, files are freed as they are deleted."""
+    def __init__(self, link_bytes_per_s: int | None) -> None:
+        """With no cap on the link, files are freed as they are deleted."""
         self._link_bytes_per_s = link_bytes_per_s or 0
-        self._is_capped = link_bytes_per_s != math.inf
-        self._head_bytes = self._link_bytes_per_s * HEAD_START_S if self._is_capped else UNCAPPED_STEP_BYTES
         self._deleted: deque[Lease] = deque()
         self._lock = threading.Lock()
         self._running = False
@@ -62,7 +57,7 @@ class Reclaimer:
         if self.busy and self._gain(-count) < 0 < count:
             with self._lock:
                 if (lacking := -self._gain(0)) > 0:
-                    self._free(lacking + self._head_bytes)
+                    self._free(lacking + self._link_bytes_per_s * HEAD_START_S)
 
     def get_ahead(self) -> None:
         """Frees enough blocks for a fetch to begin, and the rest on a thread.
@@ -71,7 +66,7 @@ class Reclaimer:
         """
         with self._lock:
             began = time.monotonic()
-            is_left = self._free(self._head_bytes)
+            is_left = self._free(self._link_bytes_per_s * HEAD_START_S)
             if time.monotonic() - began > HEAD_START_S - STEP_S:
                 self._free(sys.maxsize)  # At that pace the fetch would overtake it.
             elif is_left and not self._running:
@@ -87,14 +82,11 @@ class Reclaimer:
     def _keep_ahead(self) -> None:
         freed_at = time.monotonic()
         while True:
-            time.sleep(STEP_S if self._is_capped else 0)
+            time.sleep(STEP_S)
             elapsed_s = time.monotonic() - freed_at
             freed_at += elapsed_s
-            due = (
-                self._link_bytes_per_s * SPEED_OVER_LINK * elapsed_s if self._is_capped else self._head_bytes
-            )
             with self._lock:
-                self._running = self._free(due)
+                self._running = self._free(self._link_bytes_per_s * SPEED_OVER_LINK * elapsed_s)
                 if not self._running:
                     return
 
