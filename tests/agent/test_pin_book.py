@@ -63,7 +63,8 @@ async def test_a_reboot_ends_them(home):
 
 
 async def test_they_hold_if_their_keeper_is_killed_under_a_running_agent(home, monkeypatch):
-    monkeypatch.setattr(pin_book, "_REOPEN_AFTER_S", 0.01)
+    """The book is opened again at once, since until then the agent's death would lose every pin."""
+    monkeypatch.setattr(pin_book, "_REOPEN_AFTER_S", 3600)
     async with launcher(home, {}) as agent:
         start = await agent.run("pin")
         (first,) = helpers(agent)

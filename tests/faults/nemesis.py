@@ -14,7 +14,7 @@ from random import Random
 
 import psutil
 
-from tests.faults import clones, custody, floods, origin_damage, procedures, stubborn, successors
+from tests.faults import clones, custody, floods, origin_damage, pin_holders, procedures, stubborn, successors
 from tests.faults.caller import must
 from tests.faults.checks.history import DEAD_AFTER_S
 from tests.faults.load import Load
@@ -31,7 +31,7 @@ ANY_NODE = {"kill": 2, "crash": 2, "pause": 2, "cut": 1, "cut_in": 1, "cut_out":
 ANY_NODE |= {"stall_disk": 1, "bad_link": 1, "delay": 2, "loss": 1, "slow_link": 1, "slow_disk": 1}
 NOT_ORIGIN = {"wipe": 1, "old_disk": 1, "clock_jump": 1, "kill_child": 1, "pause_child": 1}
 AGENT = ANY_NODE | NOT_ORIGIN | {"flip": 2, "lie": 2, "flip_arriving": 2}
-AGENT |= {"kill_keeper": 1, "trickle": 1, "firewall": 1, "clone": 1}
+AGENT |= {"kill_keeper": 1, "kill_holder": 1, "trickle": 1, "firewall": 1, "clone": 1}
 CONTROLLER = (
     ANY_NODE
     | NOT_ORIGIN
@@ -229,6 +229,9 @@ class Lane:
                             _kill(keeper, facts)
                 return
             await asyncio.sleep(0.5)
+
+    async def kill_holder(self, node: str) -> None:
+        await pin_holders.kill_holder(self.local, self.load, self.rng, node)
 
     async def pause_child(self, node: str) -> None:
         with self._noted("pause_child", node), contextlib.suppress(psutil.NoSuchProcess):

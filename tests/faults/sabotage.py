@@ -120,6 +120,12 @@ SAFEGUARDS = {
         ["cut"],
         {"saw_other_copy"},
     ),
+    "pin-book": Sabotage(
+        "agent/launcher/pin_book.py",
+        {"        while self._keeper is keeper:\n": "        while False:\n"},
+        ["kill_holder"],
+        {"ended_without_cause"},
+    ),
     "pid-namespace": Sabotage(
         "agent/launcher/confinement.py",
         {"if libc.unshare(_CLONE_NEWPID) == 0:": "if True:"},

@@ -105,6 +105,8 @@ def _may_fail(history: History, end: Sighting) -> bool:
     has_run = any(one.state == "running" for one in history.sightings[name])
     if (end.start["deployment"] or not has_run) and _had_wrong_bytes(history, end):
         return True
+    if has_run and end.start["runtime"] == "pin":
+        return history.suffered(machine, known_from, ended_by, RESTARTED)
     if has_run and name in history.launches:
         return _was_killed(history, end, ended_by)
     causes = RESTARTED | SPARE_SERVERS

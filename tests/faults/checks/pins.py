@@ -92,6 +92,8 @@ def running_without_server(history: History) -> Iterator[Violation]:
     for start, sightings in history.sightings.items():
         running = next((one for one in sightings if one.state == "running"), None)
         reads = history.reads.get(start)
+        if running and running.start["runtime"] == "pin":
+            continue
         if running and (not reads or reads[0]["at"] > running.at + CLOCK_ERROR_S):
             yield Violation("running_without_server", f"{running}, before any server had read its files")
 

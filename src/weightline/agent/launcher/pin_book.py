@@ -5,6 +5,7 @@ no disk, outlive an agent, end with the machine, and cannot reappear with an old
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
@@ -14,7 +15,8 @@ from weightline.agent.launcher.keeper_record import PIN_BOOK
 
 _SPARE_NOTES = 1000
 """The book is written afresh once it has this many notes more than twice its entries."""
-_REOPEN_AFTER_S = 1.0
+_REOPEN_AFTER_S = 0.1
+"""From one attempt to the next, in case every new keeper dies."""
 
 
 class Entry(NamedTuple):
@@ -33,6 +35,7 @@ class PinBook:
         self._tasks = tasks
         self._keeper: Keeper | None = None
         self._notes = 0
+        self._may_reopen_at = 0.0
 
     def inherit(self, keeper: Keeper) -> None:
         """An agent that died while it wrote the book afresh leaves two, which agree."""
@@ -93,7 +96,8 @@ class PinBook:
         """The pins hold if somebody kills their keeper, since this agent still knows them."""
         await keeper.ended()
         while self._keeper is keeper:
-            await asyncio.sleep(_REOPEN_AFTER_S)
+            await asyncio.sleep(self._may_reopen_at - time.monotonic())
+            self._may_reopen_at = time.monotonic() + _REOPEN_AFTER_S
             if self._keeper is keeper:
                 with suppress(OSError):
                     self._rewrite()
