@@ -28,6 +28,16 @@ Deciding the list takes 3 to 9 ms, its 70 mounts 2 ms, and the pivot 1 ms. We ha
 Scripts are read two deep, since a pyenv shim names its root and a wrapper names its environment. Only the runtime and its own script can ask for a path that does not exist yet. Others' scripts try paths such as `~/.x`, which would expose all of `HOME`.
 A named file is exposed alone, but a named program brings its folder, since it may import its neighbours. Real pyenv shims, a conda installation (by path, `conda run` and `conda activate`), Node.js, Java, gcc and `nvcc --version` ran unchanged. No GPU was at hand.
 
+Following absolute paths alone was too little. Of 38 further cases, written as people write runtimes, 36 failed (`test_ordinary_runtimes.py`):
+
+| What failed | Rule now |
+|---|---|
+| `. "$(dirname "$0")/env.sh"`, `cd ..`, `.venv/bin/python`, `Path(__file__).parents[1]` | A relative word is tried from its script's folder and from each named folder. Scripts that lie together count as one |
+| The second server, which met the first one's socket, log or pid file as a mount that it could not remove | Those bring their folder, as they did while absent. Doing so for every named file would show the neighbours of each key file |
+| Docker's socket and NVIDIA's daemons, which clients look for under `/var/run` | That link is kept |
+| Editable packages of the system's Python, a linked `/usr/local/cuda`, a program's run path, `~/.cache/huggingface` | Each is followed or listed |
+| A script that only tests for `~/.env` while `~/.aws` is hidden, which was refused | Only the runtime's own words can have it refused |
+
 One wrong guess: nothing may be imported after the pivot, and `os.execvpe` imports `warnings`. Only servers that were themselves Python had that library in view.
 
 ## A secret inside an exposed folder
@@ -45,7 +55,22 @@ A mount covers a file and not its name, so no cover lasts through a rename.
 The last is part of the list and needs no upkeep, so its tests run with no keeper at all. With covers in its place, all 22 cases of a changing secret failed, and so did the wrapper with private mounts.
 
 What the nodes themselves keep is still covered, and covered again. A script beside the runtimes file that writes beside itself is ordinary, above all in a local cluster, and refusing it would break more than it guards.
-That leaves one known issue, which listing the file under `hide` closes. So does an agent of 0.6.0 between the install and its restart, since it does not tell the keeper which kind each hidden path is.
+That leaves one known issue, which listing the path under `hide` closes. So does an agent of 0.6.0 between the install and its restart, since it does not tell the keeper which kind each hidden path is.
+
+We tried to end it by one rule: whatever the nodes keep is a secret too. It takes one line (`secrets = own | ...` in `AllowList`), and would let covers go altogether.
+Six runtimes were then run on a local cluster under root, with the cluster, the runtimes file and the scripts in one project folder.
+
+| The runtime | As it is | With that rule |
+|---|---|---|
+| Writes into an existing folder of its own | Runs | Runs |
+| Writes a new log in the project, or in `/tmp` | Runs | Both are refused |
+| Has a new `HF_HOME` in the project | Runs | Refused |
+| Writes a pid file beside its script, or a file after `cd` | Runs | Both fail on a read-only folder |
+
+A folder cannot be both live and without one name, unless something stands in each look-up or open, which is what this design removed. So the rule was dropped, and two parts of the leak were ended at no such cost:
+
+- Under an ordinary user, the one folder that holds such a file is shown entry by entry. Release 0.6.0 froze that folder, so nothing that ran then stops running.
+- The keeper enters a wrapper's private mounts to cover a replaced path there too, where it used to stay in view for good. Killing the server would have been shorter, but one edit of the runtimes file would then stop such a runtime on every machine.
 
 A file that is mounted alone would go stale when it is replaced, as `/etc/resolv.conf` is. The keeper compares those once a second. That bears on no secret.
 
@@ -55,7 +80,7 @@ The root is put together in the parent's mounts, at `/proc/sys`, and the server'
 Entering the server's namespace with a detached mount would have needed Linux 5.12 for that.
 
 A plain unmount fails while a file is open or mapped in any namespace that follows, which is exactly when a pin must stay. With a lazy one, three tests fail. Requests and answers are notes in the keeper's record, so they outlast an agent.
-With 300 copies attached and 2,000 passing through, an attach or a detach took 1.0 ms, and 2.5 ms at p99. A wrapper that makes its mounts private gets no later copy, and its use of an earlier one is not seen.
+With 300 copies attached and 2,000 passing through, an attach or a detach took 1.0 ms, and 2.5 ms at p99. A wrapper that makes its mounts private gets no later copy. An unmount does not see files that are open through a wrapper's own mount, so a detach also waits until no namespace of the server lists one.
 
 ## Tests that were replaced
 

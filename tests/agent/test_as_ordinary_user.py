@@ -37,7 +37,16 @@ os.execv(sys.executable, [sys.executable, "-m", "pytest", "-q", "-p", "no:cachep
 @pytest.mark.timeout(600)
 @pytest.mark.parametrize(
     "name",
-    ["allow_list", "secrets", "attaching", "direct_reads", "launcher", "what_servers_leave", "real_disk"],
+    [
+        "allow_list",
+        "ordinary_runtimes",
+        "secrets",
+        "attaching",
+        "direct_reads",
+        "launcher",
+        "what_servers_leave",
+        "real_disk",
+    ],
 )
 def test_they_pass_for_an_ordinary_user(name):
     # Git gives no earlier release from a repository that is somebody else's.

@@ -84,6 +84,29 @@ async def test_a_copy_is_taken_only_once_its_files_are_closed_even_if_the_agent_
         )
 
 
+@pytest.mark.parametrize("mounts", ["true", f"mkdir own; mount --bind {MODELS}/m@1 own"])
+async def test_a_copy_is_not_taken_while_a_wrapper_has_a_mount_of_it_that_the_keeper_cannot_reach(
+    home, mounts
+):
+    propagation = "private" if mounts == "true" else "slave"
+    unshare = "unshare", "-Um", "--keep-caps", f"--propagation={propagation}"
+    wrapper = *unshare, "sh", "-ec", f'{mounts}; exec "$0" "$@"'
+    async with launcher(home, obedient(home, *wrapper)) as agent:
+        agent.add_copy("m:1", w="weights")
+        start, folder = await agent.run("r"), f"{MODELS}/m@1" if mounts == "true" else "own"
+        await ask(agent, start, f"(file := open('{folder}/w')).name")
+        detaching = asyncio.create_task(agent.servers.detach(start, "m:1"))
+        assert await stays_pending(detaching)
+        await agent.stop(start)
+        await detaching
+
+
+async def test_a_cache_folder_does_not_pass_for_the_copy_that_it_is_named_after(home):
+    async with launcher(home, {"r": shell("true", "{cache_dir}")}) as agent, asyncio.timeout(60):
+        await agent.servers.detach(start := await agent.run("r"), "m:1")
+        assert os.listdir(f"/proc/{agent.server(start).pid}/root{MODELS}") == []
+
+
 async def test_a_mapping_holds_a_copy_until_its_server_ends(home):
     async with launcher(home, obedient(home)) as agent:
         agent.add_copy("later:1", w="weights")
@@ -162,7 +185,7 @@ os.read(begun[0], 1)
 while private._covered is None:
     time.sleep(0.01)
 private.withdraw()
-view.detach("m", None)
+view.detach("m", "copies/m", None)
 view.attach("m", paths[1])
 os.write(go[1], b".")
 os.waitpid(server, 0)

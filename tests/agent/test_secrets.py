@@ -7,11 +7,14 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.confined import NOBODY, confined, either_user, home, needs_root, shell
+from tests.support.confined import NOBODY, confined, either_user, home, needs_root, shell, write
 from tests.support.launcher import launcher, until
 from weightline.policy.agent.events import ServerExited, ServerReady
 
 __all__ = ["home"]
+COVERED_LATE = pytest.mark.xfail(
+    strict=True, reason="a cover goes with its file, and the next takes a moment"
+)
 NEW = "mkdir -p new/keys; echo secret > new/keys/key"
 CHANGES = {
     "a file is replaced": ("top/keys/key", "mv new top", "mv new/keys/key top/keys"),
@@ -166,12 +169,67 @@ def test_a_file_of_the_agents_that_is_listed_as_a_secret_is_never_in_view(home):
     assert server.communicate("\n")[0] == ""
 
 
+async def test_a_server_outlives_any_change_to_what_is_hidden_from_it(home):
+    (home / "sync").mkdir()
+    (home / "credentials").mkdir()
+    script = f"cd {home}; touch sync/begun; until [ -e sync/go ]; do sleep 0.01; done"
+    runtime = shell(f"{script}; while [ -s etc/key -o -e credentials/last ]; do sleep 0.01; done")
+    async with launcher(home, {"r": runtime}, runtimes_file=f"{home}/etc/key") as agent:
+        start = agent.launch("r")
+        await until((home / "sync/begun").exists)
+        for _ in range(300):
+            write(home / "etc/draft", "new secret").replace(home / "etc/key")
+            shutil.rmtree(home / "credentials")
+            (home / "credentials").mkdir()
+        (home / "credentials/last").touch()
+        (home / "sync/go").touch()
+        await until(lambda: agent.seen(start, ServerReady) or agent.seen(start, ServerExited))
+        assert not agent.seen(start, ServerExited)
+
+
+@pytest.mark.parametrize("propagation", ["slave", "private"])
+@pytest.mark.parametrize("change", ["mv new/key etc", "mv etc old; mv new etc", "mv new credentials"])
+async def test_a_new_cover_reaches_a_wrapper_with_mounts_of_its_own(home, propagation, change):
+    write(home / "new/key", "new secret")
+    inside = (
+        "touch begun; until [ -e go ]; do sleep 0.01; done; "
+        "while [ -s etc/key -o -e credentials/key ]; do sleep 0.01; done"
+    )
+    script = f"cd {home}; unshare --user --mount --propagation {propagation} sh -c '{inside}'"
+    async with launcher(home, {"r": shell(script)}, runtimes_file=f"{home}/etc/key") as agent:
+        start = agent.launch("r")
+        await until((home / "begun").exists)
+        subprocess.run(["sh", "-ec", f"{change}; touch go"], cwd=home, check=True)
+        await agent.next(start, ServerReady)
+
+
 @needs_root
-@pytest.mark.xfail(strict=True, reason="a cover goes with its file, and the keeper's next one takes a moment")
-def test_the_runtimes_file_is_never_in_view_in_an_exposed_folder(home):
-    key = Path(home, "etc/key")
-    server = confined(home, 0, "echo begun; read _; cat etc/key", own=[str(key)], secrets=[])
+@pytest.mark.parametrize("exposed", [".", "etc"])
+@pytest.mark.parametrize("user", [NOBODY, pytest.param(0, marks=COVERED_LATE)])
+def test_the_runtimes_file_is_never_in_view_in_an_exposed_folder(home, user, exposed):
+    key, script = Path(home, "etc/key"), "echo begun; read _; cat etc/key etc/public etc/link"
+    (home / "etc/link").symlink_to("public")
+    server = confined(home, user, script, own=[str(key)], secrets=[], expose=[f"{home}/{exposed}"])
     assert server.stdout.readline() == "begun\n"
-    key.with_suffix(".new").write_text("new secret\n")
-    key.with_suffix(".new").replace(key)
+    write(key.with_suffix(".new"), "new secret\n").replace(key)
+    assert server.communicate("\n")[0] == "open\n" * 2
+
+
+@needs_root
+@either_user
+def test_the_folder_above_that_of_the_runtimes_file_stays_live(home, user):
+    home.chmod(0o777)
+    named = [f"{home}/server.log"]
+    confined(home, user, "echo made > server.log", own=[f"{home}/etc/key"], secrets=[], named=named).wait()
+    assert (home / "server.log").read_text() == "made\n"
+
+
+@needs_root
+@either_user
+@COVERED_LATE
+def test_a_folder_of_the_agents_is_never_in_view_in_an_exposed_folder(home, user):
+    server = confined(home, user, "echo begun; read _; cat etc/key", own=[f"{home}/etc"], secrets=[])
+    assert server.stdout.readline() == "begun\n"
+    (home / "etc").rename(home / "old")
+    write(home / "etc/key", "new secret\n")
     assert server.communicate("\n")[0] == ""

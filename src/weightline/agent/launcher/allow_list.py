@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 
 _MOST_ENTRIES = 1000
 """Of a folder that is shown entry by entry. Each takes a mount."""
+TEMPORARY = ("/tmp", "/var/tmp")
 _REPLACED = {
     "/proc",
     SERVER_HOME,
@@ -33,7 +34,7 @@ class AllowList:
     def __init__(self, exposure: Exposure, environment: dict[str, str]) -> None:
         """Raises OSError."""
         self.shown: dict[str, bool] = {}
-        """What is mounted from the machine, and whether each is a folder. None lies within another."""
+        """What is mounted from the machine, and whether each is a folder."""
         self.links: dict[str, str] = {}
         self.narrowed: set[str] = set()
         """Folders on the way to a secret. Their other entries are shown in their place."""
@@ -55,7 +56,9 @@ class AllowList:
         return real
 
     def shows(self, path: str) -> bool:
-        return _lies_in(path, self.shown)
+        while path and path not in self.shown and path not in self.narrowed:
+            path = path.rpartition("/")[0]
+        return path in self.shown
 
     def hides(self, path: str) -> bool:
         return _lies_in(path, self._tree.hidden)
@@ -117,13 +120,21 @@ class AllowList:
         for path in sorted(wanted):
             if not self.shows(path) and path not in self.narrowed:
                 self._narrow(path, wanted[path])
+        covered = {path for path in own if path in self._tree.hidden and self.shows(path)}
+        self.covers = sorted(path for path in covered if not _lies_in(os.path.dirname(path), covered))
+        for file in self.covers if os.geteuid() else ():
+            # They are saved anew in ordinary use. Root's servers have always been able to write beside them.
+            if os.path.isfile(file) and self.shows(folder := os.path.dirname(file)):
+                self._ways[folder] = own[file]
+                self.shown.pop(folder, None)
+                self._narrow(folder, True)
+                if folder in TEMPORARY:
+                    self._awaited.pop(folder, None)  # The server gets a private one.
         for folder in self.narrowed & self._awaited.keys():
             raise Unhideable(
                 f"the runtime names {self._awaited[folder]}, which does not exist yet, so the server would "
                 f"see all of {folder}, where {self._ways[folder]} cannot be kept hidden; move one of the two"
             )
-        covered = {path for path in own if path in self._tree.hidden and self.shows(path)}
-        self.covers = sorted(path for path in covered if not _lies_in(os.path.dirname(path), covered))
         self.links = {
             link: target for link, target in self.links.items() if not (self.shows(link) or self.hides(link))
         }

@@ -78,4 +78,4 @@ class Upkeeper:
         if self._private and self._private.committed == folder:
             self._private.withdraw()
             self._private = None
-        view.detach(name, self._twins.get(folder))
+        view.detach(name, folder, self._twins.get(folder))

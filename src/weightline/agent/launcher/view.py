@@ -4,17 +4,19 @@ It is put together at STAGE, in the mounts of the server's parent, which keeps t
 server's own mounts follow those. So the parent can add a copy later, or take one away, by mounting at STAGE.
 """
 
+import errno
 import os
 import stat
 
-from weightline.agent.launcher import mounting
-from weightline.agent.launcher.allow_list import AllowList
+from weightline.agent.launcher import mounting, wrappers
+from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
 from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
 from weightline.agent.launcher.mount_table import COVER, within
 from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, RDONLY, REC, SHARED, mount
 
 STAGE = "/proc/sys"
 """Every machine has this folder, it lies on no disk, and nothing in it is ever shown."""
+_PROC = "/proc/sys/proc"
 _ASIDE = "/proc/sys/proc/sys"
 """Where a copy is made read-only before the server gets it. No mount here reaches the server."""
 _OWN_MEMORY = "/proc"
@@ -40,7 +42,7 @@ class Builder:
         self._exposure = exposure
         self._allowed = allowed = AllowList(exposure, environment)
         self._store = allowed.real(exposure.store)
-        usual = "/tmp", "/var/tmp", environment.get("TMPDIR", ""), environment.get("HOME", "")
+        usual = *TEMPORARY, environment.get("TMPDIR", ""), environment.get("HOME", "")
         folders = {allowed.real(path) for path in usual if path.startswith("/")}
         self._private = {
             path
@@ -89,8 +91,8 @@ class Builder:
 
     def _make_folder(self, path: str) -> str:
         if path.rstrip("/") not in self._made:
-            self._make_folder(os.path.dirname(path))
-            if not self._allowed.shows(path) or self._allowed.hides(os.path.dirname(path)):
+            self._make_folder(parent := os.path.dirname(path))
+            if not self._allowed.shows(parent) or self._allowed.hides(parent):
                 os.mkdir(STAGE + path, 0o755)
             self._made.add(path)
         return STAGE + path
@@ -113,7 +115,7 @@ class Builder:
         if os.path.isdir(path):
             self._mount_empty(path, COVER)
         elif os.path.exists(path):
-            _cover_again(path)
+            _cover_again(STAGE + path)
 
     def _show(self, path: str, is_folder: bool) -> None:
         target = self._make_folder(os.path.dirname(path)).rstrip("/") + "/" + os.path.basename(path)
@@ -136,12 +138,12 @@ class Builder:
 
 def attach(name: str, folder: str) -> None:
     """Shows a copy to the running server under MODELS, read-only from its first instant. Raises OSError."""
-    if os.path.isdir(target := f"{STAGE}{MODELS}/{name}"):
+    if os.path.ismount(target := f"{STAGE}{MODELS}/{name}"):
         return
     mount(folder, _ASIDE, None, BIND)
     try:
         mounting.make_read_only(_ASIDE)
-        os.mkdir(target)
+        os.makedirs(target, exist_ok=True)  # A detach that waits for a wrapper leaves it.
         try:
             mount(_ASIDE, target, None, BIND)
         except OSError:
@@ -151,19 +153,29 @@ def attach(name: str, folder: str) -> None:
         mounting.detach(_ASIDE)
 
 
-def detach(name: str, twin: str | None) -> None:
+def detach(name: str, folder: str, twin: str | None) -> None:
     """Raises EBUSY while a process of the server has any of the copy's files open or mapped."""
-    for place in (STAGE + path for path in (f"{MODELS}/{name}", twin) if path):
-        if os.path.isdir(place):
-            mounting.unmount(place)
-            os.rmdir(place)
+    places = [STAGE + path for path in (f"{MODELS}/{name}", twin) if path and os.path.isdir(STAGE + path)]
+    for place in filter(os.path.ismount, places):
+        mounting.unmount(place)
+    # A mount that a wrapper has made, or made private, stays. Its files may be open while it does.
+    within_store = "/".join(folder.split("/")[-2:])
+    signs = [os.fsencode(each) for each in (f"{MODELS}/{name} ", f"/{within_store} ", f"/{within_store}/")]
+    for table in map(wrappers.mount_table_of, wrappers.one_process_in_each(_PROC)):
+        if any(sign in table for sign in signs):
+            raise OSError(errno.EBUSY, "a wrapper has its own mount of it")
+    for place in places:
+        os.rmdir(place)
 
 
 def cover_again(covers: list[str]) -> None:
     """A cover stays with the file that it was put on, and not with its name. Raises OSError."""
     for path in covers:
         if (identity := _identity(STAGE + path)) and identity == _identity(path):
-            _cover_again(path)
+            _cover_again(STAGE + path)
+            for process in wrappers.one_process_in_each(_PROC):
+                if _identity(f"{process}/root{path}") == identity:
+                    wrappers.run_beside(process, _cover_again, path)
 
 
 def show_again(files: list[str]) -> None:
@@ -178,10 +190,10 @@ def show_again(files: list[str]) -> None:
 
 def _cover_again(path: str) -> None:
     try:
-        if os.path.isdir(STAGE + path):
-            mount(COVER, STAGE + path, "tmpfs", NOSUID | NODEV | RDONLY, "mode=755,size=4k")
+        if os.path.isdir(path):
+            mount(COVER, path, "tmpfs", NOSUID | NODEV | RDONLY, "mode=755,size=4k")
         else:
-            mount(os.devnull, STAGE + path, None, BIND)
+            mount(os.devnull, path, None, BIND)
     except (FileNotFoundError, NotADirectoryError):
         return  # It has just been replaced once more, which the next look finds.
 
