@@ -2,7 +2,7 @@
 
     python -m bench.many_versions [--count 300] [--size 200kB] [--runs 3] [--dir /var/tmp]
 
-Each run begins with an empty disk and a new agent. Four clients request the starts one by one.
+Each run has a new cluster, so nothing is fetched ahead. Four clients request the starts one by one.
 Halfway through, a cold model of 20 MB is started on the same machine. Every copy's bytes are checked.
 """
 
@@ -15,7 +15,6 @@ from random import Random
 
 import psutil
 
-from tests.support.clusters import eventually, restart_agent
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder
@@ -40,17 +39,6 @@ def publish(client: Client, sizes: dict[str, int], folder: Path) -> None:
         list(pool.map(save, sizes))
 
 
-def empty_machine(cluster: LocalCluster, client: Client) -> psutil.Process:
-    client.stop([start.id for start in client.starts(state="live")])
-    eventually(lambda: not list(client.starts(state="live")))
-    cluster.fault("kill", "m0")
-    for folder in cluster.layout.disk("m0").iterdir():
-        shutil.rmtree(folder) if folder.is_dir() else folder.unlink()
-    restart_agent(cluster)
-    time.sleep(1)
-    return psutil.Process(cluster.processes().own("m0").pid)
-
-
 def memory_bytes(agent: psutil.Process) -> int:
     """The anonymous memory of the agent and all its children."""
     sizes = (each.memory_info() for each in (agent, *agent.children(recursive=True)))
@@ -58,7 +46,10 @@ def memory_bytes(agent: psutil.Process) -> int:
 
 
 def run(cluster: LocalCluster, client: Client, sizes: dict[str, int]) -> None:
-    agent, versions = empty_machine(cluster, client), [version for version in sizes if version != OTHER]
+    agent, versions = (
+        psutil.Process(cluster.processes().own("m0").pid),
+        [version for version in sizes if version != OTHER],
+    )
     versions.insert(len(versions) // 2, OTHER)
     idle_bytes, idle_s, asked_at = memory_bytes(agent), sum(agent.cpu_times()[:2]), {}
 
@@ -100,16 +91,16 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"))
     options = parser.parse_args()
     sizes = sizes_of(options.count, options.size)
-    with scratch_folder(options.dir) as folder:
-        cluster = LocalCluster(folder)
-        cluster.up(machines=1, controllers=1, disk_bytes=2 * sum(sizes.values()) + 10**9)
-        try:
-            with cluster.client() as client:
-                publish(client, sizes, folder)
-                for _ in range(options.runs):
+    for _ in range(options.runs):
+        with scratch_folder(options.dir) as folder:
+            cluster = LocalCluster(folder)
+            cluster.up(machines=1, controllers=1, disk_bytes=2 * sum(sizes.values()) + 10**9)
+            try:
+                with cluster.client() as client:
+                    publish(client, sizes, folder)
                     run(cluster, client, sizes)
-        finally:
-            cluster.down()
+            finally:
+                cluster.down()
 
 
 if __name__ == "__main__":

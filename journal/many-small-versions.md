@@ -14,7 +14,7 @@ The controller used 33 s, since each commit sent whole orders, and each version'
 | Send changes in place of whole states | It needs acknowledgements and a way to catch up, in three kinds of message. Not built |
 | Keep an index for each question that a step asks | Each is state that can go stale. Only a filter with no memory was kept: a step passes over starts that are running or waiting in line |
 | Handle a whole state less often the larger it is | Chosen. The agent rests after a costly step or report, in proportion to its processor time. Controllers go by the size, so that simulations stay exact |
-| Work on all pins at once | They fill the disk's queue ahead of every other start. Small ones now stand in a line, with 64 at work |
+| Work on all pins at once | They fill the disk's queue ahead of every other start. Small ones now stand in a line, with 16 to 64 at work |
 
 Routine events share a step, but a check that allows a launch is always judged after a step on the newest orders. Disk jobs on staged folders share a thread and their last sync.
 
@@ -34,6 +34,10 @@ The workload is that of `python -m bench.many_versions`. Agent, controller, orig
 | One stripe and one range for up to 512 KiB | 7.6 to 8.0 s | 119 s (profiled) | 0.4 to 2.6 s; 1.8 s |
 | No search of a machine's starts or copies for each start | | 81 s | 12.6 s amid 3,000 |
 | Paced guidance, and fewer garbage collections in the agent | 6.2 and 7.6 s | 64 s | 0.25 and 0.42 s; 3.8 s |
+| A line of 16 to 64 that gives way for a second, on a new cluster each time | 7.8, 6.5 and 6.1 s | Not run | 2.8, 2.6 and 2.0 s |
+
+Do not trust the cold starts of under a second. Those runs reused a cluster, which could fetch that model ahead from its past demand. The first run on a new cluster took 2.6 s, so the shorter line gained little or nothing.
+In one trace, 0.56 s passed before the fetch, the fetch took 0.17 s, and 1.07 s passed from there to the pin. We suspect the store's single queue, but did not show it.
 
 The agent grew by up to 25 MB for 300 and by 70 MB for 3,000. The targets of 2 s and 20 s are **missed** by a factor of three, and beside 3,000 pins a warm start takes 1 s.
 

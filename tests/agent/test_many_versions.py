@@ -42,6 +42,19 @@ def test_a_larger_version_or_a_start_with_gpus_does_not_stand_in_line(size, gpus
     assert "other:1" in {work.version for work in scene.report.work}
 
 
+def test_a_long_line_gives_way_to_another_start_but_only_for_a_moment():
+    scene = Scene()
+    flood(scene, 4 * line.AT_ONCE)
+    other = scene.queue(manifest_of("other:1", o=20 * MB))
+    scene.settle(scene.agent.disk_chores)
+    del scene.agent.fetches[max(scene.agent.fetches)]
+    while sum(scene.phase(name) is Phase.PINNED for name in scene.starts) < line.AT_ONCE:
+        scene.agent.chores()[0]()
+    assert scene.phase(other) is Phase.FETCHING and len(scene.report.work) <= 2
+    scene.wait(line.GIVE_WAY_S)
+    assert len(scene.report.work) > line.AT_ONCE
+
+
 def test_fetches_that_hang_keep_nobody_in_line_for_long():
     scene = Scene()
     flood(scene, 2 * line.AT_ONCE)
@@ -92,7 +105,7 @@ def calls_for_a_batch(count: int) -> int:
 
 
 def test_a_batch_of_events_costs_each_start_in_line_one_step_and_not_one_for_each_event():
-    assert (calls_for_a_batch(1100) - calls_for_a_batch(100)) / 1000 < line.AT_ONCE
+    assert (calls_for_a_batch(1100) - calls_for_a_batch(100)) / 1000 < 2 * line.AT_ONCE
 
 
 def test_jobs_that_share_a_sync_fail_alone_but_all_fail_with_it(tmp_path):

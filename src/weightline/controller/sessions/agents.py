@@ -292,7 +292,8 @@ class AgentSessions:
                 self.on_answer(session.name, message)
 
     def _echo_for(self, session: _Session, active: bool) -> bytes:
-        is_stale = self._health.still_s > STALE_AFTER_S or session.orders_due
+        behind_s = self._health.still_s + (LONGEST_PAUSE_S if session.orders_timer else 0)
+        is_stale = behind_s > STALE_AFTER_S or session.orders_due
         if self.crowded or is_stale:
             return frame(Heartbeat(crowded=self.crowded, stale=is_stale))
         leaving = self._leaving

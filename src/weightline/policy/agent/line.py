@@ -12,7 +12,11 @@ from weightline.records.manifests import Manifest
 from weightline.records.starts import Start
 
 SMALL_BYTES = 4 * 1024 * 1024
-AT_ONCE = 64
+AT_ONCE, MOST_AT_ONCE = 16, 64
+"""Another start waits for those at work. But a long line makes each step costly, so more then share one."""
+LINE_FOR_EACH = 32
+GIVE_WAY_S = 1.0
+"""A long line all but stops for this long after another start has come, unless that is pinned sooner."""
 TURN_S = 5.0
 """One that takes longer, as for want of a source, goes on but no longer keeps others waiting."""
 
@@ -23,18 +27,21 @@ def stands_in_line(start: Start, manifests: Iterable[Manifest]) -> bool:
 
 def admit(waiting: Iterable[Hold], manifest_of: Callable[[str], Manifest | None], now: float) -> None:
     """Lets in from both ends, so that the oldest are served, and a later one need not wait for all."""
-    line, busy = deque[Hold](), 0
+    line, busy, gives_way = deque[Hold](), 0, False
     for hold in waiting:
         if hold.is_in_line:
             line.append(hold)
         elif hold.admitted_at < inf:
             busy += now < hold.admitted_at + TURN_S
+            gives_way |= hold.admitted_at == -inf and now < hold.began_at + GIVE_WAY_S
         elif all(manifests := [manifest_of(version) for version in hold.pin.versions]):
             if stands_in_line(hold.start, filter(None, manifests)):
                 hold.is_in_line = True
                 line.append(hold)
             else:
                 hold.admitted_at = -inf
-    for place in range(busy, min(AT_ONCE, busy + len(line))):
+    at_once = min(max(AT_ONCE, len(line) // LINE_FOR_EACH), MOST_AT_ONCE)
+    at_once = 1 if gives_way and len(line) > AT_ONCE else at_once
+    for place in range(busy, min(at_once, busy + len(line))):
         hold = line.popleft() if place % 2 else line.pop()
         hold.is_in_line, hold.admitted_at = False, now
