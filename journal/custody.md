@@ -60,6 +60,7 @@ At 10,000 machines, 70,000 versions and 500,000 copies, in processor time of the
 at most 14 ms, and 400 machines that fall silent take 0.2 s. The marks make a machine's orders 890 bytes in place of 240, and 0.5 µs slower to encode. They are worked out again only when its copies or their custody change, in 0.1 ms.
 
 With 1,500 light machines, 5,000 versions and three controllers on four cores, `bench/control_plane` placed 3,516 and 3,465 starts a second with custody, and 2,952 in one run without. So the host's noise is larger than any cost.
+In `bench/planner_scale.py` a placement takes 172 and 183 µs, against 175 and 188 just before custody, with each pair of runs sharing a core.
 
 ## What failed
 
