@@ -86,5 +86,6 @@ def test_running_pods_are_guarded_after_an_upgrade_and_can_be_handed_back(tmp_pa
             kill(site, name)
             eventually(lambda pod=name: site.node.container_logs(f"{pod}_").count("checked") == 2)
             assert seen_by(site, name) == hashes[name]
+        assert "fuse.weightline" not in site.node.box.run("cat", "/proc/self/mountinfo")
         site.plane.kubectl("delete", "pods", "--all", "--timeout=60s")
         eventually(lambda: not list(site.node.box.path("/var/lib/kubelet/pods").glob("*/volumes/*csi/*")))

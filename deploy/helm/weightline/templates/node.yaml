@@ -114,6 +114,8 @@ spec:
             {{- end }}
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          # So that `kubectl describe` says why it cannot start, as on a node without FUSE.
+          terminationMessagePolicy: FallbackToLogsOnError
           resources:
             requests: {cpu: 20m, memory: 128Mi}
           {{- if not $node.plainMounts }}
@@ -122,6 +124,8 @@ spec:
             exec: {command: [test, -L, {{ printf "%s/turnstile/ffffffffffffffff" $own | quote }}]}
             timeoutSeconds: 10
             failureThreshold: 6
+            # It would not answer SIGTERM either.
+            terminationGracePeriodSeconds: 1
           {{- end }}
           securityContext:
             runAsUser: 0

@@ -38,7 +38,8 @@ async def _serve(node: str, agent_socket: Path, kubelet_dir: Path, check_contain
         raise WeightlineError(Code.BAD_CONFIG, message)
     # Like the gate controller, it uses no proxy to reach its own cluster.
     client, server = AsyncClient(kube_config(), trust_env=False), grpc.aio.server()
-    links = kubelet_dir / "plugins" / DRIVER / "turnstile" if check_containers else None
+    folder = kubelet_dir / "plugins" / DRIVER / "turnstile"
+    links = folder if check_containers else None
     async with asyncio.TaskGroup() as tasks:
         device = _mount_turnstile(links) if links else None
         progress = Progress(client, node, tasks)
@@ -54,8 +55,8 @@ async def _serve(node: str, agent_socket: Path, kubelet_dir: Path, check_contain
             raise WeightlineError(Code.BAD_CONFIG, f"the kubelet refused the driver: {await service.refusal}")
         finally:
             await server.stop(None)
-            if links and not driver.has_mounts:
-                turnstile.unmount(links)  # So that an uninstall leaves nothing.
+            if not (links and driver.has_mounts):
+                turnstile.unmount(folder)  # So that an uninstall or a rollback leaves nothing.
 
 
 def _mount_turnstile(folder: Path) -> int:
