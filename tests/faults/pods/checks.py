@@ -193,11 +193,13 @@ def _is_true(history: PodHistory, refusal: Entry) -> bool:
             return history.is_allowed(refusal) and not history.versions(refusal) <= history.saved.keys()
         case ["disk_error"] if "found damaged" in refusal["message"]:
             # Its other volumes were mounted in time, so the Pod stands in the way of the repair.
+            # Damage from before it asked for them would have been repaired first.
             calls = history.publishes_of[refusal["uid"]]
             mounted = any(one["bound"] and one["sent"] < refusal["at"] for one in calls)
+            asked_at = min(one["sent"] for one in calls)
             return mounted and any(
                 one["machine"] == refusal["node"]
-                and one["at"] < refusal["at"]
+                and asked_at <= one["at"] < refusal["at"]
                 and history.versions(refusal).intersection(one["copies"])
                 for one in history.of["damage"]
             )

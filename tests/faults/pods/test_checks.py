@@ -98,6 +98,7 @@ def test_only_a_container_that_was_asked_for_before_the_damage_may_see_it(asked_
         ({"machine": "m1"}, {"bad_status"}),
         ({"copies": ["n:1"]}, {"bad_status"}),
         ({"at": 17}, {"bad_status"}),
+        ({"at": 9}, {"bad_status"}),
     ],
 )
 def test_a_further_volume_is_refused_as_damaged_only_if_it_was(change: Entry, checks: set[str]):
