@@ -47,6 +47,7 @@ The file system has six operations and no state, in about 120 lines. libfuse wou
 - The first version let a reader take the result of any check that was under way. A driver that is paused with the agent's answer unread would then pass a container on an old verdict. The agent now stamps its answer.
 - A hung driver holds the runtime without limit, where the lease ran out after 45 s and let the container start. The chart's liveness probe ends it.
   At first it did not: FUSE takes look-ups in one folder one at a time, so the probe queued behind the runtime where it could not be killed, and the driver was still there after 200 s. Look-ups are now parallel, and the container started after 110 s.
+  With no grace period after the probe it was 81 s. A restart of the kubelet begins the probe's count again.
 - The first version ignored interruptions, so a containerd that was killed while it was held took 30 s to die.
 
 ## Running Pods in an upgrade
@@ -87,4 +88,4 @@ a bar that nobody can lift, and `test_chart_upgrade.py` shows that one left by 0
 Three tests that asked for a check *after* a start, or for a refusal of Pods with their own `/etc/hosts`, now ask that no such container starts on damaged bytes.
 The fault suite used to excuse any damage since the mount, and now excuses only damage since the container was asked for.
 Its new fault `rot` often lands between the mounts of a Pod's two volumes, and the second is then refused as damaged. The judge knew no such refusal. It now accepts one only
-if the Pod had a mount, and the suite had damaged one of that Pod's copies on that node.
+if the Pod had a mount, and the suite had damaged one of that Pod's copies on that node since its first call.
