@@ -10,6 +10,7 @@ from pathlib import Path
 from random import Random
 
 from tests.faults.caller import Caller
+from tests.faults.canaries import TriedDeployment
 from tests.faults.models import BEHAVIOURS, UNWELL, Model, make_model
 from tests.faults.record import Entry
 from tests.faults.releases import SharedDeployment
@@ -59,6 +60,7 @@ class Load:
             self._replay_keys(self._random("keys")),
             self._operate([machine["name"] for machine in machines], self._random("operator")),
             self._share_deployment(),
+            self._try_canaries(),
             self._use_python_client(),
             self._keep_unwell(),
         )
@@ -105,6 +107,10 @@ class Load:
         deployment = SharedDeployment(self.caller, list(self.models), self.new_key, lambda: self.running)
         await deployment.play(self._random("shared deployment"))
         await deployment.set_again()
+
+    async def _try_canaries(self) -> None:
+        deployment = TriedDeployment(self.caller, list(self.models), self.new_key, lambda: self.running)
+        await deployment.play(self._random("canaries"))
 
     async def publish(self, version: str, model: Model, *options: str) -> bool:
         self.caller.recorder.note("offer", version=version, files=model.files)

@@ -145,6 +145,19 @@ SAFEGUARDS = {
         {"count_not_kept"},
         seconds=120,
     ),
+    "canary": Sabotage(
+        "policy/scheduler/deployments/plan.py",
+        {"min(count, deployment.canary or count)": "count"},
+        ["stutter"],
+        {"canary_exceeded"},
+    ),
+    "rollback": Sabotage(
+        "policy/scheduler/deployments/desired.py",
+        {"spec=previous, canary=None)": "spec=known.earlier[0].spec, canary=None)"},
+        ["stutter"],
+        {"move_undone"},
+        seconds=120,
+    ),
     "last-copy": Sabotage(
         "policy/planner/caching/requests.py",
         {"_LAST_COPIES * record.origin_broken": "0"},

@@ -14,6 +14,7 @@ FILES = [{"path": "a", "bytes": 1, "sha256": "1" * 64}]
 OTHER_FILES = [{"path": "a", "bytes": 1, "sha256": "2" * 64}]
 BODY = {"version": "v:1", "replicas": 1, "key": "k"}
 LIVE = "GET /v1/starts?state=live"
+TRIED = "/v1/deployments/tried"
 
 
 def start(state: str, **changes: object) -> Entry:
@@ -85,6 +86,17 @@ def deploy(at: float, replicas: int) -> Entry:
 def patch(at: float, field: str, value: object, **shown: object) -> Entry:
     reply = {"version": None, "replicas": None, "runtime": None, field: value, **shown}
     return call(at, "PATCH /v1/deployments/d", body={field: value}, key=str(at), reply=reply)
+
+
+def moved(at: float, move: str, **shown: object) -> Entry:
+    wanted = {"version": "v:1" if move == "rollback" else "v:2", "canary": 1 if move == "canary" else None}
+    facts = {"move": move, "sent": at - 1, "wanted": wanted, "settled": True}
+    return {"kind": "move", "at": at + 5, "call": call(at, f"POST {TRIED}", reply=wanted | shown), **facts}
+
+
+def canaries(at: float, *ids: str) -> Entry:
+    serving = (start("running", id=name, version="v:2", deployment="tried") for name in ids)
+    return call(at, f"GET {TRIED}/endpoints", *serving)
 
 
 def through_client(at: float, route: str, **changes: object) -> Entry:
@@ -209,6 +221,19 @@ BROKEN = [
     ("silent_offered", [SILENCED]),
     ("deployment_reverted", [patch(5, "version", "v:2"), patch(6, "replicas", 2, version="v:1")]),
     ("count_not_kept", [STUCK_ROLL]),
+    (
+        "move_undone",
+        [moved(10, "canary"), call(12, f"GET {TRIED}", reply={"version": "v:2", "canary": None})],
+    ),
+    ("move_undone", [moved(10, "rollback", version="v:0")]),
+    ("canary_exceeded", [moved(10, "canary"), canaries(12, "a", "b")]),
+    (
+        "canary_replaced",
+        [
+            *(moved(10, "canary"), canaries(12, "a"), moved(20, "promote")),
+            event(22, start("stopping", id="a", version="v:2", deployment="tried")),
+        ],
+    ),
     ("last_copy_lost", [ORIGIN_LOSS, *DROPPED]),
     ("last_copy_lost", [ORIGIN_LOSS | {"began": 30, "protected_from": 10}, *DROPPED]),
     ("no_notice", [ORIGIN_LOSS | {"notices": []}]),

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from tests.faults.checks import (
     answers,
     bystanders,
+    canaries,
     delays,
     endings,
     notices,
@@ -30,6 +31,7 @@ PARTS = (
     delays,
     slowness,
     serving,
+    canaries,
     notices,
     operations,
     bystanders,
@@ -92,6 +94,9 @@ def _coverage(history: History) -> Entry:
         "servers that fell ill": len(history.of["unwell"]),
         "stuck rolls, by whether the count was seen kept": Counter(
             one["kept"] for one in history.of["stuck_roll"]
+        ),
+        "moves of a canary's deployment that settled": Counter(
+            one["move"] for one in history.of["move"] if one["settled"]
         ),
         "reads": len(history.of["read"]),
         "starts by end": dict(ends.most_common()),

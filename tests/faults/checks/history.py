@@ -29,6 +29,7 @@ ADOPTION_S = 20
 # A load that was served before a restart or a pause is served again within this time.
 RETURN_S = 15
 UNDEFINED_RUNTIME = "undefined"
+TRIED_DEPLOYMENT = "tried"
 
 
 @dataclass(frozen=True)

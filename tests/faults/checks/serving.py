@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from tests.faults.checks.answers import LIMIT_S
 from tests.faults.checks.delays import HARMLESS, closed
-from tests.faults.checks.history import SETTLING_S, History, Violation, by
+from tests.faults.checks.history import SETTLING_S, TRIED_DEPLOYMENT, History, Violation, by
 from tests.faults.checks.spans import Span, gaps
 
 # The manual says about 2 s. This must stay below the suite's `dead_after_s`, which ends the start anyway.
@@ -61,6 +61,8 @@ def field_reverted(history: History) -> Iterator[Violation]:
         call | {"path": call["path"].split("?")[0]} for call in history.calls("PATCH /v1/deployments/")
     ]
     for path, calls in by(patches, "path").items():
+        if path.endswith(f"/{TRIED_DEPLOYMENT}"):
+            continue  # It is also set in other ways, and canaries.py judges it.
         reads = [call for call in history.calls(f"GET {path}", 200) + calls if call["path"] == path]
         for field in ("version", "replicas", "runtime"):
             settings = sorted(
