@@ -69,6 +69,17 @@ def test_a_release_that_ends_within_min_ready_costs_no_good_replica(life_s):
     assert names(fleet, "a:1") == good
 
 
+@pytest.mark.parametrize("how", [{"min_ready_s": 600}, {"canary": 1}])
+@pytest.mark.parametrize("gpus", [1, 2])
+def test_a_release_that_was_given_up_goes_before_the_good_one(how, gpus):
+    fleet = deployed(6, 4, gpus, drain_s=0, max_surge=1)
+    roll(fleet, "a:2", **how)
+    good = names(fleet, "a:1")
+    change(fleet, version="a:3", min_ready_s=None)
+    run_until(fleet, lambda: not fleet.running("a:2"))
+    assert names(fleet, "a:1") == good
+
+
 def test_min_ready_delays_neither_a_higher_count_nor_a_drain():
     fleet = deployed(8, 1, drain_s=0, min_ready_s=600)
     machine = fleet.running()[0].machine

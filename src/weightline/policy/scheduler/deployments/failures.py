@@ -192,8 +192,9 @@ class Failures:
             return deployment
         now_s, rounds = self._cache.working_s, max(self.of_new.rounds, ROUNDS_TO_SAY_SO)
         self.of_new = BackOff(rounds, now_s + _pause_s(rounds))
+        settings = " with its earlier settings" if good.version == deployment.spec.version else ""
         message = (
-            f"rolled back to {good.version} until a retry serves, "
+            f"rolled back to {good.version}{settings} until a retry serves, "
             f"as {total} replicas of {deployment.spec.version} failed: {reason.message}"
         )
         if 0 < len(deployment.failed_on) < HALT_AFTER_FAILURES:

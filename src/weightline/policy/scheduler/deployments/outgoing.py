@@ -33,7 +33,9 @@ class Outgoing:
     def in_order(self, staying: int) -> list[Start]:
         """The serving old replicas in the order in which to stop them until `staying` replicas serve."""
         order = [start for group in self._by_machine(self._census.serving_old) for start in group]
-        first = (*filter(self._census.must_go, order), *self._crowding(order, staying))
+        good = self._census.plan.good
+        given_up = (start for start in order if good and start.spec != good)
+        first = (*filter(self._census.must_go, order), *given_up, *self._crowding(order, staying))
         return list({start.name: start for start in (*first, *order)}.values())
 
     def clearing(self, lack: Lack) -> dict[str, list[Start]]:
