@@ -211,6 +211,16 @@ def test_a_version_in_use_is_retired_only_by_force(cluster, client):
     assert client.get_deployment("d").reason.code is Code.VERSION_RETIRED
 
 
+def test_a_retired_release_is_not_shown_as_the_one_to_go_back_to(cluster, client):
+    publish(cluster, "former:1", warm=0)
+    for version in ("former:1", "m:1"):
+        client.wait_for_deployment(client.scale("d", version, 1, runtime="pin", drain_s=0), PATIENCE_S)
+    client.retire("former:1")
+    assert client.get_deployment("d").previous_version is None
+    assert [(each.previous, each.retired) for each in client.releases("d")] == [(False, False), (False, True)]
+    assert "former:1 is retired" in weightline("rollback", "d", cluster=cluster).stderr
+
+
 def test_replicas_of_an_edited_runtime_are_not_up_to_date(client, folder):
     assert (
         client.wait_for_deployment(client.scale("d", "m:1", 1, runtime="edited"), PATIENCE_S).up_to_date == 1

@@ -121,7 +121,13 @@ def test_counts_and_lists_agree(cluster, page):
 
         client.rollback("chat")
         client.update_deployment("chat", version="base:bad", gpus=0, canary=1, min_ready_s=90)
-        for words in ("canary of 1", "previous base:good", "ready after 90 s"):
+        for words in (
+            "canary of 1",
+            "previous base:good",
+            "ready after 90 s",
+            "earlier base:bad",
+            "given up",
+        ):
             expect(page.locator("#deployments")).to_contain_text(words)
         client.delete_deployment("chat")
 

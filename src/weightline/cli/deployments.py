@@ -127,7 +127,13 @@ def releases(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = 
     rows = (
         (
             each.version,
-            "current" if each.current else "previous" if each.previous else None,
+            "current"
+            if each.current
+            else "previous"
+            if each.previous
+            else "retired"
+            if each.retired
+            else None,
             each.set_at and f"{format_seconds(max(0, now - each.set_at))} ago",
             "yes" if each.served else "no",
             each.serving,

@@ -336,6 +336,8 @@ class ReleaseView(View):
     current: bool
     previous: bool
     """`rollback` goes to it."""
+    retired: bool
+    """One of its versions is, so it can never be set again."""
     with_versions: dict[str, str] = field(name="with", default_factory=dict)
 
 

@@ -14,7 +14,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.reasons import Reason
 from weightline.records.reports import Presence
-from weightline.records.starts import ENDED_STATES, Start, State
+from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
 from weightline.records.versions import Version
 from weightline.records.views import MachineState
 
@@ -177,7 +177,7 @@ class Renderer:
         moved = min(deployment.replicas, deployment.canary or deployment.replicas)
         kept = sum(start.spec == deployment.last_good != spec for start in serving)
         is_as_planned = (len(as_specified), kept) == (moved, deployment.replicas - moved)
-        previous = deployment.previous_release
+        previous = self._previous_release(deployment)
         has_arrived = deployment.has_arrived and not deployment.is_unknown(time.time())
         return views.DeploymentView(
             name=deployment.name,
@@ -210,7 +210,7 @@ class Renderer:
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         serving = [start.spec for start in starts if self.is_serving(start)]
         current = Release(deployment.spec, deployment.released_at, deployment.last_good == deployment.spec)
-        previous = deployment.previous_release
+        previous = self._previous_release(deployment)
         for release in (current, *reversed(deployment.history)):
             spec = release.spec
             yield views.ReleaseView(
@@ -225,9 +225,18 @@ class Renderer:
                 serving=serving.count(spec),
                 current=release is current,
                 previous=release.served and spec == previous,
+                retired=self._is_retired(spec),
             )
             serving = [other for other in serving if other != spec]
             previous = None if release.served and spec == previous else previous
+
+    def _previous_release(self, deployment: Deployment) -> StartSpec | None:
+        """A rollback to a retired one is refused. It does not go further back, which nobody would expect."""
+        previous = deployment.previous_release
+        return None if previous is None or self._is_retired(previous) else previous
+
+    def _is_retired(self, spec: StartSpec) -> bool:
+        return any(saved and saved.retired for saved in map(self._state.versions.get, spec.versions))
 
     def _is_out_of_reach(self, deployment: Deployment, start: Start) -> bool:
         if start.state is State.QUEUED:

@@ -4,7 +4,9 @@ import heapq
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import starmap
+from itertools import islice, starmap
+
+from msgspec.structs import replace
 
 from weightline.controller.api.bursts import Burst, Bursts
 from weightline.controller.api.context import Api
@@ -14,9 +16,18 @@ from weightline.records.deployments import Deployment
 from weightline.records.reasons import Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import Start, State, start_id
-from weightline.records.views import Body, ClusterView, DeploymentView, MachineState, StartView, View
+from weightline.records.views import (
+    Body,
+    ClusterView,
+    DeploymentView,
+    MachineState,
+    ReleaseView,
+    StartView,
+    View,
+)
 
 MAX_ROWS = 100
+RELEASES_SHOWN = 5
 MAX_AGE_S = 2.0
 BURSTS_SHOWN_S = 1800.0
 """How long after its request a burst with failures stays in view."""
@@ -92,6 +103,7 @@ class DeploymentRow(View):
 
     deployment: DeploymentView
     outgoing: dict[str, int]
+    releases: list[ReleaseView] = []
 
 
 class VersionFocus(View):
@@ -178,6 +190,7 @@ class _Survey:
         self.deployments = heapq.nsmallest(
             MAX_ROWS, rows, key=lambda row: (row.deployment.settled, row.deployment.name)
         )
+        self.deployments = await collect(map(self.with_releases, self.deployments))
         bursts = await self.recent_bursts()
         bursts = heapq.nsmallest(MAX_ROWS, bursts, key=lambda each: (-len(each.waiting), -each.since))
         failures = await self._api.read_starts([burst.last_failure[1] for burst in bursts if burst.failed])
@@ -235,6 +248,11 @@ class _Survey:
     def deployment(self, deployment: Deployment) -> DeploymentRow:
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         return DeploymentRow(self._api.render.deployment(deployment), outgoing_versions(deployment, starts))
+
+    def with_releases(self, row: DeploymentRow) -> DeploymentRow:
+        record = self._state.deployments.get(row.deployment.name)
+        releases = self._api.render.releases(record) if record else ()
+        return replace(row, releases=list(islice(releases, RELEASES_SHOWN)))
 
     async def recent_bursts(self) -> list[Burst]:
         index, pacer = self._api.starts, self._api.pacer

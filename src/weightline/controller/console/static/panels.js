@@ -1,7 +1,7 @@
 // Each function turns part of a snapshot into elements.
 
 import { bar, dot, el, styled } from "./dom.js";
-import { bytes, count, duration, inOrder, percent, plural, seconds, sum } from "./format.js";
+import { bytes, clock, count, duration, inOrder, percent, plural, seconds, sum } from "./format.js";
 import { chosen, startsLink } from "./link.js";
 import { dim, link, marked, name, orElse, phrases, row } from "./parts.js";
 
@@ -90,12 +90,14 @@ export function bursts(items, machines) {
 }
 
 export function deployments(items) {
-  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason, ...more }, outgoing }) => {
+  const earlier = ({ version, previous, served, retired, set_at }) =>
+    el(".row.dim", name(`${previous ? "previous" : "earlier"} ${version}`), dim(phrases(retired && "retired", !served && "given up", set_at && clock(set_at))));
+  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason, ...more }, outgoing, releases = [] }) => {
     const { canary, min_ready_s, serving_version, previous_version } = more;
     const old = serving - up_to_date;
     const doubted = counts.running - serving;
     const coming = counts.queued + counts.placed;
-    const notes = phrases(halted && "halted", canary && `canary of ${count(canary)}`, old && !canary && `${count(old)} outdated`,
+    const notes = phrases(halted && "halted", canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
       doubted && `${count(doubted)} not answering`, coming && `${count(coming)} on the way`);
     return versionLink(version, "item",
       row(name(title), el("span", `${count(up_to_date)} / ${count(replicas)}`)),
@@ -103,8 +105,8 @@ export function deployments(items) {
       el(".row.dim", name(version), dim(notes)),
       ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
       serving_version && serving_version !== version && !outgoing[serving_version] && el(".row.dim", name(`serving ${serving_version}`)),
-      (previous_version || min_ready_s > 0) &&
-        el(".row.dim", name(previous_version ? `previous ${previous_version}` : ""), dim(min_ready_s ? `ready after ${min_ready_s} s` : "")),
+      previous_version && !releases.some((each) => each.previous) && el(".row.dim", name(`previous ${previous_version}`)),
+      ...releases.slice(1).map(earlier),
       reason && el("span.warning", reason.message));
   };
   return orElse(items.map(item), "None. Make one with weightline scale.");
