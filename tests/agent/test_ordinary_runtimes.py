@@ -30,6 +30,7 @@ WRAPPERS = {
     },
     "climbs to its project": {"app/run": f"cd {HERE}/..; TOOL=far/tool"},
     "climbs in two steps": {"app/run": f'D={HERE}; TOOL="$D/../far/tool"'},
+    "climbs by dirname": {"app/run": f'D={HERE}\nTOP=$(dirname "$D")\nTOOL=$TOP/far/tool'},
     "follows a link beside it": {"app/run": f"TOOL={HERE}/linked/tool", "app/linked": "->@/far"},
 }
 
@@ -73,6 +74,17 @@ async def test_a_module_beside_a_script_is_read_with_it(home):
     text = "from settings import FILE\nprint(open(FILE).read(), end='')"
     lay_out(home, {"app/serve.py": text, "app/settings.py": "FILE = '@/etc/public'"})
     assert await output_of(home, shell(f"{sys.executable} {home}/app/serve.py")) == "open\n"
+
+
+async def test_a_script_that_only_mentions_a_module_or_climbs_from_elsewhere_gets_no_more(home):
+    text = """
+import sys, pathlib
+other = pathlib.Path(sys.argv[1])
+print(other.exists(), other.parent.parent.joinpath("etc").exists())
+"""
+    lay_out(home, {"app/serve.py": text, "app/other.py": "FILE = '@/etc/public'"})
+    runtime = shell(f'{sys.executable} {home}/app/serve.py "$0"', "{file}", params={"file": ""})
+    assert await output_of(home, runtime, params={"file": f"{home}/etc/public"}) == "False False\n"
 
 
 async def test_a_service_that_a_server_calls_does_not_bring_its_folder(home):

@@ -16,6 +16,8 @@ _BETWEEN_WORDS = str.maketrans("=,;|&<>([`", " " * 10)
 _QUOTES = str.maketrans("", "", "\"'")
 _ENDS_OF_PATHS = str.maketrans("{}$*?%\\)]", "\0" * 9)
 """What follows one of these is not known yet, or is no part of the path."""
+_AROUND_NAMES = str.maketrans("$.{})\"'", " " * 7)
+_OWN_FILE = ("__file__", "0", "BASH_SOURCE")
 _ELF_64 = b"\x7fELF\x02\x01"
 _LOADED, _DYNAMIC = 1, 2
 _STRINGS, _RPATH, _RUNPATH = 5, 15, 29
@@ -38,18 +40,30 @@ def named_in(text: str, home: str) -> "Iterator[tuple[str, bool]]":
 
 def relative_in(text: str) -> "Iterator[str]":
     """Each word that may be a relative path, less a beginning such as `$HERE/` or `$(dirname $0)/`."""
+    heights = dict.fromkeys(_OWN_FILE, 0)
     for line in text.splitlines():
-        # These say what `..` says, without naming it.
-        levels = line.partition(".parents[")[2][:1]
-        if (steps := line.count("dirname") + line.count(".parent") + int(levels.isdecimal() and levels)) > 1:
-            yield "/".join([".."] * (steps - 1))
-        for word in _words(line.replace(":", " ").translate(_QUOTES)):
+        words = _words(line.replace(":", " ").translate(_QUOTES))
+        if words[1:] and words[0] in ("import", "from"):
+            yield words[1].replace(".", "/") + ".py"
+        if ("dirname" in line or ".parent" in line) and (height := _height_in(line, heights)):
+            heights[words[0]] = height
+            if height > 1:
+                yield "/".join([".."] * (height - 1))
+        for word in words:
             _, is_computed, word = word.replace(")/", "}/").rpartition("}/")
             if word.startswith("$") and not is_computed:
                 word = word.partition("/")[2]
             word = word.translate(_ENDS_OF_PATHS).partition("\0")[0]
             if word[:1] not in ("", "/", "~", "-") and word != ".":
                 yield word.removeprefix("./")
+
+
+def _height_in(line: str, heights: dict[str, int]) -> int:
+    """How far a line climbs from its script's file without a `..`, given how far each variable has."""
+    known = [heights[name] for name in _words(line.translate(_AROUND_NAMES)) if name in heights]
+    index = line.partition(".parents[")[2][:1]
+    steps = line.count("dirname") + line.count(".parent") + int(index.isdecimal() and index)
+    return min(known) + steps if known else 0
 
 
 def library_folders(program: str) -> list[str]:

@@ -92,9 +92,9 @@ class Needs:
             guesses = [f"{folder}/{path}"]
         elif not folder or "/" in path or path.endswith((*_SCRIPT_ENDINGS, ".env")):
             guesses = [f"{start}/{path}" for start in (folder, *self._folders) if start]
-        else:  # Any word may name a neighbour or a module, so one listing stands for all the looks.
+        else:  # Any word may name a neighbour, so one listing stands for all the looks.
             names = () if _is_program_folder(folder) else self._tree.names(folder)
-            guesses = [f"{folder}/{name}" for name in (path, f"{path}.py") if name in names]
+            guesses = [f"{folder}/{path}"] if path in names else []
         for found in guesses:
             real, mode, _ = self._tree.resolve(found)
             # Others' scripts do not get to open all of HOME, or of a folder such as /etc.
