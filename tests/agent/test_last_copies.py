@@ -4,7 +4,7 @@ import pytest
 
 from tests.agent.scene import MB, Scene
 from tests.support.fake_agent import manifest_of
-from weightline.policy.agent import events, layout
+from weightline.policy.agent import events, last_copies, layout
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 
@@ -171,6 +171,22 @@ def test_a_file_that_any_fetch_finds_changed_at_the_origin_is_reported():
     scene.settle()
     scene.want()
     assert scene.report.lost_files == ("b",)
+
+
+def test_hundreds_of_victims_are_asked_about_in_parts_and_their_answers_share_a_step(asked, monkeypatch):
+    monkeypatch.setattr(last_copies, "ASKED_AT_ONCE", 10, raising=False)
+    scene, steps = Scene(), []
+    scene.cache(*(manifest_of(f"small{n}:1", **{f"w{n}": 30 * MB}) for n in range(30)))
+    scene.agent.look_elsewhere = asked.append
+    scene.queue(manifest_of("large:1", large=950 * MB))
+    pass_time(scene, 1)
+    assert len(asked) == 10
+    pass_time(scene, 2)
+    assert len(asked) == 20
+    monkeypatch.setattr(scene.agent.state.store, "advance", lambda *_: steps.append(1))
+    news = [kind(version) for version in asked for kind in (events.Confirming, events.LookedElsewhere)]
+    scene.agent.state.handle_all(news, scene.agent.clock())
+    assert len(steps) == 1
 
 
 def test_victims_that_are_confirmed_one_after_another_all_go(asked):

@@ -85,6 +85,22 @@ def test_a_custodian_is_let_go_after_one_other_holder_has_read_its_copy(count):
     assert cluster.custodians("old:1") == cluster.holders("old:1")
 
 
+@pytest.mark.parametrize(("size", "at_once"), [(MB, 5), (150 * MB, 1)])
+def test_small_copies_that_a_start_waits_for_are_read_side_by_side(size, at_once):
+    models = [manifest_of(f"small:{n}", **{f"small{n}": size}) for n in range(5)]
+    cluster = Cluster(2, manifest_of("whole:1", whole=991_500_000), *models)
+    for model in models:
+        cluster.cache(model.version, "m0", "m1")
+    cluster.nodes["m1"].is_hung = True
+    cluster.nodes["m1"].agent.inspections.clear()
+    start = cluster.start("whole:1", "m0")
+    cluster.run(0.5)
+    assert len(cluster.nodes["m1"].agent.inspections) == at_once
+    cluster.nodes["m1"].is_hung, cluster.origin_is_away = False, True
+    cluster.run(1)
+    assert cluster.latest(start).state is State.RUNNING
+
+
 def test_no_earlier_read_counts_for_that():
     cluster = holding(2)
     cluster.nodes["m1"].agent.rot_beneath("old")

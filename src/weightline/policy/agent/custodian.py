@@ -14,6 +14,8 @@ from weightline.records.versions import Archived
 
 RECENT = (60.0, 500e6)
 """Unless a fresh read is asked for, a fetch or a read counts for so long, plus a read's time at this rate."""
+SIDE_BY_SIDE = (32, 64_000_000)
+"""Urgent reads run together, up to so many and so many bytes. Or each small copy would cost a step."""
 LOOK_EVERY_S = 5.0
 LOOK_PAUSE_S_A_FILE = 0.01
 HUNG_AFTER_S = (5.0, 30.0)
@@ -33,9 +35,13 @@ class _Job:
     read: Read | None = None
     done_bytes: int = 0
 
+    @property
+    def is_urgent(self) -> bool:
+        return self.read is not None and self.read.urgent
+
 
 class Custodian:
-    """Reads one copy at a time. Beside that it looks at its copies in turn, which reads one small file."""
+    """Reads one large copy at a time, and beside that looks at each copy in turn, reading a small file."""
 
     def __init__(self, store: Store, verifier: Verifier, actions_due: ActionQueue) -> None:
         self.read: dict[str, int] = {}
@@ -48,7 +54,7 @@ class Custodian:
         self._actions_due = actions_due
         self._orders = CustodyOrders()
         self._due: dict[str, Read] = {}
-        self._reading: _Job | None = None
+        self._reading: dict[int, _Job] = {}
         self._looking: _Job | None = None
         self._looks = 0
         self._look_at = -inf
@@ -60,8 +66,9 @@ class Custodian:
     def is_hung(self, now: float) -> bool:
         if self._store.condition is not Condition.SOUND:
             return True
-        jobs = zip((self._looking, self._reading), HUNG_AFTER_S, strict=True)
-        return any(job and now >= job.advanced_at + limit_s for job, limit_s in jobs)
+        look_s, read_s = HUNG_AFTER_S
+        is_stuck = any(now >= job.advanced_at + read_s for job in self._reading.values())
+        return is_stuck or bool(self._looking and now >= self._looking.advanced_at + look_s)
 
     def obey(self, orders: CustodyOrders, now: float) -> None:
         before, self._orders = self._orders, orders
@@ -78,16 +85,17 @@ class Custodian:
                 self.read[version] = self._due.pop(version).number
 
     def owns(self, job: int) -> bool:
-        return any(each and each.number == job for each in (self._reading, self._looking))
+        return job in self._reading or bool(self._looking and self._looking.number == job)
 
     def progressed(self, done_bytes: dict[int, int], now: float) -> None:
-        if (job := self._reading) and (more := done_bytes.get(job.number, 0) - job.done_bytes) > 0:
-            job.done_bytes, job.advanced_at = job.done_bytes + more, now
-            self.urgent_bytes += more if job.read and job.read.urgent else 0
+        for job in self._reading.values():
+            if (more := done_bytes.get(job.number, 0) - job.done_bytes) > 0:
+                job.done_bytes, job.advanced_at = job.done_bytes + more, now
+                self.urgent_bytes += more if job.is_urgent else 0
 
     def inspected(self, event: Inspected | InspectionFailed, now: float) -> None:
-        if self._reading and self._reading.number == event.job:
-            job, self._reading = self._reading, None
+        if event.job in self._reading:
+            job = self._reading.pop(event.job)
         elif self._looking:
             job, self._looking = self._looking, None
         copy, version = job.copy, job.copy.version
@@ -114,13 +122,13 @@ class Custodian:
         for version in [v for v, until in self.doubted.items() if now >= until or not self._store.listed(v)]:
             del self.doubted[version]
             self._verifier.look_for(version, now)
-        if job := self._reading:
+        for job in list(self._reading.values()):
             is_wanted = self._due.get(job.copy.version) == job.read and self._is_listed(job)
-            gives_way = not (job.read and job.read.urgent) and any(read.urgent for read in self._due.values())
+            gives_way = not job.is_urgent and any(read.urgent for read in self._due.values())
             if gives_way or not is_wanted:
                 self._actions_due.add(CancelInspection(job.number))
-                self._reading = None
-        if self._reading is None and self._due:
+                del self._reading[job.number]
+        if len(self._due) > len(self._reading):
             self._read_next(now)
         if self._looking is None and now >= self._look_at and (held := self._orders.held):
             self._looks += 1
@@ -131,11 +139,18 @@ class Custodian:
                 self._looking = self._inspect(copy, small[:1], None, now)
 
     def _read_next(self, now: float) -> None:
+        most, most_bytes = SIDE_BY_SIDE
+        sizes = {job.copy.version: job.copy.manifest.bytes for job in self._reading.values()}
         for version, read in sorted(self._due.items(), key=lambda each: (not each[1].urgent, each[1].number)):
-            if (copy := self._store.listed(version)) and version not in self.doubted:
-                if _is_saved_version(copy, read):
-                    self._reading = self._inspect(copy, _unread(copy, read, now), read, now)
-                    return
+            if (copy := self._store.listed(version)) is None or version in self.doubted or version in sizes:
+                continue
+            fits = len(sizes) < most and sum(sizes.values()) + copy.manifest.bytes <= most_bytes
+            if sizes and not (read.urgent and fits):
+                return
+            if _is_saved_version(copy, read):
+                job = self._inspect(copy, _unread(copy, read, now), read, now)
+                self._reading[job.number], sizes[version] = job, copy.manifest.bytes
+            else:
                 self._doubt(version, now, UNFIT_S)
 
     def _inspect(self, copy: Copy, files: list[HeldFile], read: Read | None, now: float) -> _Job:

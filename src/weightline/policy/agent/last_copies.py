@@ -17,6 +17,8 @@ CONFIRMED_FOR_S = 10.0
 REMEMBER_TROUBLE_S = 30.0
 OVERDUE_S = 2.0
 RETRY_S = 1.0
+ASKED_AT_ONCE = 128
+"""Further questions wait until some of these have been answered, or are overdue."""
 CRAWL = (10.0, 10e6, 600.0)
 """After so many seconds, a read crawls if it is below this rate and would take over so many in all."""
 RELIEF = (10.0, 100e6)
@@ -217,6 +219,7 @@ class LastCopies:
         waiting = [version for version in doubtful if not self.may_go(version, now, alone)]
         if waiting:
             self._pressed.update(self._pressing.keys() & doubtful.keys(), waiting)
+        out = sum(now < c.asked_at + OVERDUE_S and c.answered_at == inf for c in self._checks.values())
         for version in waiting:
             since = self._pressing.setdefault(version, now)
             check, manifest = self._checks.get(version), doubtful[version]
@@ -224,7 +227,10 @@ class LastCopies:
                 self._call_off(version)
             elif version == self._ahead:
                 self._checks[version], self._ahead = _Check(now), None
+            elif out >= ASKED_AT_ONCE:
+                continue
             elif check is None or (now >= check.answered_at + RETRY_S and not check.confirmed):
+                out += 1
                 again = _Check(now, check.news, furthest=check.furthest) if check else None
                 self._checks[version] = again or _Check(now)
                 self._actions_due.add(ConfirmElsewhere(version, manifest))

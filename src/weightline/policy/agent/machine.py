@@ -37,6 +37,8 @@ ROUTINE = (
     events.Fetched,
     events.Flushed,
     events.Inspected,
+    events.Confirming,
+    events.LookedElsewhere,
     events.LaunchPrepared,
     events.ServerLaunched,
     events.ServerReady,
