@@ -76,6 +76,12 @@ A cluster that is abandoned with no heir keeps its versions' files, since nothin
 Three smaller faults were found with this one. A purge marked every old file of a neighbour as doomed before it read the holds, and the marks stayed. An heir's restore took over what a revived predecessor had retired since.
 And facts were written up to 0.4 s after their acknowledgement, so that a disaster just then undid a retirement; `Recovery.secure` now waits for both copies. Refusing such commands while the origin is away was rejected, since `forget` must revoke a key at once.
 
+## A backup's release
+
+A restored deployment replaced losses with the backup's release until a replica of another was heard of. If today's replicas were all on silent machines, a release that had been rolled away, or a deployment that had been deleted, served again.
+The lists now have a digest of each deployment's release, so such a deployment opens as stale and starts nothing until it is set. The release itself is not kept there, since its params may be secret and every machine reads the origin.
+The count is not kept either: an autoscaler would rewrite the lists all day.
+
 ## Damage at the origin
 
 A restore dropped damage that had been found since the backup, and the version showed as `saved` until its file had been read again. Flagging the files that the origin has marked was not enough:

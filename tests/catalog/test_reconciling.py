@@ -1,13 +1,17 @@
 """What a catalog that has lost writes looks like when it opens again."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from tests.agent.scene import SPEC
 from tests.support.fake_agent import manifest_of
 from tests.support.scheduling import Fleet
-from weightline.controller.recovery import _commands_for, _commands_to_flag, _findings_in
-from weightline.etcd.lasting import Enrolled, Lasting, facts_in
+from weightline.controller.recovery import Recovery, _commands_for, _commands_to_flag, _findings_in
+from weightline.controller.restoring import _since
+from weightline.etcd.backup import BackupInfo
+from weightline.etcd.lasting import Enrolled, Lasting, Setting, facts_in
 from weightline.etcd.reconciling import Keys, reconcile
 from weightline.policy.state import CatalogState
 from weightline.records import commands
@@ -37,6 +41,16 @@ def test_no_agent_is_held_to_a_lost_clusters_generation(lost_keys, generation) -
     """One that enrolled in the heir before the restore knows only an earlier one, and would be refused."""
     state = reopened(Machine("m0", SPEC, 7, "process", generation=5), lost_keys=lost_keys)
     assert state.machines["m0"].generation == generation
+
+
+def test_a_list_that_is_older_than_the_backup_says_nothing_of_its_deployments() -> None:
+    settings = {"earlier": Setting((5, 9), ""), "later": Setting((5, 11), ""), "next": Setting((6, 1), "")}
+    assert _since(BackupInfo(3, 5, 10, 0.0), Lasting(settings=settings)).settings.keys() == {"later", "next"}
+
+
+def test_a_controller_that_never_saw_the_id_has_that_of_the_others() -> None:
+    catalog = Mock(**{"replica.rejoin.audible.return_value": {"c1": Mock(cluster="ours")}})
+    assert Recovery(Mock(), catalog, Mock(), Mock()).facts.cluster == "ours"
 
 
 def test_no_lost_key_admits_a_machine_and_each_machine_with_one_is_awaited() -> None:

@@ -62,6 +62,34 @@ def test_copies_that_were_to_be_kept_since_the_backup_are_kept(up: Up, tmp_path:
         assert {each.version: each.keep for each in client.versions()} == wanted
 
 
+def test_a_release_that_was_replaced_or_deleted_since_the_backup_is_not_started_again() -> None:
+    """The machine that runs today's replicas never reports, so only the controller's list can tell."""
+    with real_cluster(controllers=1) as real, real.client() as client:
+        real.join("m0", gpus=4)
+        real.await_ready("m0")
+        for version in ("m:1", "m:2"):
+            real.run("publish", version, write_model(real.root / version, {"a.bin": 1000}, version))
+        for name in ("rolled", "deleted", "rolled-back", "same"):
+            client.scale(name, "m:1", 1, gpus=0, drain_s=0)
+        backup = back_up(real, "backup")
+        for name, version in (("rolled", "m:2"), ("rolled-back", "m:2"), ("rolled-back", "m:1")):
+            client.scale(name, version, 1, gpus=0, drain_s=0)
+        client.delete_deployment("deleted")
+        eventually(lambda: listed_at_origin(real, '"digest":""'))
+        real.stop("m0")
+        real.join("m1")
+        real.await_ready("m1")
+        for _ in range(2):
+            restore_over(real, backup)
+            real.run("declare-dead", "m0")
+            eventually(lambda: len([*client.starts(state="running", machine="m1")]) >= 2)
+            eventually(
+                lambda: client.get_deployment("rolled").reason and client.get_deployment("deleted").reason
+            )
+            assert {each.deployment for each in client.starts(machine="m1")} == {"rolled-back", "same"}
+        real.run("scale", "rolled", "--version", "m:2", "--wait")
+
+
 def test_a_deployment_that_was_made_since_the_backup_is_found_again(up: Up, tmp_path: Path) -> None:
     cluster, backup = up(machines=2, controllers=1, gpus=2), tmp_path / "backup"
     generation = weightline_json("catalog", "backup", backup, cluster=cluster)["generation"]

@@ -1,18 +1,21 @@
 """Two live clusters on one origin: nothing that one does takes a version from the other."""
 
 import json
+import shutil
 from collections.abc import Iterator
 
 import pytest
 
 from tests.support.clusters import eventually
-from tests.support.real_cluster import RealCluster
+from tests.support.real_cluster import RealCluster, real_cluster
 from tests.support.restoring import (
     back_up,
     listed_at_origin,
     production_cluster,
+    publish,
     refusal,
     restore_over,
+    set_up_afresh,
     shown,
     standby_of,
 )
@@ -102,6 +105,34 @@ def test_force_deletes_for_all_and_no_further_cluster_saves_a_purged_version(pro
         assert "--force" in production.run("purge", "both:1")
         assert purge(production, "later:1") == Purged("later:1", 0)
         assert json.loads(production.run("purge", "both:1", "--force", "--json"))["freed_bytes"] == 1000
+
+
+def test_a_version_that_only_a_neighbour_has_purged_is_not_recovered_as_purged(
+    production: RealCluster,
+) -> None:
+    with standby_of(production, "write") as second:
+        save_too(production, second, "later:1")
+        assert purge(second, "later:1").spared_for
+    set_up_afresh(production)
+    production.run("catalog", "recover-versions", "--all")
+    with production.client() as client:
+        assert not client.get_version("later:1").purged
+
+
+def test_a_restore_keeps_what_was_saved_under_an_interim_id() -> None:
+    """The controller's folder comes from a copy that was made before it first voted, so it begins afresh."""
+    with real_cluster(controllers=1) as real:
+        backup, first = back_up(real, "backup"), id_of(real)
+        real.stop("c0")
+        (facts := next((real.root / "c0").rglob("lasting.json"))).unlink()
+        facts.with_name("bootstrap").touch()
+        shutil.rmtree(real.root / "c0/data")
+        real.start("controller", "c0")
+        real.await_voters()
+        publish(real, "interim:1")
+        assert id_of(real) != first
+        restore_over(real, backup)
+        assert (id_of(real), shown(real)[1]) == (first, {"interim:1": False})
 
 
 def test_a_lost_cluster_that_comes_back_takes_nothing_from_its_heir(production: RealCluster) -> None:

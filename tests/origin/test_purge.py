@@ -13,7 +13,6 @@ from tests.support.origin import listing, noise, read_all, save, write_folder
 from weightline.controller.purging import delete_files
 from weightline.etcd.lasting import Lasting
 from weightline.origin.bucket import Bucket
-from weightline.policy.state import CatalogState
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
@@ -116,9 +115,9 @@ async def test_another_clusters_files_are_not_even_marked(origin, tmp_path):
 
 def purge_in_cluster(name: str, writer, manifest):
     recovery = AsyncMock(facts=Lasting(name), lists_at_origin=AsyncMock(return_value={}))
-    catalog = SimpleNamespace(cluster=name, predecessors=frozenset(), state=CatalogState())
+    catalog = SimpleNamespace(cluster=name, predecessors=frozenset())
     core = SimpleNamespace(origin=writer, recovery=recovery, catalog=catalog, now=time.time)
-    return delete_files(core, manifest, force=False)
+    return delete_files(core, manifest, [], force=False)
 
 
 @pytest.mark.parametrize("requests", range(12))

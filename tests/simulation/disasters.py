@@ -209,7 +209,9 @@ class Disasters:
 
     async def _purge(self, cluster: Cluster, name: str) -> None:
         await cluster.submit(commands.PurgeVersion(name))
-        await cluster.on_one(lambda core: purging.delete_files(core, manifest_of(name, **{name: MB}), False))
+        await cluster.on_one(
+            lambda core: purging.delete_files(core, manifest_of(name, **{name: MB}), [], False)
+        )
 
     async def _add_machine(self, fleet: Fleet, name: str) -> None:
         cluster, key = fleet.cluster, self._new_key()

@@ -10,8 +10,8 @@ from weightline.records.manifests import Manifest
 from weightline.records.views import Purged
 
 
-async def delete_files(core: Core, manifest: Manifest, force: bool) -> Purged:
-    """For a version that the catalog shows as purged. It is safe to repeat.
+async def delete_files(core: Core, manifest: Manifest, others: list[Manifest], force: bool) -> Purged:
+    """For a version that the catalog shows as purged, and with the `others` that it has. Safe to repeat.
 
     Each side writes before it looks. So of two clusters that purge at once, one sees that the other has. And
     a cluster that saves the version meanwhile is seen by the second look, or is refused.
@@ -23,7 +23,6 @@ async def delete_files(core: Core, manifest: Manifest, force: bool) -> Purged:
     await core.origin.announce_purge(name)
     if not force and (users := await _other_users(core, name)):
         return Purged(name, 0, users)
-    others = [each.manifest for each in core.catalog.state.versions.values() if not each.purged]
     freed = await core.origin.purge(manifest, others, core.now())
     await abort_old_uploads(core.origin.bucket.access, core.now())
     return Purged(name, freed)

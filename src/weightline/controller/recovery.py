@@ -16,7 +16,7 @@ from weightline.common.config import ControllerConfig
 from weightline.controller.chores import Chore
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
-from weightline.etcd.lasting import Finding, Kept, Lasting, Serial
+from weightline.etcd.lasting import Finding, Kept, Lasting, Serial, Setting
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness, read_listed, whole_sizes
@@ -24,6 +24,7 @@ from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
+from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
@@ -96,6 +97,8 @@ class Recovery:
             facts = facts.merged(Lasting(serials=serials, predecessors=catalog.predecessors))
         if findings := dict(_findings_in(transitions, seen, catalog.recovering)):
             facts = facts.merged(Lasting(findings=findings))
+        if settings := dict(_settings_in(transitions, seen, catalog.recovering)):
+            facts = facts.merged(Lasting(settings=settings))
         if facts != Lasting(self._lasting.cluster):
             self.remember(facts)
 
@@ -214,7 +217,7 @@ class Recovery:
                 saved = self._catalog.state.versions
                 retired, purged = each.retired.difference(saved), each.purged.difference(saved)
                 theirs = replace(each.without_keys(), revoked=frozenset(), retired=retired, purged=purged)
-                facts = facts.merged(theirs)
+                facts = facts.merged(replace(theirs, settings={}))
         return facts
 
     async def _save(self, versions: list[Saved], facts: Lasting) -> None:
@@ -227,11 +230,11 @@ class Recovery:
 
     async def _adopt(self, foreign: list[Saved]) -> None:
         """Saves other clusters' versions, as retired if any cluster has retired them."""
-        lists = (each.without_keys() for each in (await self.lists_at_origin()).values())
+        retired = frozenset[str]().union(*(each.retired for each in (await self.lists_at_origin()).values()))
         names = [each.claim.manifest.version for each in foreign]
         whole = await in_parallel(lambda name: self._origin.note_saved(name, self._catalog.cluster), names)
         purged = frozenset(name for name, is_whole in zip(names, whole, strict=True) if not is_whole)
-        await self._save(foreign, reduce(Lasting.merged, lists, Lasting(purged=purged)))
+        await self._save(foreign, Lasting(retired=retired, purged=purged))
 
     def _tell_others(self) -> None:
         self._catalog.replica.rejoin.update(cluster=self._lasting.cluster)
@@ -340,6 +343,22 @@ def _findings_in(
         # Damage that vanishes in a restore has not been repaired.
         if type(new) is Version and new.damage != before and (new.damage or not recovering):
             yield new.name, Finding(seen, tuple(each.sha256 for each in new.damage))
+
+
+def _settings_in(
+    transitions: list[Transition], seen: tuple[int, int], recovering: bool
+) -> Iterator[tuple[str, Setting]]:
+    """What a restore brings back or drops is no operator's word."""
+    for old, new in transitions:
+        if type(new) is Deployment and not new.restored:
+            if (
+                type(old) is not Deployment
+                or old.restored
+                or (old.spec, old.canary) != (new.spec, new.canary)
+            ):
+                yield new.name, Setting(seen, lasting.release_digest(new))
+        elif type(old) is Deployment and new is None and not recovering:
+            yield old.name, Setting(seen, "")
 
 
 def _commands_to_flag(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:

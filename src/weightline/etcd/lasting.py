@@ -1,4 +1,4 @@
-"""Facts that a restore must not undo: what became of versions and of nodes' keys.
+"""Facts that a restore must not undo: what became of versions, deployments and nodes' keys.
 
 Each list belongs to one cluster, whose id never changes. A fact is never taken back, so a cluster's lists are
 merged by union, in any order. Each controller keeps its list beside its credentials, where it outlasts the
@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
 
+from blake3 import blake3
 from msgspec import json
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.common.files import write_secret
 from weightline.records.base import Data
+from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
 from weightline.records.versions import Damage, Version
 
@@ -76,7 +78,21 @@ class Finding(Data, order=True):
         return tuple(Damage(paths[each], each) for each in self.hashes if each in paths)
 
 
-_Dated = TypeVar("_Dated", Kept, Serial, Finding)
+class Setting(Data, order=True):
+    """Which release a deployment was last set to. Only a digest, since machines can read the origin."""
+
+    seen: tuple[int, int]
+    digest: str
+    """Empty once the deployment is deleted."""
+
+
+def release_digest(deployment: Deployment | None) -> str:
+    if deployment is None:
+        return ""
+    return blake3(json.encode((deployment.spec, deployment.canary), order="sorted")).hexdigest(16)
+
+
+_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting)
 
 
 class Lasting(Data):
@@ -93,6 +109,7 @@ class Lasting(Data):
     kept: dict[str, Kept] = {}
     serials: dict[str, Serial] = {}
     findings: dict[str, Finding] = {}
+    settings: dict[str, Setting] = {}
     released: frozenset[tuple[str, str]] = frozenset()
     """For each machine that it has taken over, the lost key by which it knows that machine."""
     predecessors: frozenset[str] = frozenset()
@@ -125,6 +142,7 @@ class Lasting(Data):
             kept={name: each for name, each in kept.items() if name not in retired},
             serials=_latest(self.serials, newer.serials),
             findings={name: each for name, each in findings.items() if name not in purged},
+            settings=_latest(self.settings, newer.settings),
             released=(self.released | newer.released) - revoked,
             predecessors=self.predecessors | newer.predecessors,
             claimants=self.claimants | newer.claimants,

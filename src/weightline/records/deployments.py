@@ -125,7 +125,7 @@ class Deployment(Desired, tag="deployment"):
     guessed: tuple[str, ...] = ()
     """The replicas that were started on the backup's word."""
     stale: bool = False
-    """A replica has been found that runs another release than the backup's."""
+    """A lasting fact or a running replica shows that the backup's release is out of date."""
 
     @property
     def desired(self) -> Desired:

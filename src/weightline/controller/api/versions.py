@@ -109,7 +109,8 @@ async def purge_version(api: Api, version: str, query: ForceQuery, key: str | No
     await api.core.submit(PurgeVersion(version), key)
     if not api.version(version).purged:
         raise WeightlineError(Code.CONFLICT, f"{version} was published again meanwhile")
-    return await delete_files(api.core, (await api.whole_version(version)).manifest, query.force)
+    others = [each.manifest for each in api.state.versions.values() if not each.purged]
+    return await delete_files(api.core, (await api.whole_version(version)).manifest, others, query.force)
 
 
 @routes(f"GET {_VERSION}", "read", Lane.READ)

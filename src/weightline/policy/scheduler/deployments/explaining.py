@@ -27,8 +27,8 @@ def reason_for(
 def _of_restore(deployment: Deployment, census: Census, trouble: Reason | None) -> Reason | None:
     if deployment.stale:
         message = (
-            "the catalog was restored, and replicas run another release than the backup's, "
-            "so none is started or stopped until this deployment is set again"
+            "the catalog was restored, and this deployment was changed or deleted after the backup, "
+            "so no replica is started or stopped until it is set again"
         )
         return Reason(Code.CONFLICT, message)
     if trouble is None and deployment.restored and len(census.current) > deployment.replicas:

@@ -2,7 +2,8 @@
 
 It waits for the machines to say what runs today, and stops none of that. It replaces losses with the backup's
 release, but notes each such replica as a guess. Once a replica of another release is heard of, the guesses
-stop and no more are made, so that two releases never serve on the backup's word.
+stop and no more are made, so that two releases never serve on the backup's word. Where the
+controllers' lasting facts already say that the release has changed, it opens as stale and makes none.
 """
 
 from collections.abc import Container, Iterable
