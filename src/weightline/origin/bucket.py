@@ -202,7 +202,7 @@ class Bucket:
         """
         with self._errors():
             pages = (await self._open()).list(folder, offset=after, chunk_size=PAGE_KEYS)
-            while page := await asyncio.wait_for(anext(pages, None), _call_s()):
+            while page := await asyncio.wait_for(_uncancelled(anext(pages, None)), _call_s()):
                 yield page
 
     async def sizes(self, folder: str) -> dict[str, int]:
@@ -455,6 +455,13 @@ class Bucket:
 def _call_s() -> float:
     """Long enough for obstore to meet silence once and try again."""
     return _CLIENT_SILENCE_S * 2.2
+
+
+def _uncancelled(request: Awaitable[T]) -> Awaitable[T]:
+    """obstore panics if a listing is dropped in the middle of a request, and that spoils its connections."""
+    running = asyncio.ensure_future(request)
+    running.add_done_callback(lambda done: done.cancelled() or done.exception())
+    return asyncio.shield(running)
 
 
 async def _whole(reply: "GetResult") -> AsyncIterator[Buffer]:
