@@ -166,9 +166,12 @@ class CopyIndex:
         relatives = self.shared_files.relatives(version)
         return version.bytes - max((size for other, size in relatives if other in host.held), default=0)
 
+    def _time_to_fetch_s(self, host: MachineEntry, version: VersionState) -> float:
+        return self.rates.fetch_s(version) * self.missing_bytes(host, version) / max(1, version.bytes)
+
     def begin_fetch(self, host: MachineEntry, version: VersionState, purpose: Purpose, now: float) -> Fetch:
-        fetch_s = self.rates.fetch_s(version) * self.missing_bytes(host, version) / max(1, version.bytes)
-        fetch = Fetch(host, version, purpose, began_at=now, ready_at=now + fetch_s, advanced_at=now)
+        ready_at = now + self._time_to_fetch_s(host, version)
+        fetch = Fetch(host, version, purpose, began_at=now, ready_at=ready_at, advanced_at=now)
         host.fetches[version] = version.fetches[host] = fetch
         version.incoming |= host.bit
         self.in_flight[version] = None
@@ -179,6 +182,7 @@ class CopyIndex:
         host, version = fetch.host, fetch.version
         del host.fetches[version], version.fetches[host]
         version.incoming ^= host.bit
+        version.roomless = without(version.roomless, host.bit)
         if not version.fetches:
             del self.in_flight[version]
             self.set_slow(version, 0)
@@ -259,7 +263,12 @@ class CopyIndex:
         for version, fetch in list(host.fetches.items()):
             work = shown.get(version.name)
             reason = work.reason if work else None
+            was_roomless = fetch.roomless
             fetch.roomless = reason.code if reason and reason.cause == "last_copy" else None
+            version.roomless = assign(version.roomless, host.bit, fetch.roomless is not None)
+            if fetch.roomless or was_roomless:
+                # The wait for room says nothing of the fetch's rate.
+                fetch.began_at, fetch.ready_at = now, now + self._time_to_fetch_s(host, version)
             if fetch.roomless and fetch.waiting:
                 self.dirty_versions[version] = None
             if work is None:

@@ -184,6 +184,8 @@ class VersionState:
     slots: int = 0
     """How many starts fit in the free GPUs beside its warm copies."""
     slow: Mask = 0
+    roomless: Mask = 0
+    """Those of `incoming` whose fetch cannot begin until a last copy has been read."""
     protected: Mask = 0
     reported_protected: Mask = 0
     """As agents say. From this a standby knows the leader's choice until that can be committed."""

@@ -86,9 +86,8 @@ class Placer:
                 continue
             remaining_s, slow = fetch.remaining_s(now), slow_ones & fetch.host.bit
             # Only a start on a slow machine begins again from nothing.
-            within = without(
-                fleet.usable if slow else version.holders | version.incoming, slow_ones | fetch.host.bit
-            )
+            worse = slow_ones | version.roomless | fetch.host.bit
+            within = without(fleet.usable if slow else version.holders | version.incoming, worse)
             settled_here = settled.copy() if slow else settled
             for start in list(fetch.waiting.values()):
                 if (start.spec, start.deployment) in settled_here or start.name not in fetch.waiting:
@@ -108,8 +107,7 @@ class Placer:
     def _to_ready_room(self, fetch: Fetch, need_of: Callable[[Start], Need | Reason], now: float) -> Moves:
         """Moves the starts of a machine that cannot make room to any that is better off."""
         version, fleet = fetch.version, self._fleet
-        stuck = sum([other.host.bit for other in version.fetches.values() if other.roomless])
-        avoided = stuck | version.slow | fleet.slow_disks
+        avoided = version.roomless | version.slow | fleet.slow_disks
         kinds: tuple[RoomKind, ...] = ("ready",)
         if fetch.roomless is Code.ORIGIN_UNAVAILABLE:
             kinds = "shared", "ready"

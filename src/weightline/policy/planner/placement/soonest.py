@@ -84,7 +84,7 @@ class SoonestReady:
             yield read_s / 2, unread & version.loading, "holds a copy, which it is verifying"
             yield read_s, without(unread, index.pinning), "holds a copy"
             yield 2 * read_s, unread, "holds a copy, although its disk is busy"
-        if arriving := without(candidates & version.incoming, version.slow):
+        if arriving := without(candidates & version.incoming, version.slow | version.roomless):
             fetches = [version.fetches[fleet.hosts[i]] for i in members(arriving)]
             first = min(fetches, key=lambda fetch: fetch.remaining_s(now))
             yield min(first.remaining_s(now), fetch_s), first.host.bit, "is already fetching it"
