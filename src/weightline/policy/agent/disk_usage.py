@@ -350,11 +350,15 @@ class DiskUsage:
             - sum(self.leftovers.get(copy_folder(version), Room()).bytes for version in newcomers)
         )
 
-    def freed_by(self, copies: Collection[Copy]) -> int:
-        """The bytes that evicting them all would free."""
-        going = set(copies)
-        shared = {file for copy in copies for file in copy.shared if file.holders.keys() <= going}
-        return sum(copy.own.bytes for copy in copies) + sum(file.room.bytes for file in shared)
+    def freed_by(self, copies: Iterable[Copy], enough: float = inf) -> int:
+        """The bytes that evicting them all would free. It stops counting once that is `enough`."""
+        going, freed = set[Copy](), 0
+        for copy in copies:
+            going.add(copy)
+            freed += copy.own.bytes + sum([f.room.bytes for f in copy.shared if f.holders.keys() <= going])
+            if freed >= enough:
+                break
+        return freed
 
     def linked_by(self, newcomers: dict[str, Footprint]) -> set[HeldFile]:
         """The files that these versions would link to."""

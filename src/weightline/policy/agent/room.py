@@ -4,6 +4,7 @@ Nothing is deleted ahead of need. A copy that may go at once is as good as empty
 """
 
 from collections.abc import Callable, Collection
+from itertools import tee
 from math import inf
 
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Stage
@@ -47,12 +48,17 @@ class ReadyRoom:
             last_copies.look_ahead({}, now)
             return
         victims = last_copies.order(unleased(), now, ahead=True)
-        ready = [copy for copy in victims if last_copies.is_ready(copy, now)]
-        plain = [copy for copy in ready if not copy.precious or leases.is_evictable(copy.version, now)]
-        relieved = {*filter(leases.has_other_holder, usage.copies)}.difference(last_copies.late(now))
-        shared = [copy for copy in victims if copy.version in relieved or not copy.precious]
+        ready, also_ready = tee(copy for copy in victims if last_copies.is_ready(copy, now))
+        plain = (copy for copy in also_ready if not copy.precious or leases.is_evictable(copy.version, now))
+        late = set(last_copies.late(now))
+        shared = (
+            copy
+            for copy in victims
+            if (leases.has_other_holder(copy.version) and copy.version not in late) or not copy.precious
+        )
         spare_bytes = free + self._spare_leftovers(usage, kept, now)
-        sizes = (max(0, spare_bytes + usage.freed_by(copies)) for copies in (ready, plain, shared))
+        freed = (usage.freed_by(copies, largest - spare_bytes) for copies in (ready, plain, shared))
+        sizes = (max(0, spare_bytes + each) for each in freed)
         self.ready_bytes, self.plain_bytes, self.shared_bytes = (
             size if size < largest else None for size in sizes
         )
