@@ -38,7 +38,16 @@ class TriedDeployment:
             await self._caller.insist("PATCH", PATH, {"replicas": rng.randint(2, 3)}, key=self._new_key())
             await asyncio.sleep(rng.uniform(4, 10))
 
+    async def _await_upgrade(self) -> None:
+        """A controller of 0.6.0 lists no releases, and takes a canary for a malformed request."""
+        caller, upgraded = self._caller, set()
+        while self._running() and (others := [name for name in caller.controllers if name not in upgraded]):
+            calls = await asyncio.gather(*(caller.call(name, "GET", f"{PATH}/releases") for name in others))
+            upgraded |= {call["controller"] for call in calls if call["status"] == 200}
+            await asyncio.sleep(0.5)
+
     async def _release(self, rng: Random) -> None:
+        await self._await_upgrade()
         while self._running():
             view = await self._watch()
             if not (view and not view.get("canary") and await self._try(view["version"], rng)):
