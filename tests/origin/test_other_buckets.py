@@ -49,7 +49,7 @@ async def test_verify_checks_the_other_versions_and_does_not_pass(damage):
         await asyncio.sleep(0.01)
         return damage
 
-    catalog, examiner = SimpleNamespace(state=cache.state), SimpleNamespace(damage_in=damage_in)
+    catalog, examiner = SimpleNamespace(state=cache.state, cluster=""), SimpleNamespace(damage_in=damage_in)
     audit = Audit(catalog, examiner, AsyncMock(), lambda: True, time.time, {}, AsyncMock())
     (item,) = (await _verify_origin(SimpleNamespace(core=SimpleNamespace(audit=audit)), VerifyBody())).items
     assert item.damaged == ("near:1",) * len(damage)
