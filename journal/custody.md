@@ -71,6 +71,17 @@ In `bench/planner_scale.py` a placement takes 172 and 183 µs, against 175 and 1
 - The first seeded simulation only checked that lost files survive, and noticed none of five deliberate breakages, since the dangerous races rarely meet a loss. It now also checks that no file's last bytes go without a read, and what would
   follow if every machine acted on its marks at once. That notices a custodian that counts too early and an eviction with no read. It still misses a mark that never lapses and a drain that relies on the wrong holder, which have tests of their own.
 
+## What an independent check found
+
+| Find | Options | Choice |
+|---|---|---|
+| With the origin away, a start stayed on a machine with sole copies, although another could make room by a handover. Room is ready only up to half a disk, so a larger version found none. A start also left a holder's read for a machine that had read the origin ahead, and stuck there | Try the machines in turn, which costs 2 s each; or report the room that needs no origin | The report, `shared_bytes`. The leader says which copies have no other holder |
+| A start that had to evict 800 sole copies of 100 kB never ran. Each answer cost a step over all copies, so the agent fell silent, took itself for paused, and asked again | | Answers share steps, 128 questions are out at once, and small urgent reads run side by side. It was still queued after 200 s, and now runs after 9 to 10 s (one run each, two machines on a loaded host). What each part gives alone was not measured |
+| A custodian whose copy could not be read, or looked changed, counted again after a minute or a restart, unread | Keep the doubt in the agent, which a restart loses; or commit it | The leader commits it as not sound, and the agent forgets its earlier reads |
+| Each heartbeat that an unfit controller skipped aged the agent's orders by 0.5 s for as long as the connection lasted. Past 10 s no mark counted, and nothing fell back on the origin | Number the heartbeats, which the proxies tell by their bytes; or echo the skipped ones later | Echoes that say they are stale |
+| What a broken-off fetch had left of a purged version stayed | Count it among `remains`, for which a drain would read the origin; or list it apart | `Inventory.begun` |
+| Calling off a proof dropped a listing in mid-request. obstore then panicked, in 10 of 20 tries, and the next request failed | | The request is left to finish |
+
 ## Tests that changed
 
 `tests/simulation/losses.py` replaces two seeded tests whose controller was played by hand. It runs the real leader, and allows one thing more: a copy may go while a custodian's has rotted unseen.

@@ -448,3 +448,18 @@ def test_only_a_custodian_vouches_for_an_agent_of_the_last_release():
         if each.checked
     ]
     assert vouched == [(name, 1) for name in cluster.custodians("old:1")]
+
+
+@pytest.mark.parametrize("harm", ["corrupt", "rot_beneath"])
+def test_it_reads_its_disk_each_time_that_it_vouches(harm):
+    cluster = holding(1)
+    agent = cluster.nodes["m0"].agent
+
+    def vouches() -> bool:
+        agent.tell(events.VerifyAsked(1, "old:1", Archived.of(OLD).identity))
+        cluster.run(1)
+        return "old:1" in (answer := agent.answers.pop()).checked and not answer.damaged
+
+    assert vouches()
+    getattr(agent, harm)("old")
+    assert not vouches()

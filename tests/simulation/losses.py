@@ -343,6 +343,21 @@ class World(Cluster):
             assert min(len(willing), CUSTODIANS) <= len(sound) <= CUSTODIANS, f"{name} on {holders}: {record}"
             assert not sound or record.covered
         assert not any(report.custody.pressing for report in self.reports.values())
+        self.check_room()
+
+    def check_room(self) -> None:
+        """No past fault keeps a machine from making room, even if all need it at once."""
+        live = [name for name, version in self.state.versions.items() if not version.retired]
+        for name in live:
+            self.submit(commands.RecordDamage(name, self.state.versions[name].damage, ()))
+            self.submit(commands.WarmVersion(name, 0, keep=True))
+        self.run(1)
+        for _ in range(3):
+            starts = tuple(self.start(self.rng.choice(live), name) for name in self.nodes)
+            self.run(2)
+            assert not (late := [s for s in map(self.latest, starts) if s.state is not State.RUNNING]), late
+            self.submit(commands.StopStarts(starts))
+            self.run(1)
 
     def close(self) -> None:
         while tasks := asyncio.all_tasks(self.loop):
