@@ -67,7 +67,9 @@ def made_up_snapshot(machines: int, progress: float, version: str = "llama-70b:v
         used = int(disk * rng.uniform(0.6, 0.95))
         free = 8 - 2 * running
         rows.append(
-            MachineRow(f"gpu-{i}", f"r{i // 40}", state, 8, free, disk, used, 50, running, 0, fetching, work)
+            MachineRow(
+                f"gpu-{i}", f"r{i // 40}", state, 8, free, disk, used, 50, running, 0, fetching, work, 3
+            )
         )
     waiting = sum(row.waiting for row in rows)
     return Snapshot(

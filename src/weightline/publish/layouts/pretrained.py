@@ -40,6 +40,7 @@ class _Adapter(msgspec.Struct):
 def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
     """No loader could read them, and they would hide the layout that they state."""
     has_model = any(header.is_checked for header in listing.headers.values())
+    has_weights = any(map(is_weights, listing.sizes))
     for path, text in listing.texts.items():
         if posixpath.basename(path) not in SETTINGS:
             continue
@@ -49,7 +50,7 @@ def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
         except (msgspec.DecodeError, RecursionError) as error:
             is_cut = text.lstrip().startswith(b"{") and "truncated" in str(error)
             is_invalid = _KEY.search(text) and listing.parse(path, dict[str, Any]) is None
-            if is_cut or is_invalid or (has_model and _NO_CONTENT.match(text)):
+            if is_invalid or (has_weights and is_cut) or (has_model and _NO_CONTENT.match(text)):
                 yield Verdict(
                     "settings", path, findings=(Finding(path, "is cut short, or is not valid JSON"),)
                 )
