@@ -1,5 +1,6 @@
 """On a real disk that rots: locked pages stay whatever happens, and no block is read from the disk twice."""
 
+import errno
 import os
 import signal
 import time
@@ -126,6 +127,35 @@ def test_a_page_that_the_kernel_unmaps_despite_its_lock_is_locked_again_or_else_
         assert held.holes(0, SIZE), "the proof must still show the hole"
         held.unlock(1)
         del held
+
+
+def test_pages_that_could_not_be_locked_again_never_count_as_locked(subject, monkeypatch):
+    def over_the_limit(address: int, size: int) -> None:
+        raise OSError(errno.ENOMEM, "RLIMIT_MEMLOCK has room for one mapping only")
+
+    with open(subject.path, "rb") as file:
+        held = mapper._MappedFile(os.dup(file.fileno()), kernel.READ_LEASE)
+        held.fill(0, SIZE)
+        held.lock(1)
+        monkeypatch.setattr(kernel, "lock_mapping", over_the_limit)
+        for job in (2, 3):
+            held.fill(0, SIZE)
+            held.lock(job)
+            assert kernel.libc.madvise(held._address, BLOCK_BYTES, MADV_DONTNEED_LOCKED) == 0
+            with pytest.raises(OSError):
+                held.lock_again()
+        for job in (1, 2, 3):
+            held.unlock(job)
+        del held
+
+
+def test_a_mapper_with_no_descriptor_left_to_watch_its_locks_gives_them_up(subject):
+    limits = subject.mapper.rlimit(psutil.RLIMIT_NOFILE)
+    for job in (1, 2):
+        lock = subject.lock(job)
+        subject.mapper.rlimit(psutil.RLIMIT_NOFILE, (3, limits[1]))
+        eventually(lambda lock=lock: lock.is_lost, 20)
+        subject.mapper.rlimit(psutil.RLIMIT_NOFILE, limits)
 
 
 def test_the_death_of_the_mapper_is_told(subject):

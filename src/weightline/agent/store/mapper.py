@@ -139,9 +139,14 @@ class _MappedFile:
         size = self.status.st_size
         holes = kernel.holes_in_mapping(self._address, size) if self._address and self.lockers else []
         if holes and not self._patches:
-            self._patches = kernel.map_file(self._descriptor, size, huge=False)
-            kernel.set_readable(self._patches, size, True)
-            kernel.lock_mapping(self._patches, size)
+            patches = kernel.map_file(self._descriptor, size, huge=False)
+            try:
+                kernel.set_readable(patches, size, True)
+                kernel.lock_mapping(patches, size)
+            except OSError:
+                kernel.unmap(patches, size)
+                raise
+            self._patches = patches
         for start, stop in holes:
             if 0 in kernel.cached_pages(self._descriptor, start, stop - start):
                 return False
@@ -264,12 +269,19 @@ def _guard() -> None:
             if not _locked:
                 _guarding.release()
                 return
-        with open("/proc/self/statm", "rb") as statm:
-            before, mapped = mapped, statm.read().split()[2]
+        before, mapped = mapped, _mapped_pages()
         if mapped != before or began_at > searched_at + _SEARCH_EVERY_S:
             searched_at = began_at
             _lock_all_again()
         time.sleep(max(_GUARD_EVERY_S, 4 * (time.monotonic() - began_at)))
+
+
+def _mapped_pages() -> bytes:
+    try:
+        with open("/proc/self/statm", "rb") as statm:
+            return statm.read().split()[2]
+    except OSError:
+        return b""  # No descriptor is free. The search then fails too, and says so.
 
 
 def _lock_all_again() -> None:
