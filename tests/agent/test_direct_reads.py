@@ -7,8 +7,14 @@ import pytest
 
 from tests.support.confined import home, shell
 from tests.support.launcher import launcher, until
-from weightline.agent.launcher import servers
-from weightline.policy.agent.events import ReadsWaiting, ServerExited, ServerLaunched, ServerReady
+from weightline.agent.launcher import probes, servers, supervision
+from weightline.policy.agent.events import (
+    ReadsWaiting,
+    ServerExited,
+    ServerLaunched,
+    ServerReady,
+    ServerTrouble,
+)
 
 __all__ = ["home"]
 READER = """
@@ -97,6 +103,38 @@ async def test_a_release_may_come_at_any_moment_of_the_launch(home):
             await asyncio.sleep(0.003 * step)
             agent.servers.release_reads(start)
             await goes_on_twice(agent, start)
+
+
+LATE_READER = """
+import http.server, os, sys
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+server = http.server.HTTPServer((sys.argv[1], int(sys.argv[2])), Handler)
+server.handle_request()
+try:
+    os.open(sys.argv[3] + "/w", os.O_DIRECT)
+finally:
+    print("went on", flush=True)
+    os.read(os.pipe()[0], 1)
+"""
+
+
+async def test_health_checks_that_a_server_misses_stop_it_only_once_it_is_no_longer_held(home, monkeypatch):
+    monkeypatch.setattr(supervision, "HEALTH_PERIOD_S", 0.02)
+    monkeypatch.setattr(probes, "PROBE_TIMEOUT_S", 0.5)
+    command = [sys.executable, "-c", LATE_READER, "{host}", "{port}", "{model_dir}"]
+    runtime = {"command": command, "ready": {"http": "/"}, "unhealthy_timeout": 0.1}
+    async with launcher(home, {"r": runtime}) as agent:
+        agent.add_copy("m:1", w="weights")
+        await agent.next(start := await agent.run("r", unconfirmed=True), ReadsWaiting)
+        await until(lambda: "health check" in agent.trouble(start))
+        await asyncio.sleep(2.5)
+        assert not any(each.fatal for each in agent.seen(start, ServerTrouble))
+        agent.servers.release_reads(start)
+        await agent.next(start, ServerExited)
+        assert "went on" in await agent.output(start) and "failed health checks" in agent.trouble(start)
 
 
 @pytest.mark.parametrize("ending", ["stop", "keeper killed"])

@@ -8,6 +8,7 @@ from tests.support.fake_disk import Weights
 from weightline.policy.agent import events
 from weightline.policy.agent.locks import LONGEST_DELAY_S, REST_RATIO
 from weightline.records.pods import COPY_DAMAGED
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import State
 
@@ -154,6 +155,29 @@ def test_the_read_is_hurried_for_a_held_server_or_a_lack_of_memory(scene, why):
     assert not scene.agent._locked_files() and not scene.agent.servers[start].unconfirmed
 
 
+@pytest.mark.parametrize("is_rotten", [False, True])
+def test_the_disk_is_read_for_a_stopping_server_only_if_that_is_held(scene, is_rotten):
+    resting(scene)
+    if is_rotten:
+        scene.agent.rot_beneath("b")
+    start = started(scene, "held")
+    scene.change(start, state=State.STOPPING)
+    scene.wait(2 * LONGEST_DELAY_S)
+    assert scene.phase(start) is Phase.STOPPING and not scene.agent.inspections
+    scene.agent.tell(events.ReadsWaiting(start))
+    assert scene.agent.inspections
+    scene.settle(scene.agent.read_chores)
+    assert scene.agent.servers[start].unconfirmed is is_rotten
+
+
+def test_a_server_that_is_let_go_as_it_stops_keeps_the_reason_for_its_stop(scene):
+    start = launched(scene, "held")
+    scene.wait(2 * READY_TIMEOUT_S)
+    scene.agent.tell(events.ReadsWaiting(start))
+    scene.settle(scene.agent.read_chores)
+    assert not scene.agent.servers[start].unconfirmed and "not ready" in scene.holding(start).reason.message
+
+
 def test_the_time_for_which_a_server_is_held_does_not_count_against_its_limit(scene):
     start = launched(scene, "held")
     scene.agent.tell(events.ReadsWaiting(start))
@@ -164,6 +188,16 @@ def test_the_time_for_which_a_server_is_held_does_not_count_against_its_limit(sc
     assert scene.phase(start) is Phase.STARTING
     scene.wait(2)
     assert scene.phase(start) is Phase.STOPPING
+
+
+def test_a_held_server_is_not_said_to_be_loading(scene):
+    start = launched(scene, "held")
+    scene.agent.tell(events.ReadsWaiting(start))
+    scene.agent.tell(events.ServerTrouble(start, Reason(Code.NOT_READY, "it does not listen", "loading")))
+    scene.wait(10)
+    assert scene.holding(start).reason.cause == "verifying"
+    scene.settle(scene.agent.read_chores)
+    assert scene.holding(start).reason.cause == "loading"
 
 
 def test_the_read_gives_way_to_a_fetch_but_not_for_ever(scene):

@@ -77,6 +77,10 @@ class Supervisor:
         """
         return self._stop_reason or self._trouble
 
+    @property
+    def _is_held(self) -> bool:
+        return bool(self._keeper.notes.reads_wait) and self._keeper.notes.unconfirmed is not False
+
     async def first_probe(self) -> None:
         """An adopted server may have hung while no agent ran, so it counts as healthy only if it answers."""
         if self._keeper.notes.has_served and not self._trouble:
@@ -90,6 +94,7 @@ class Supervisor:
         if self._launched.holds_reads and not unconfirmed:
             with suppress(OSError):
                 self._keeper.ask(unconfirmed=False)
+                self._keeper.read()
         else:
             self._keeper.tell_next_agent(unconfirmed=unconfirmed)
 
@@ -153,7 +158,7 @@ class Supervisor:
     def _read_notes(self) -> None:
         notes = self._keeper.notes
         self._news.set()
-        if notes.reads_wait and notes.unconfirmed is not False and not self._said_reads_wait:
+        if self._is_held and not self._said_reads_wait:
             self._said_reads_wait = True
             self._emit(events.ReadsWaiting(self._id))
         if notes.ready:
@@ -232,7 +237,7 @@ class Supervisor:
             if unchecked:
                 unchecked = False
                 self._emit(events.ServerChecked(self._id))
-            if failure is None:
+            if failure is None or self._is_held:
                 failures, failing_s = 0, 0.0
                 continue
             # A pause of the whole machine is not the server's failure.

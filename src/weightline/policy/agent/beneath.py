@@ -18,7 +18,7 @@ from weightline.policy.agent.pins import Hold
 from weightline.policy.agent.store import Store
 from weightline.policy.agent.verifier import Confirmation, Verifier
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Phase
+from weightline.records.reports import ALIVE, Phase
 
 READ_FIRST_S = 0.05
 """A copy that the disk can read in this time is read before its pin, where a repair still saves the start."""
@@ -69,7 +69,8 @@ class Beneath:
 
     def offer(self, holds: Iterable[Hold], now: float) -> None:
         for hold in holds:
-            if hold.phase not in _SERVING:
+            # A server may be held as it stops, and only the read lets it finish.
+            if hold.phase not in (_SERVING if hold.start.owner else ALIVE):
                 hold.unconfirmed = []
             elif hold.unconfirmed:
                 self._follow(hold, now)
@@ -87,6 +88,8 @@ class Beneath:
         calm: dict[str, Confirmation] = {}
         for hold in holds:
             if not hold.unconfirmed or (hold.holds_reads is None and not hold.start.owner):
+                continue
+            if hold.phase is Phase.STOPPING and hold.held_since == inf:
                 continue
             is_pressed = self.memory_is_short or hold.held_since < inf
             spared = () if is_pressed else self._memory.locks.expected(hold.page_lock)
@@ -110,7 +113,9 @@ class Beneath:
             self._actions_due.add(ReleaseReads(hold.start.name))
             if hold.held_since < inf:
                 hold.deadline += now - hold.held_since
-            hold.page_lock, hold.held_since, hold.reason = 0, inf, None
+            hold.page_lock, hold.held_since = 0, inf
+            if hold.phase is not Phase.STOPPING:
+                hold.reason = None
             return
         if not hold.page_lock and (hold.holds_reads or hold.start.spec.runtime in self.cache_only):
             # It goes on beside the server's own start, since small pages take 80 ms for each GB.

@@ -256,6 +256,8 @@ class Holdings:
             start, alive = hold.start, hold.phase in ALIVE
             endpoint = hold.endpoint if alive else None
             folder = folder_of(hold.version) if hold.phase in PINNING else None
+            # That a server is held explains its failing probes.
+            trouble = None if hold.reason and hold.held_since < inf else hold.trouble
             yield Holding(
                 name,
                 start.attempt,
@@ -264,7 +266,7 @@ class Holdings:
                 phase,
                 endpoint,
                 folder,
-                hold.damage or hold.trouble or hold.reason or (_IN_LINE if hold.is_in_line else None),
+                hold.damage or trouble or hold.reason or (_IN_LINE if hold.is_in_line else None),
                 start.deployment,
                 start.owner,
                 cache_dir=hold.cache_dir,
