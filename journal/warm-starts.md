@@ -38,6 +38,23 @@ For the same reason a file is now given up only when a tenth of it has left the 
 **The seeded model found two more.** After a restart, a damaged copy had no files on record, and so counted as read. And a second pass over the starts cleared the reason that kept a server out of the endpoints.
 Reading the code showed a hole of 0.6.0: a server that was ready before its read had passed counted as checked by the next agent.
 
+## What an independent test found
+
+On a real cluster with rot beneath the cache, no offered server read wrong bytes with shared files, a `with` version, overlapping starts of five runtimes, reclaim in its cgroup, a paused mapper or 8 MiB of `RLIMIT_MEMLOCK`. It found these:
+
+- A server that made a held call as it stopped was never let go, and was killed after `stop_grace`. The disk is now read for a stopping server if it is held.
+- A ready server that was held missed its health checks, and could be stopped for that. One that was not yet ready was said to be `loading`.
+- If the second mapping could not be locked, it was kept, and later locks trusted it. And the thread that looks for holes ended for good if it found no free descriptor.
+
+**The locks still end with the mapper.** A client saw the start leave 11 ms after a kill, in one run, but the agent may be down or slow, and the kernel kills for memory just when it also reclaims. We built none of these ways out:
+
+| Option | Trouble |
+|---|---|
+| The keeper locks too | The only one in which the lock cannot end before the server. But each start maps every page again, the kernel would kill servers for memory in the mapper's place, and `pin` has no keeper |
+| The agent, or a second mapper, locks too | It needs its own search for holes, and is the kernel's next victim |
+| A process that shares the mapper's address space | It costs no mapping, but the kernel kills all sharers for memory, and it would keep the leases |
+| The keeper freezes the server when the mapper dies | It is only a shorter race |
+
 ## Smaller decisions
 
 - **A mapper outlives its agent** while it has locks. It compares each file with the disk itself and then ends, so no later agent has to find it. The next agent cannot know that it is there, and so keeps the start out of the endpoints for one read.
