@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from tests.support.transfer import until
-from weightline.transfer.write_back import MAX_RANGE_BYTES, MIB, WriteBack
+from weightline.transfer.write_back import GATHER_S, MAX_RANGE_BYTES, MIB, WriteBack
 
 
 class File:
@@ -57,3 +57,31 @@ async def test_a_slow_disk_is_measured_and_is_left_at_once_when_the_fetch_ends()
     begun = len(file.begun)
     await running
     assert len(file.begun) <= begun + 1
+
+
+async def test_a_disk_that_is_as_fast_as_the_link_is_not_left_idle_with_work_waiting(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """It would never make that time up, and the start would wait for it at the end."""
+    pauses, timeout = [], asyncio.timeout
+    monkeypatch.setattr(asyncio, "timeout", lambda pause_s: pauses.append(pause_s) or timeout(pause_s))
+    write_back = WriteBack(asyncio.Semaphore(1))
+    running = asyncio.create_task(write_back.run())
+    while len(pauses) < 8:
+        await asyncio.sleep(0.01)
+    assert max(pauses) <= GATHER_S, "the first bytes would wait"
+    paused_by_then = set()
+
+    class Fed(File):
+        def write_back(self, offset: int, length: int, *, wait: bool) -> None:
+            if wait:
+                paused_by_then.add(len(pauses))
+                time.sleep(2 * GATHER_S)
+                write_back.pending.append((self, offset + length, length))
+
+    write_back.pending.append((Fed(Random(0)), 0, 65536))
+    while write_back.written_bytes < 10 * 65536:
+        await asyncio.sleep(0.01)
+    write_back.stop()
+    await running
+    assert len(paused_by_then) == 1

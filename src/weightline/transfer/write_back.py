@@ -17,6 +17,8 @@ PAUSE_S = (0.01, 0.5)
 Between them, it is the time that GATHER_BYTES take to arrive.
 """
 GATHER_BYTES = 32 * MIB
+GATHER_S = 0.03
+"""A pause gathers no more work than this. A disk that is only as fast as the link never makes that up."""
 TURN_S = 0.25
 """A thread begins no further range after this long, so that fetches share it."""
 WINDOW_S = 0.1
@@ -59,14 +61,17 @@ class WriteBack:
 
         Raises OSError if the disk fails, since a later fsync might not report that error again.
         """
-        pause_s = PAUSE_S[0]
+        pause_s, longest_s, rested_at = PAUSE_S[0], GATHER_S, time.monotonic()
         while not self._stopping.is_set():
             before = self.written_bytes
             if self.pending and await self._take_turn():
                 continue
-            self.busy_since = None
+            if self.busy_since is not None:
+                now = time.monotonic()
+                longest_s = GATHER_S * (now - rested_at) / max(now - self.busy_since, 1e-6)
+                self.busy_since, rested_at = None, now
             pause_s *= 2 if self.written_bytes - before < GATHER_BYTES else 0.5
-            pause_s = min(max(pause_s, PAUSE_S[0]), PAUSE_S[1])
+            pause_s = min(max(pause_s, PAUSE_S[0]), PAUSE_S[1], longest_s)
             with suppress(TimeoutError):
                 async with asyncio.timeout(pause_s):
                     await self._stopping.wait()
@@ -90,7 +95,7 @@ class WriteBack:
     def _write(self) -> bool:
         """Writes pending ranges back, with about `_window_bytes` in flight at a time.
 
-        It starts no more after TURN_S, and returns whether that time was used up.
+        It starts no more after TURN_S, and returns whether it took so long that no pause is due.
         """
         self.advanced_at = began_at = time.monotonic()
         batch, begun, begun_bytes = self._take_batch(), 0, 0
@@ -108,7 +113,7 @@ class WriteBack:
                     begun, begun_bytes = begun - count, begun_bytes - size
                 else:
                     break
-            return time.monotonic() >= began_at + TURN_S
+            return time.monotonic() >= began_at + GATHER_S
         finally:
             self.pending.extendleft(reversed(batch))
 
