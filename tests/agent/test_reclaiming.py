@@ -1,10 +1,18 @@
 """Deleted files are freed bit by bit, and never under someone who can still see them."""
 
+import asyncio
 import os
 import time
+from unittest.mock import Mock
 
 from tests.support.clusters import eventually
+from weightline.agent.store import reclaiming
+from weightline.agent.store.directory import Directory
+from weightline.agent.store.disk import Disk
 from weightline.agent.store.reclaiming import Reclaimer
+from weightline.agent.store.storage import Storage
+from weightline.policy.agent.actions import DiskJob, Remove, Rename, ScanDisk, Withdraw
+from weightline.policy.agent.events import DiskDone, DiskScanned, Failed
 
 MIB = 2**20
 
@@ -61,3 +69,45 @@ def test_a_write_that_has_its_blocks_waits_for_no_freeing(tmp_path):
     with reclaimer._lock:
         for count in (2 * MIB, -MIB, MIB):
             reclaimer.take(count)
+
+
+async def answers_to(disk: Disk, actions: list, count: int) -> list:
+    """The first so many events, when the actions are ordered in one step."""
+    events = asyncio.Queue()
+    async with asyncio.TaskGroup() as tasks, asyncio.timeout(30):
+        storage = Storage(Mock(disk_bytes_per_s=None), disk, Mock(), tasks, events.put_nowait)
+        for action in actions:
+            storage.enqueue(action)
+        running = tasks.create_task(storage.run())
+        answers = [await events.get() for _ in range(count)]
+        running.cancel()
+    return answers
+
+
+async def test_many_small_victims_hold_a_fetch_back_no_longer_than_one_large_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(reclaiming, "try_to_start", lambda *_: True)
+    monkeypatch.setattr(reclaiming, "time", Mock(monotonic=lambda: 0.0))
+    disk, actions = Disk(Directory(str(tmp_path)), 2 * MIB), []
+    for job in range(8):
+        (tmp_path / f"victim-{job}").write_bytes(bytes(2 * MIB))
+        actions += Withdraw((f"digest-{job}",)), DiskJob(job, (Remove(f"victim-{job}"),), frees=True)
+    assert await answers_to(disk, actions, 8) == [DiskDone(job, {}, {}) for job in range(8)]
+    assert not list(tmp_path.glob("victim-*"))
+    assert held_bytes(tmp_path / "victim-") == 14 * MIB
+    disk.reclaimer.finish()
+
+
+async def test_nothing_more_is_deleted_or_written_once_an_eviction_has_failed(tmp_path):
+    disk = Disk(Directory(str(tmp_path)))
+    for name in ("first", "later", "staged"):
+        (tmp_path / name).touch()
+    actions = [
+        DiskJob(1, (Remove("first"),), frees=True),
+        DiskJob(2, (Rename("absent", "gone"),), frees=True),
+        DiskJob(3, (Remove("later"),), frees=True),
+        DiskJob(4, (Remove("staged"),), folder="staging/m@1"),
+        ScanDisk(5),
+    ]
+    answers = [(type(each), each.job) for each in await answers_to(disk, actions, 3)]
+    assert answers == [(DiskDone, 1), (Failed, 2), (DiskScanned, 5)]
+    assert [(tmp_path / name).exists() for name in ("first", "later", "staged")] == [False, True, True]

@@ -4,8 +4,8 @@ import errno
 import os
 import stat
 import sys
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -61,8 +61,19 @@ class Disk:
 
     def perform(self, job: DiskJob) -> DiskDone:
         """Raises OSError."""
-        with self.delays.timing(is_small=False):
+        with self._working_on([job]):
             return self._perform(job)
+
+    def perform_until_failure(self, jobs: Sequence[DiskJob]) -> list[DiskDone | OSError]:
+        """For jobs that free space. They share one head start, so a fetch waits for no more freeing."""
+        outcomes: list[DiskDone | OSError] = []
+        with self._working_on(jobs):
+            try:
+                for job in jobs:
+                    outcomes.append(self._perform(job))
+            except OSError as error:
+                outcomes.append(error)
+        return outcomes
 
     def perform_all(self, jobs: Sequence[DiskJob]) -> list[DiskDone | OSError]:
         """For jobs on staged folders. A Sync that ends several of them is done once, after them all."""
@@ -84,6 +95,15 @@ class Disk:
             for outcome, end in zip(done, ends, strict=True)
         ]
 
+    @contextmanager
+    def _working_on(self, jobs: Sequence[DiskJob]) -> Iterator[None]:
+        with self.delays.timing(is_small=False):
+            try:
+                yield
+            finally:
+                if any(isinstance(step, Remove) for job in jobs for step in job.steps):
+                    self.reclaimer.get_ahead()
+
     def _perform(self, job: DiskJob) -> DiskDone:
         if self.directory.was_replaced():
             raise OSError(errno.ESTALE, "it was emptied, or another disk was mounted on it")
@@ -95,8 +115,6 @@ class Disk:
                 self.delays.patiently(partial(self._take, step))
         finally:
             after = release(guards)
-            if any(isinstance(step, Remove) for step in job.steps):
-                self.reclaimer.get_ahead()
         return DiskDone(job.job, before, after)
 
     def survey(self, job: int) -> DiskScanned:

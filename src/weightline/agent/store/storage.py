@@ -39,6 +39,8 @@ MOST_AT_ONCE = 256
 class _Kind(Enum):
     STAGING = auto()
     """Work on a staged folder, or the end of a flush that has finished."""
+    FREEING = auto()
+    """The steps of an eviction."""
     ENDING = auto()
     OTHER = auto()
 
@@ -183,6 +185,8 @@ class Storage:
         match action:
             case actions.DiskJob() if action.folder and not action.frees:
                 return _Kind.STAGING
+            case actions.DiskJob(frees=True) | actions.Withdraw() | actions.Unmap():
+                return _Kind.FREEING
             case actions.EndJob() if action.job in self._flushes:
                 task = self._running.get(action.job)
                 return _Kind.STAGING if task and task.done() else _Kind.OTHER
@@ -195,15 +199,16 @@ class Storage:
         if kind is _Kind.ENDING and len(due) > 1:
             await asyncio.gather(*map(self._perform, due))
             return
-        jobs = [each for each in due if isinstance(each, actions.DiskJob) and kind is _Kind.STAGING]
+        jobs = [each for each in due if isinstance(each, actions.DiskJob) and kind is not _Kind.OTHER]
         for action in due:
             if not (jobs and isinstance(action, actions.DiskJob)):
                 await self._perform(action)
         if jobs and not self._skipping:
-            outcomes = await in_thread("disk", self._disk.perform_all, jobs)
-            for job, outcome in zip(jobs, outcomes, strict=True):
+            perform = self._disk.perform_until_failure if kind is _Kind.FREEING else self._disk.perform_all
+            for job, outcome in zip(jobs, await in_thread("disk", perform, jobs), strict=False):
                 if isinstance(outcome, OSError):
                     failure = await self._failure(job.job, job.folder, outcome)
+                    self._skipping = job.frees
                     await self.check_directory()
                     self._emit(failure)
                 else:
@@ -236,7 +241,6 @@ class Storage:
                     action.job, action.folder, in_thread("disk", disk.perform, action)
                 )
                 if isinstance(outcome, events.Failed):
-                    self._skipping = action.frees
                     await self.check_directory()
                 self._emit(outcome)
             case actions.BeginFetch():
