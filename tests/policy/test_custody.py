@@ -13,7 +13,7 @@ from weightline.policy.agent.last_copies import LAST_COPIES_WAIT_S
 from weightline.records import commands
 from weightline.records.machines import Duty, Inventory
 from weightline.records.reasons import Code
-from weightline.records.starts import State
+from weightline.records.starts import StartSpec, State
 from weightline.records.versions import Archived, Damage
 
 OLD, OTHER = (manifest_of(f"{name}:1", **{name: 400 * MB, f"{name}.json": 100}) for name in ("old", "other"))
@@ -463,3 +463,31 @@ def test_it_reads_its_disk_each_time_that_it_vouches(harm):
     assert vouches()
     getattr(agent, harm)("old")
     assert not vouches()
+
+
+def test_a_machine_that_has_yet_to_make_room_feeds_nobody_until_it_has_begun():
+    sole = [manifest_of(f"sole:{n}", **{f"sole{n}": 900 * MB}) for n in range(6)]
+    cluster = Cluster(10, HUGE, *sole)
+    cluster.origin_is_away = True
+    for n in range(6):
+        cluster.cache(f"sole:{n}", f"m{n}")
+    cluster.run(2)
+    roomless, roomy = ({f"m{n}" for n in part} for part in (range(6), range(6, 10)))
+
+    def parents_of(names: set[str]) -> set[str | None]:
+        plans = (cluster.nodes[name].agent.state._guidance.plans["huge:1"] for name in names)
+        return {route.peers[0].name if route.peers else None for plan in plans for route in plan.routes}
+
+    for name, node in cluster.nodes.items():
+        node.is_hung = True  # So that no fetch ends.
+        cluster.scheduler.submit(
+            commands.CreateStarts(name, StartSpec("huge:1", 1, machine=name), 1), cluster.now
+        )
+    for _ in range(8):
+        cluster.run(0.5)
+        assert parents_of(roomy).isdisjoint(roomless) and None not in parents_of(roomless)
+    cluster.origin_is_away = False
+    for node in cluster.nodes.values():
+        node.is_hung = False
+    cluster.run(10)
+    assert set(cluster.holders("huge:1")) == roomless | roomy

@@ -29,7 +29,7 @@ TIER_S = 0.6
 MERGED_SHARE = 1 / 48
 """Machines that join within this share of a fetch are merged, so a larger version is no deeper."""
 PAUSED = 1_000
-"""The demotion of a machine whose link a more pressing fetch has taken."""
+"""The demotion of a machine whose link a more pressing fetch has taken, or that has yet to make room."""
 USUAL_UPLINK_LINKS = 4.0
 TURN_S = 5.0
 """A receiver with no source has this long to reach its stand-ins. By the clock, a retry meets others."""
@@ -101,7 +101,10 @@ class Burst:
             self._repair.take_out(member)
             self._routes.pop(member, None)
         self._receivers = [self.members[name] for name in receivers]
-        self._paused = paused
+        unbegun = (
+            name for name, each in receivers.items() if each.roomless and not self.members[name].stripes
+        )
+        self._paused = {*paused, *unbegun}
 
     def arrange(self, link_bytes_per_s: float, now: float) -> None:
         if self._holder_came:

@@ -27,6 +27,8 @@ class Receiver(Data):
     peer: Peer
     urgent: bool
     work: CopyWork | None = None
+    roomless: bool = False
+    """Its fetch cannot begin until a copy has been read elsewhere."""
 
 
 @dataclass(slots=True, eq=False)

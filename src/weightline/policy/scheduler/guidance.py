@@ -169,14 +169,8 @@ class Guide:
     def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
         cache = self._cache
         swarm.replan_at = cache.now + REPLAN_S
-        receivers = {
-            name: Receiver(
-                self._peer(name),
-                self._is_awaited(name, version),
-                work_on(cache.reports.get(name), version),
-            )
-            for name in swarm.receivers
-        }
+        size = cache.state.versions[version].manifest.bytes
+        receivers = {name: self._receiver(name, version, size) for name in swarm.receivers}
         holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
         steps = self._fanout.plan_in_steps(cache.state.versions[version], receivers, holders, cache.now)
         while (changed := next(steps)) is None:
@@ -185,6 +179,15 @@ class Guide:
         self._unsent |= dict.fromkeys(changed)
         self._planner.set_slow(version, self._fanout.slow(version))
         yield True
+
+    def _receiver(self, name: str, version: str, size: int) -> Receiver:
+        work = work_on(report := self._cache.reports.get(name), version)
+        if work:
+            roomless = work.reason is not None and work.reason.cause == "last_copy"
+        else:
+            ready_bytes = report.custody.ready_bytes if report and report.custody else None
+            roomless = ready_bytes is not None and ready_bytes < size
+        return Receiver(self._peer(name), self._is_awaited(name, version), work, roomless)
 
     def _sources(self, version: str, swarm: _Swarm, receivers: dict[str, Receiver]) -> list[str]:
         holders = self._cache.state.holders[version]
