@@ -84,3 +84,31 @@ Blocks are not allocated while evicted files are still being freed, since that c
 
 In `bench.slow_disks`, with two of 40 disks at a sixth of the link's rate, the slowest of the other machines took 1.117, 1.122 and 1.114 of the floor. With no slow disk it took 1.121.
 So the slow disks cost nothing there, and the rest is the burst's own overhead with 40 agents on 16 cores. Their page caches never filled, which on real machines was when the others were held up.
+
+## On full disks that are as slow as the link
+
+With different contents on each disk, and disks held to the link's rate, the standard burst took 1.20 and 1.23 floors on a quiet host with 32 cores. Its mean was only 0.7 s below its p99, so nearly every replica lost the time.
+
+The budget below is from the agents' logs. The workload is the standard burst with 22 machines and 18 old versions, seed 7, on four cores of a busy host. The floor is 21.47 s.
+Each column is one run, and adds one change to the column before it. The figures are medians in seconds, except for the last two rows.
+
+| Step | Before | Write-back keeps up | Victims go in one turn | No forwarding before there is room |
+|---|---|---|---|---|
+| From the last decision to evict to the fetch | 0.74 | 0.59 | **0.24** | 0.22 |
+| The fetch | 23.67 | 23.57 | 23.55 | **21.82** |
+| From the last byte to the launch | 0.48 | **0.16** | 0.24 | 0.34 |
+| From the launch to ready | 0.34 | 0.25 | 0.33 | 0.49 |
+| The mean wait | 25.96 | 25.15 | 25.05 | 24.29 |
+| The longest wait | 29.18 | 27.63 | 28.20 | 29.20 |
+
+- **The trees.** A few machines had to wait for the end of a copy's custody, and were given children all the same. Those took two seconds to find other sources, and at the link's rate nobody below them made that up.
+  Such a machine now stays in a last tier until it begins, and then joins as any late one does. The first plan comes before the machine has tried, so the planner goes by the ready room that it last reported.
+- **Eviction.** Each of some fifteen victims took two turns of a thread, and each turn freed another second's worth of blocks. So they were all freed before the fetch, which [freeing beside it](#before-eviction) was meant to avoid.
+- **Write-back.** It gathered chunks for up to 0.5 s, and a disk that is no faster than the link stayed that far behind to the end. A pause now gathers at most 30 ms of the disk's work.
+  In `mixed-victims` this alone took the time from the last byte to the launch from 0.41 to 0.13 s, and the p99 from 1.116 to 1.088 floors.
+
+The last two steps grow when the machines finish together, since they then share four cores. Building a server's root takes 16 ms of processor time, half of it for the allow list, and the keeper is started during the fetch.
+The server's own start and hashing take 75 ms when it is run by hand, of which 66 ms are processor time. For 300 servers on 32 cores those two come to 0.15 and 0.6 s. We left both alone.
+
+The longest wait did not improve. In so small a fleet each machine has custody of several copies, and three or four starts have nowhere to go but a machine that needs 5 to 7 s to hand its copies over.
+The standard burst's 330 machines each have about a seventh as much custody. It was not run again for this entry.
