@@ -112,3 +112,6 @@ The server's own start and hashing take 75 ms when it is run by hand, of which 6
 
 The longest wait did not improve. In so small a fleet each machine has custody of several copies, and three or four starts have nowhere to go but a machine that needs 5 to 7 s to hand its copies over.
 The standard burst's 330 machines each have about a seventh as much custody. It was not run again for this entry.
+
+Two smaller workloads still miss their targets on those cores, with all three changes. `bursts-in-a-row` took 1.13 and 1.14 floors, though two of the second run's three bursts were under 1.09.
+`sole-victims` took 1.19 and 1.28, against 1.18 in one run before the changes. There the sixteen looks at the origin end up to 0.8 s apart, and those machines have reported their room as ready, so they still get children.
