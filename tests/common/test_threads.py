@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import weakref
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +10,7 @@ import pytest
 
 from tests.support.threads import no_new_threads, thread_count
 from tests.support.transfer import until
+from weightline.common import threads
 from weightline.common.threads import WorkerPool, in_thread
 
 
@@ -21,6 +23,34 @@ async def test_work_waits_for_a_thread_and_leaves_none_behind(caplog: pytest.Log
     with pytest.raises(ZeroDivisionError):
         await in_thread("sum", divmod, 1, 0)
     await until(lambda: thread_count("sum") == 0)
+
+
+async def test_a_thread_is_reused_but_only_when_idle_and_keeps_nothing_of_its_work(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(threads, "LINGER_S", 60.0)
+    first, used = await in_thread("again", threading.current_thread), threading.Event()
+    gone = weakref.ref(used)
+    await until(lambda: threads._idle[asyncio.get_running_loop()]["again"])
+    with no_new_threads():
+        async with asyncio.timeout(30):
+            assert await in_thread("again", lambda _: threading.current_thread(), used) is first
+    del used
+    await until(lambda: gone() is None)
+    assert first.is_alive()
+    all_at_once = threading.Barrier(5)
+    await asyncio.gather(*(in_thread("again", all_at_once.wait, 30) for _ in range(5)))
+
+
+async def test_no_work_is_lost_to_a_thread_that_is_just_ending(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(threads, "LINGER_S", 0.0001)
+
+    async def ask() -> list[int]:
+        return [await in_thread("brief", abs, -number) for number in range(300)]
+
+    async with asyncio.timeout(60):
+        assert await asyncio.gather(ask(), ask(), ask()) == [list(range(300))] * 3
+    await until(lambda: thread_count("brief") == 0)
 
 
 def test_a_job_needs_no_helper_and_takes_one_on_later() -> None:

@@ -1,4 +1,4 @@
-"""Threads that last only as long as their work. If the system has none to give, the work waits."""
+"""Threads that end soon after their work. If the system has none to give, the work waits."""
 
 import asyncio
 import logging
@@ -7,13 +7,19 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from functools import partial
 from operator import length_hint
-from typing import TypeVar
+from queue import Empty, SimpleQueue
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
 
 log = logging.getLogger(__name__)
 
 RETRY_S = 0.2
+LINGER_S = 0.25
+"""How long a thread waits for more work of its kind. Starting one stops the event loop until it runs."""
 
 T = TypeVar("T")
+_Inbox = SimpleQueue[tuple[Future[Any], Callable[[], object]]]
+_idle: WeakKeyDictionary[asyncio.AbstractEventLoop, dict[str, list[_Inbox]]] = WeakKeyDictionary()
 
 
 def try_to_start(name: str, work: Callable[[], object]) -> bool:
@@ -33,9 +39,20 @@ async def start(name: str, work: Callable[[], object]) -> None:
 
 
 async def in_thread(name: str, work: Callable[..., T], *arguments: object) -> T:
-    """Runs `work` on a thread and returns its result. Cancelling it does not stop work that has begun."""
+    """Runs `work` on a thread and returns its result. Cancelling it does not stop work that has begun.
+
+    It never queues behind other work. Later work of that name may get the same thread.
+    """
     outcome: Future[T] = Future()
-    await start(name, partial(_settle, outcome, partial(work, *arguments)))
+    idle = _idle.setdefault(asyncio.get_running_loop(), {}).setdefault(name, [])
+    try:
+        inbox = idle.pop()
+    except IndexError:
+        inbox = SimpleQueue()
+        inbox.put((outcome, partial(work, *arguments)))
+        await start(name, partial(_serve, inbox, idle))
+    else:
+        inbox.put((outcome, partial(work, *arguments)))
     return await asyncio.wrap_future(outcome)
 
 
@@ -51,6 +68,22 @@ async def poll(name: str, every_s: float, look: Callable[[], object]) -> None:
         await in_thread(name, work)
     finally:
         ended.set()
+
+
+def _serve(inbox: _Inbox, idle: list[_Inbox]) -> None:
+    """Whoever takes the inbox off the list decides whether the thread goes on."""
+    while True:
+        try:
+            job = inbox.get(timeout=LINGER_S)
+        except Empty:
+            try:
+                return idle.remove(inbox)
+            except ValueError:
+                continue
+        _settle(*job)
+        # It may refer to open files.
+        del job
+        idle.append(inbox)
 
 
 def _settle(outcome: Future[T], work: Callable[[], T]) -> None:

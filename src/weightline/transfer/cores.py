@@ -33,6 +33,10 @@ class CoreBudget:
         """Counts the time of threads that cannot be made to sleep. Callers of `charge` sleep for them."""
         self._nanoseconds.reserve(used_ns)
 
+    def begin(self) -> None:
+        """What this thread has used for earlier work is not charged."""
+        self._thread.paid_ns = time.thread_time_ns()
+
     def charge(self, used_ns: int) -> None:
         """Counts what this thread has used since its last call, and sleeps if the budget is overdrawn.
 

@@ -87,6 +87,7 @@ class StripeFetcher:
         Raises WeightlineError if the fetch has failed for good, and OSError for this machine's disk.
         """
         began_at, kept = time.monotonic(), self.machine.chunks_kept
+        self._context.cores.begin()
         try:
             while not (self._stop.is_set() or self._copy.complete):
                 now = time.monotonic()
