@@ -62,6 +62,25 @@ def test_fetches_that_hang_keep_nobody_in_line_for_long():
     assert len(scene.report.work) == 2 * line.AT_ONCE
 
 
+def test_small_versions_that_are_fetched_ahead_take_turns_too_but_hold_up_no_larger_one():
+    scene, small = Scene(), [manifest_of(f"s{n}:1", **{f"s{n}": 1000}) for n in range(3 * line.AT_ONCE)]
+    scene.want(*small, manifest_of("large:1", w=20 * MB))
+    assert len(scene.report.work) == line.AT_ONCE + 1 and scene.report.work[-1].version == "large:1"
+    scene.wait(line.TURN_S)
+    assert len(scene.report.work) == 2 * line.AT_ONCE + 1
+    scene.settle()
+    assert len(scene.inventory) == len(small) + 1
+
+
+def test_a_version_that_guidance_names_before_the_orders_do_does_not_pass_the_line():
+    scene = Scene()
+    flood(scene, 2 * line.AT_ONCE)
+    scene.want(*(manifest_of(f"s{n}:1", **{f"s{n}": 1000}) for n in range(line.AT_ONCE)))
+    assert len(scene.report.work) == line.AT_ONCE + 1
+    scene.settle()
+    assert len(scene.inventory) == 3 * line.AT_ONCE
+
+
 def test_a_copy_that_a_start_in_line_waits_for_is_not_evicted():
     scene, kept = Scene(100 * MB), manifest_of("kept:1", k=3 * MB)
     scene.cache(kept, manifest_of("old:1", o=40 * MB))

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from math import inf
 
+from weightline.policy.agent.disk_usage import Copy
 from weightline.policy.agent.pins import Hold
 from weightline.records.manifests import Manifest
 from weightline.records.starts import Start
@@ -23,6 +24,15 @@ TURN_S = 5.0
 
 def stands_in_line(start: Start, manifests: Iterable[Manifest]) -> bool:
     return not (start.gpus or start.owner) and sum(each.bytes for each in manifests) <= SMALL_BYTES
+
+
+def places_ahead(ahead: Iterable[Copy], has_line: bool, now: float) -> int:
+    """How many more small versions may be fetched ahead, beside these copies that no start waits for.
+
+    Guidance often names a version before the orders name its start, which would pass the line that way.
+    """
+    at_work = (copy for copy in ahead if not copy.committed and now < copy.advanced_at + TURN_S)
+    return (1 if has_line else AT_ONCE) - sum(copy.manifest.bytes <= SMALL_BYTES for copy in at_work)
 
 
 def admit(waiting: Iterable[Hold], manifest_of: Callable[[str], Manifest | None], now: float) -> None:

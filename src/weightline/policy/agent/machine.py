@@ -370,7 +370,8 @@ class AgentState:
             ahead = self._manifests_of(wants.fetch)
             unlaunched = self._manifests_of(self.holdings.versions(UNLAUNCHED))
             guided = now >= self._guided_from
-            needs = Needs(awaited, pinned, ahead, wants, self._guidance.plans, guided, unlaunched, waiting)
+            plans, has_line = self._guidance.plans, any(hold.is_in_line for hold in queued)
+            needs = Needs(awaited, pinned, ahead, wants, plans, guided, unlaunched, waiting, has_line)
             self.store.advance(needs, now, partial(self.verifier.admit_fetch, awaited, wants.reread))
             if not self._are_sound(pinned):
                 withdrawn = self._withdrawn()

@@ -3,9 +3,11 @@
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from itertools import chain
 from math import inf
 from typing import NamedTuple
 
+from weightline.policy.agent import line
 from weightline.policy.agent.actions import ActionQueue, Note, ScanDisk, Withdraw
 from weightline.policy.agent.damage import KnownDamage
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
@@ -66,6 +68,8 @@ class Needs(NamedTuple):
     """Versions of starts that have no server yet. Under an inherited pin, the disk may have been swapped."""
     pins: Sequence[Pin] = ()
     """The pins behind `awaited`. Without them, each version stands alone."""
+    has_line: bool = False
+    """Some starts of small versions are waiting for their turn."""
 
 
 class Condition(Enum):
@@ -137,7 +141,8 @@ class Store:
         return copy if copy and copy.stage is Stage.LISTED and self.condition is Condition.SOUND else None
 
     def listed_copies(self) -> list[Copy]:
-        return [copy for copy in map(self.listed, self.usage.copies) if copy]
+        copies, listed = self.usage.copies.values() if self.condition is Condition.SOUND else (), Stage.LISTED
+        return [copy for copy in copies if copy.stage is listed]
 
     def pinnable(self, version: str) -> Copy | None:
         """A listed copy, or one that may be pinned early and whose folder is not being renamed."""
@@ -415,12 +420,23 @@ class Store:
             if version not in needs.pinned:
                 self._clear_way(manifest, needs, now)
         pins = needs.pins or [Pin(version, None, (version,)) for version in needs.awaited]
-        for pin in (*pins, *(Pin(version, None, (version,)) for version in background)):
+        for pin in chain(pins, self._in_background(background, needs, now)):
             manifests = [wanted[version] for version in pin.versions]
             if all(self._clear_way(manifest, needs, now) for manifest in manifests):
                 lacking = [manifest for manifest in manifests if manifest.version not in self.usage.copies]
                 if lacking and self._setbacks.keys().isdisjoint(pin.versions):
                     self._reserve(pin, [self._attempt(manifest) for manifest in lacking], needs, now)
+
+    def _in_background(self, background: Mapping[str, Manifest], needs: Needs, now: float) -> Iterator[Pin]:
+        """Leaves out the small versions whose turn has not come. The caller reserves each before the next."""
+        copies = self.usage.copies
+        places = line.places_ahead(filter(None, map(copies.get, background)), needs.has_line, now)
+        for version, manifest in background.items():
+            needs_place = not (version in copies or version in self._repairs)
+            needs_place = needs_place and manifest.bytes <= line.SMALL_BYTES
+            if places > 0 or not needs_place:
+                yield Pin(version, None, (version,))
+                places -= needs_place and version in copies
 
     def _clear_way(self, manifest: Manifest, needs: Needs, now: float) -> bool:
         """Abandons a copy that must be rebuilt. Returns False if that would change what a server reads."""
