@@ -103,6 +103,18 @@ def test_moving_between_stuck_machines_does_not_put_off_the_deadline():
     assert (fleet.latest(start).state, fleet.latest(start).reason.code) == (State.FAILED, Code.STALLED)
 
 
+def test_time_in_line_is_not_taken_for_a_stall_once_the_turn_has_come():
+    fleet, turn = published(1), Reason(Code.STALLED, "its machine is busy", "in_line")
+    (start,) = fleet.start("a:1")
+    fleet.silent.add("m0")  # It is still heard, and this test reports for it.
+    for reason, seconds in ((turn, 6), (None, 2)):
+        fleet.report("m0", holding(start, Phase.WAITING, reason))
+        fleet.run(seconds)
+        assert not fleet.latest(start).delays
+    fleet.run(3)
+    assert "made no progress" in fleet.latest(start).delays[0].reason.message
+
+
 def test_decisions_that_were_not_committed_are_dropped():
     fleet = published(1)
     fleet.scheduler.submit(commands.CreateStarts("key", StartSpec("a:1"), 1), fleet.now)

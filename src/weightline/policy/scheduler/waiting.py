@@ -21,6 +21,7 @@ from weightline.records.starts import Start, State
 NOTE_STALLED_AFTER_S = 3.0
 NOTE_IN_LINE_AFTER_S = 10.0
 """Each note is a write, and thousands of starts may stand in one line."""
+LOOK_AT_LINE_AFTER_S = 1.0
 MOVE_STALLED_AFTER_S = 20.0
 MAX_REJECTIONS = 8
 SWEEP_STARTS = 5_000
@@ -32,6 +33,7 @@ class _Wait:
     advanced_s: float
     attempted_s: float
     mark: list[tuple[Phase, int]] | None = None
+    attempt_in_line: int | None = None
     rejections: int = 0
     rejected_by: dict[str, Code] = field(default_factory=dict)
     """The machines to avoid, and what each answered."""
@@ -169,6 +171,13 @@ class Waiting:
             mark.append((Phase.WAITING, read_for_it))
         if mark and mark != wait.mark:
             wait.mark, wait.advanced_s = mark, cache.working_s
+        if cache.working_s - wait.advanced_s >= LOOK_AT_LINE_AFTER_S:
+            held = holding_of(report, start)
+            if in_line(held):
+                wait.attempt_in_line = start.attempt
+            elif held and wait.attempt_in_line == start.attempt:
+                # Its turn has only just come.
+                wait.advanced_s, wait.attempt_in_line = cache.working_s, None
         known_cause = start.reason or next((work.reason for work in works if work.reason), None)
         if start.owner and (held := holding_of(report, start)) and held.phase is Phase.PINNED:
             known_cause = known_cause or Reason(Code.STALLED, "its Pod never reached a node", "unclaimed")
