@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from weightline.policy.planner.index.copies import CopyIndex
-from weightline.policy.planner.index.entities import Fetch, VersionState
+from weightline.policy.planner.index.entities import Fetch, MachineEntry, VersionState
 from weightline.policy.planner.index.fleet import RoomKind
 from weightline.policy.planner.index.gpus import free_gpus, pick
 from weightline.policy.planner.index.masks import Mask, shun, without
@@ -18,6 +18,8 @@ from weightline.records.starts import Start, StartSpec
 
 _COMPILE_S = 60.0
 """What a server is taken to lose by starting with an empty `{cache_dir}`."""
+_SHUN_ROOMLESS_S = 10.0
+"""A machine that a start has left for want of room draws none back for so long, whatever room it reports."""
 
 
 class Assignment(Data):
@@ -38,6 +40,7 @@ class Placer:
         self._fleet = index.fleet
         self._chooser = chooser
         self.spreading = Spreading(index.fleet)
+        self._left_at: dict[tuple[VersionState, MachineEntry], float] = {}
 
     def choose(self, need: Need, within: Mask, now: float) -> Choice | None:
         """The best of the machines that the start prefers and that are `within`."""
@@ -80,13 +83,15 @@ class Placer:
         awaited = [f for f in version.fetches.values() if not all(s.spec.machine for s in f.waiting.values())]
         awaited.sort(key=lambda fetch: (not slow_ones & fetch.host.bit, -fetch.remaining_s(now)))
         settled: list[tuple[StartSpec, str | None]] = []
+        unready = without(fleet.unready(version) & version.incoming, _begun(version))
+        lacking_room = unready | self._roomless(version, now)
         for fetch in awaited:
             if fetch.roomless:
                 yield from self._to_ready_room(fetch, need_of, now)
                 continue
             remaining_s, slow = fetch.remaining_s(now), slow_ones & fetch.host.bit
             # Only a start on a slow machine begins again from nothing.
-            worse = slow_ones | version.roomless | fetch.host.bit
+            worse = slow_ones | lacking_room | fetch.host.bit
             within = without(fleet.usable if slow else version.holders | version.incoming, worse)
             settled_here = settled.copy() if slow else settled
             for start in list(fetch.waiting.values()):
@@ -104,18 +109,24 @@ class Placer:
                 elif not need.avoided:
                     settled_here.append((start.spec, start.deployment))
 
+    def _roomless(self, version: VersionState, now: float) -> Mask:
+        self._left_at = {key: at for key, at in self._left_at.items() if at <= now < at + _SHUN_ROOMLESS_S}
+        left = sum([host.bit for other, host in self._left_at if other is version])
+        return version.roomless | without(left, version.holders | _begun(version))
+
     def _to_ready_room(self, fetch: Fetch, need_of: Callable[[Start], Need | Reason], now: float) -> Moves:
         """Moves the starts of a machine that cannot make room to any that is better off."""
         version, fleet = fetch.version, self._fleet
-        avoided = version.roomless | version.slow | fleet.slow_disks
+        avoided = self._roomless(version, now) | version.slow | fleet.slow_disks
         kinds: tuple[RoomKind, ...] = ("ready",)
         if fetch.roomless is Code.ORIGIN_UNAVAILABLE:
             kinds = "shared", "ready"
         elif not fleet.unready(version, "shared") & fetch.host.bit:
             # It needs no origin here, and nobody may know yet that that is away.
             kinds = ("plain",)
+        begun = _begun(version)
         for kind in kinds:
-            lacking = without(fleet.unready(version, kind), version.incoming)
+            lacking = without(fleet.unready(version, kind), begun)
             for start in list(fetch.waiting.values()):
                 if isinstance(need := need_of(start), Need) and not start.claimed:
                     self.spreading.count(start, -1)
@@ -125,7 +136,13 @@ class Placer:
                     self.spreading.count(start, 1)
                     if choice:
                         why = f"{choice.why} (moved because {fetch.host.name} cannot make room yet)"
+                        self._left_at[version, fetch.host] = now
                         yield start, assignment(need, choice._replace(why=why))
+
+
+def _begun(version: VersionState) -> Mask:
+    """The machines whose fetch has its room. Being told to fetch is no proof of that."""
+    return sum([each.host.bit for each in version.fetches.values() if each.first_done_bytes is not None])
 
 
 def assignment(need: Need, choice: Choice) -> Assignment:
