@@ -166,3 +166,31 @@ def test_spares_are_kept_while_most_machines_still_wait_for_their_first_bytes():
         bench.planner.heard(Report(machine, 1, 2, 0, 0, work=(waiting,)), bench.now)
     bench.step(1.0)
     assert bench.fetching("a:1") == used | spares
+
+
+def test_a_cluster_of_starts_within_a_steady_ramp_is_no_surge():
+    bench = Bench(400)
+    bench.publish("a:1", 30 * GB, warm=0)
+    for pause_s in (*[2.0] * 20, 0.0):
+        bench.start("a:1")
+        bench.step(pause_s)
+    before = len(bench.fetching("a:1"))
+    for _ in range(3):
+        bench.now += 1.6
+        bench.start("a:1", 4)
+        bench.step()
+    # The 12, and a little for the higher mean rate.
+    assert len(bench.fetching("a:1")) <= before + 12 + 12
+
+
+def test_a_ramp_fetches_nothing_while_enough_holders_have_free_gpus():
+    bench = Bench(100, memory=50 * GB)
+    bench.publish("a:1", warm=0)
+    bench.publish("busy:1", 45 * GB, gpus=1, warm=0)
+    bench.amend("a:1", gpus=4)
+    for index in range(60):
+        bench.hold(f"m{index}", "a:1", "busy:1")
+        bench.resident(f"m{index}", "busy:1")
+        bench.occupy(f"m{index}", "busy:1", 1)
+    ramp(bench, 10)
+    assert not bench.fetching("a:1")

@@ -6,12 +6,16 @@ from collections import deque
 from weightline.policy.planner.caching.warmer import LEAST_LAG_S, Warmer
 from weightline.policy.planner.index.entities import Purpose, VersionState
 from weightline.policy.planner.index.fleet import SCARCE_IDLE_SHARE
-from weightline.policy.planner.index.masks import shun, without
+from weightline.policy.planner.index.masks import Mask, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 from weightline.policy.planner.settings import Feature
 
-_HORIZON_FETCH_TIMES = 1.5
-_STARTS_PER_CLUMP = 35.0
+_HORIZON_FETCH_TIMES = 1.1
+_RATE_MARGIN = 0.7
+"""In standard deviations of the estimate, so it is large only while a burst is young."""
+_LAGGING_FETCH_TIMES = 1.5
+_STARTS_PER_CLUMP = (35.0, 0.25)
+"""The lesser of so many, and so many for each machine, since a small fleet has small bursts."""
 _GROWTH = 0.6
 """A forecast is capped at this share of the burst so far, plus _STARTS_PER_CLUMP for each clump of starts."""
 _MEMORY_S = 30.0
@@ -37,24 +41,30 @@ class BurstPrefetcher:
         clumps.append((began_at, earlier + count))
 
     def _forecast(self, version: VersionState, now: float) -> float:
-        """Starts to expect within the horizon: the most that any run of the latest clumps suggests."""
+        """Starts to expect within the horizon, at the rate of the run of clumps that is least like chance.
+
+        The highest rate of any run would take each cluster within a steady burst for a surge.
+        """
         clumps, fetch_s = self._clumps.get(version) or deque(), self._index.rates.fetch_s(version)
-        best, total, largest = 0.0, 0, 0
+        memory_s, runs, total, largest = max(_MEMORY_S, 2 * fetch_s), [(-math.inf, 0.0)], 0, 0
+        per_clump = min(_STARTS_PER_CLUMP[0], _STARTS_PER_CLUMP[1] * self._index.fleet.size)
         for gaps, (at, count) in enumerate(reversed(clumps)):
             span_s, quiet_s = now - at, now - clumps[-1][0]
-            if span_s > max(_MEMORY_S, 2 * fetch_s):
+            if span_s > memory_s:
                 break
             total, largest = total + count, max(largest, count)
             if total - largest > 1 and 0 <= quiet_s * gaps < _QUIET_GAPS * (span_s - quiet_s):
                 at_this_rate = (total - largest) * _HORIZON_FETCH_TIMES * fetch_s / span_s
-                # Arrivals are about Poisson, so one standard deviation is added.
-                cap = _STARTS_PER_CLUMP * gaps + _GROWTH * total
-                best = max(best, min(at_this_rate + math.sqrt(at_this_rate), cap))
-        return best
+                # Arrivals are about Poisson. The count gets one standard deviation more.
+                likely = at_this_rate * (1 + _RATE_MARGIN / math.sqrt(gaps)) + math.sqrt(at_this_rate)
+                # The logarithm of the odds against one clump in `memory_s`.
+                evidence = gaps * (math.log(gaps * memory_s / span_s) - 1)
+                runs.append((evidence, min(likely, per_clump * gaps + _GROWTH * total)))
+        return max(runs)[1]
 
     def steer(self, version: VersionState, now: float) -> bool:
         """Returns whether it must be steered again soon."""
-        index, fleet, warmer = self._index, self._index.fleet, self._warmer
+        fleet, warmer = self._index.fleet, self._warmer
         ahead = version.startable and Feature.AHEAD not in self._without
         expected = round(self._forecast(version, now)) if ahead else 0
         if not (expected or version.fetches):
@@ -64,21 +74,35 @@ class BurstPrefetcher:
         supply = fleet.slots(coming & warmer.suited(version), version.gpus)
         # While no machine can get it, more receivers would only evict.
         stuck = not version.holders and any(fetch.blocked for fetch in version.fetches.values())
-        while supply < max(expected, late_spares) and not stuck and index.effort > 0:
-            usable = without(warmer.beside_gpus(version), version.warm | version.incoming | fleet.awaited)
-            # Idle machines give the most slots for a copy, but large replicas need the last of them.
-            if fleet.idle.bit_count() < SCARCE_IDLE_SHARE * fleet.size:
-                usable = shun(usable, fleet.idle)
-            host = warmer.load(version, fleet.emptiest(without(usable & version.holders, index.reading)), now)
-            if host is None and warmer.budget.allows(version.bytes, now, in_burst=True):
-                others = fleet.emptiest(usable & warmer.lacking(version))
-                host = warmer.fetch(version, others, Purpose.BURST, now)
-            if host is None:
-                break
-            supply += host.slots(version)
+        if not stuck:
+            supply = self._supply(version, supply, max(expected, late_spares), now)
         if not expected:
             self._trim(version, supply - spares, now)
         return True
+
+    def _supply(self, version: VersionState, slots: int, wanted: int, now: float) -> int:
+        """Loads copies, and then fetches more, until there are enough slots. Returns how many are warm."""
+        index, fleet, warmer = self._index, self._index.fleet, self._warmer
+        while slots < wanted and index.effort > 0:
+            able = self._able(version)
+            cold = able & version.holders
+            quiet = without(cold, index.reading)
+            host = warmer.load(version, fleet.emptiest(quiet), now) or warmer.load(version, quiet, now)
+            # A copy that cannot be loaded just now still serves a start no later than a new one would.
+            is_short = slots + fleet.slots(cold, version.gpus) < wanted
+            if host is None and is_short and warmer.budget.allows(version.bytes, now, in_burst=True):
+                others = fleet.emptiest(able & warmer.lacking(version))
+                host = warmer.fetch(version, others, Purpose.BURST, now)
+            if host is None:
+                break
+            slots += host.slots(version)
+        return slots
+
+    def _able(self, version: VersionState) -> Mask:
+        fleet = self._index.fleet
+        able = without(self._warmer.beside_gpus(version), version.warm | version.incoming | fleet.awaited)
+        # Idle machines give the most slots for a copy, but large replicas need the last of them.
+        return shun(able, fleet.idle) if fleet.idle.bit_count() < SCARCE_IDLE_SHARE * fleet.size else able
 
     def _spares(self, version: VersionState, now: float) -> tuple[int, int]:
         """Spare slots to keep for the starts that wait, and how many of them are still worth beginning.
@@ -92,7 +116,7 @@ class BurstPrefetcher:
         fetch_s = rates.fetch_s(version)
         moving = [fetch for fetch in awaited if not fetch.blocked]
         early = sum(fetch.ready_at - now > (1 - _NEARLY_DONE_SHARE) * fetch_s for fetch in moving)
-        lag_s = max(LEAST_LAG_S, _HORIZON_FETCH_TIMES * fetch_s) if rates.known else math.inf
+        lag_s = max(LEAST_LAG_S, _LAGGING_FETCH_TIMES * fetch_s) if rates.known else math.inf
         # A spare for a lone start would double its cost, so it gets one only once it is seen to lag.
         lagging = any(fetch.ready_at - now > lag_s for fetch in moving)
         slots_each = max(len(fetch.waiting) for fetch in awaited)

@@ -3,7 +3,7 @@
 import math
 from operator import itemgetter
 
-from weightline.policy.planner.caching.budget import CREDIT_SHARE, Budget
+from weightline.policy.planner.caching.budget import Budget
 from weightline.policy.planner.caching.demand import HOUR_S
 from weightline.policy.planner.caching.value import NONE_SPARED, Spared, Values
 from weightline.policy.planner.index.copies import CopyIndex
@@ -16,7 +16,7 @@ PRICE = 1.0
 LEAST_LAG_S = 5.0
 """A shorter delay is within the noise of reports."""
 _DISK_SHARE = 0.25
-"""Loads use at most this share of a disk's time, even if the kernel keeps taking the memory back."""
+"""Background loads use at most this share of a disk's time, even if the kernel takes the memory back."""
 
 
 class Warmer:
@@ -47,8 +47,12 @@ class Warmer:
     def load(
         self, version: VersionState, holders: Mask, now: float, worth: float = math.inf
     ) -> MachineEntry | None:
-        """Has one of the holders read it into memory, in place of copies that are worth less."""
-        hosts = [host for host in self.index.some_of(holders) if not now < host.rested_at < now + HOUR_S]
+        """Has one of the holders read it into memory, in place of copies that are worth less.
+
+        A load of infinite worth is for a burst under way, and does not wait for the disk's rest.
+        """
+        hosts = self.index.some_of(holders)
+        hosts = [host for host in hosts if worth == math.inf or not now < host.rested_at < now + HOUR_S]
         offers = [(self.values.loss(host, version, [], now), host) for host in hosts]
         loss, host = min(offers, key=itemgetter(0), default=(math.inf, None))
         if host is None or loss >= worth:
@@ -89,8 +93,8 @@ class Warmer:
             wasteful = without(version.holders, version.warm) & self.beside_gpus(version) or any(
                 self.values.starts_a_copy(victim, now) >= PRICE for victim in victims
             )
-            earns = 1.0 if why is Purpose.BURST else None if wasteful else CREDIT_SHARE
-            self.budget.guessed(host, version, index.missing_bytes(host, version), earns)
+            in_burst = why is Purpose.BURST
+            self.budget.guessed(host, version, index.missing_bytes(host, version), in_burst, bool(wasteful))
         return host
 
     def call_off(self, fetch: Fetch, now: float) -> None:
