@@ -1,7 +1,7 @@
 """Simulates workloads under Weightline and its rivals, or with one lever off, and prints a line for each run.
 
 A workload is a name from `weightline workload`, or a file, such as one that `bench/traces.py` wrote.
-The avoidable wait is the mean wait less the server's own read from memory.
+The avoidable wait is the mean wait less the server's own read from memory. The bytes include proofs.
 
 Usage: python bench/mixed_traffic.py WORKLOAD... [--policies NAME...] [--seeds N...] [--days N] [--jobs N]
 """
@@ -37,7 +37,7 @@ def run(name: str, seed: int, days: float | None, policy: str) -> str:
         summary.fetch_wait_mean_s,
         summary.wait_p99_s,
         100 * (summary.refused + summary.failed) / summary.starts,
-        summary.fetched_bytes / 1e12,
+        (summary.fetched_bytes + result.proof_bytes) / 1e12,
         result.drive_writes_per_day,
     )
     return f"| {Path(name).stem} | {seed} | {policy} | " + " | ".join(f"{x:.4g}" for x in figures) + " |"

@@ -63,4 +63,4 @@ While 40 more agents shared those four cores, 0.5.0 gave 1.59 and 2.07 instead o
 With a disk exactly as fast as the link, time in which the disk idles is never made up. A fetch's write-back gathers bytes for up to 0.5 s, which is 6% of a floor of 8 s.
 
 `mixed-lab` now begins with a plausible history and pays for reads. With six unused releases a day, the simulator then fetches 3.3 times the baseline's bytes, against 2.1 when
-the disks begin with nothing of use. The test of misleading forecasts keeps that older setting and its limit of 2.75, so this excess is open.
+the disks begin with nothing of use. [charging-the-checks](charging-the-checks.md) has what became of that.

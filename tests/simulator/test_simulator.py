@@ -150,9 +150,7 @@ def test_a_ramp_waits_little_and_a_stopped_one_wastes_little(seed):
     ],
 )
 def test_mixed_traffic_beats_the_baseline_even_when_forecasts_mislead(changes, share_of_baseline):
-    # Only fetches are judged, so reads cost nothing, and the disks begin with nothing of use.
-    only_fetches = {"history": "unused", "disk_bytes_per_s": None, "page_cache_bytes": None}
-    workload = replace(RECIPES["mixed-lab"], days=10, **only_fetches, **changes).generate("mixed", Random(5))
+    workload = replace(RECIPES["mixed-lab"], days=10, **changes).generate("mixed", Random(5))
     ours, baseline = (simulate(workload, settings).summary for settings in (OURS, BASELINE))
     assert ours.violations == baseline.violations == 0
     assert ours.fetch_wait_mean_s < share_of_baseline * baseline.fetch_wait_mean_s

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from weightline.common.chunks import chunk_bytes_for
 from weightline.lab.baseline import Baseline, Serverless, chooser_for
 from weightline.lab.simulator.clock import VirtualClock
+from weightline.lab.simulator.custody import Dispatcher
 from weightline.lab.simulator.machine import SimulatedMachine, World
 from weightline.lab.simulator.network import Network, Uplink
 from weightline.lab.workloads.model import Fleet, Model, StartEvent
@@ -22,6 +23,7 @@ from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.scheduler.scheduler import SWEEP_S
 from weightline.records import commands
 from weightline.records.guidance import Guidance
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import Code, Reason
@@ -33,6 +35,7 @@ LAUNCH_S = 0.04
 _SLOW_SHARE = 0.6
 _SLOW_NOTICED_S = 2.0
 _RUNTIME = "checksum"
+_MOST_ROUNDS = 2_000
 
 
 @dataclass(slots=True, eq=False)
@@ -104,6 +107,7 @@ class SimulatedCluster:
         self.served: set[int] = set()
         """The `id` of each event with `expect` of which a replica became ready."""
         verifies = not isinstance(settings, Baseline)
+        self._dispatcher = Dispatcher() if verifies else None
         reports_memory = verifies or isinstance(settings, Serverless)
         world = World(
             fleet,
@@ -113,6 +117,7 @@ class SimulatedCluster:
             self._sizes,
             self._copies_changed,
             self._hear,
+            self._fetch_begun,
             verifies,
             reports_memory,
         )
@@ -121,6 +126,7 @@ class SimulatedCluster:
         self._replicas: dict[str, SimulatedReplica] = {}
         self._replicas_on: defaultdict[str, dict[str, SimulatedReplica]] = defaultdict(dict)
         self._unadvanced: dict[SimulatedMachine, None] = {}
+        self._unordered: dict[str, None] = {}
         self._reports: dict[str, Report] = {}
         self._unreported: dict[str, None] = {}
         self._inventories: dict[str, tuple[str, ...]] = {}
@@ -137,8 +143,10 @@ class SimulatedCluster:
         for machine in self.machines:
             rack = f"r{machine.index % fleet.racks}"
             spec = MachineSpec(rack, fleet.gpus, store_bytes, fleet.disk_bytes, "", {_RUNTIME: ()}, _RUNTIME)
-            spec = replace(spec, memory_bytes=machine.memory.capacity if reports_memory else 0)
-            self._scheduler.observe(Machine(machine.name, spec, 1, ""), clock.now)
+            spec = replace(spec, memory_bytes=machine.memory.capacity if reports_memory else 0, level=LEVEL)
+            self._scheduler.observe(record := Machine(machine.name, spec, 1, ""), clock.now)
+            if self._dispatcher:
+                self._dispatcher.apply([record])
             self._scheduler.set_presence(machine.name, Presence.HEARD, clock.now)
             machine.report()
         self._scheduler.lead(1, clock.now, _WantsOnly(self.planner, clock))
@@ -181,17 +189,21 @@ class SimulatedCluster:
     def step(self) -> None:
         """Commits batches until the machines have nothing more to say at this instant."""
         now = self._clock.now
-        while True:
+        for _ in range(_MOST_ROUNDS):
             for name in list(self._unreported):
                 self._hear(self._reports[name])
             self._unreported.clear()
             self._undecided = False
             step = self._scheduler.step(now)
             self._revision += 1
+            self._undecided = step.unfinished
             self._scheduler.committed(0, self._revision, now)
             # Guidance is sent at once, so it reaches an agent before the orders that wait for the commit.
             for name, guidance in step.guidance.items():
                 self._by_name[name].wish(guidance.wants)
+            self._unordered |= self._dispatcher.apply(step.changes) if self._dispatcher else {}
+            while self._unordered and not step.unfinished:
+                self._send_orders(self._by_name[self._unordered.popitem()[0]])
             for change in step.changes:
                 if isinstance(change, Start):
                     self._obey(self._replicas[change.name], change)
@@ -206,6 +218,11 @@ class SimulatedCluster:
                 next(iter(self._unadvanced)).advance()
             if not (self._undecided or self._unreported):
                 return
+        raise RuntimeError(f"the scheduler and its machines never come to rest at {now} s")
+
+    def _send_orders(self, machine: SimulatedMachine) -> None:
+        if self._dispatcher and machine.is_online and machine.obey(self._dispatcher.orders_for(machine.name)):
+            self._unadvanced[machine] = None
 
     def _obey(self, replica: SimulatedReplica, start: Start) -> None:
         before, replica.start = replica.start, start
@@ -228,20 +245,18 @@ class SimulatedCluster:
         self._replicas_on[machine.name][start.name] = replica
         machine.awaited[version] += 1
         if machine.store.listed(version) and machine.name not in self.offline:
-            self._pin(replica, machine)
+            self._pin(replica, machine, is_warm=True)
         else:
             self._unadvanced[machine] = None
-            if self.network.links[machine.index] < _SLOW_SHARE * self._fleet.link_bytes_per_s:
-                self._clock.after(_SLOW_NOTICED_S, self._notice_slow, version)
 
-    def _pin(self, replica: SimulatedReplica, machine: SimulatedMachine) -> None:
+    def _pin(self, replica: SimulatedReplica, machine: SimulatedMachine, is_warm: bool = False) -> None:
         start, version = replica.start, replica.event.version
         machine.awaited -= Counter((version,))
         replica.fetch_wait_s = self._clock.now - start.created_at if start.fetched else 0.0
         replica.phase = Phase.PINNED
         self._unreported[machine.name] = None
         self.used_copies.add((machine.name, version))
-        replica.loaded_at = machine.pin(version)
+        replica.loaded_at = machine.pin(version, is_warm)
 
     def _ready(self, replica: SimulatedReplica) -> None:
         event, start = replica.event, replica.start
@@ -322,10 +337,11 @@ class SimulatedCluster:
 
     def _hear(self, report: Report) -> None:
         """Adds the machine's starts to what it says of its disk."""
-        name = report.machine
+        name, before = report.machine, self._reports.get(report.machine)
         self._reports[name] = report
         if name in self.offline:
             return
+        self._undecided |= before is not None and before.custody != report.custody
         if name in self._unreported:
             del self._unreported[name]
             self._undecided = True
@@ -340,18 +356,24 @@ class SimulatedCluster:
     def _has_source(self, version: str) -> bool:
         return any(name not in self.offline for name in self.state.holders[version])
 
+    def _is_slow(self, index: int) -> bool:
+        return self.network.links[index] < _SLOW_SHARE * self._fleet.link_bytes_per_s
+
+    def _fetch_begun(self, machine: SimulatedMachine, version: str) -> None:
+        if self._is_slow(machine.index):
+            self._clock.after(_SLOW_NOTICED_S, self._notice_slow, version)
+
     def _notice_slow(self, version: str) -> None:
-        """Stands in for the fan-out, which sees a slow receiver by comparing it with the others."""
-        flows, links = self.network.of_version.get(version, {}), self.network.links
-        fastest = max((links[flow.machine] for flow in flows), default=0.0)
-        self.planner.set_slow(
-            version, [f"m{f.machine}" for f in flows if links[f.machine] < _SLOW_SHARE * fastest]
-        )
+        """Stands in for the fan-out, which sees that a receiver falls short of a healthy link."""
+        flows = self.network.of_version.get(version, {})
+        self.planner.set_slow(version, [f"m{flow.machine}" for flow in flows if self._is_slow(flow.machine)])
 
     def set_online(self, machine: SimulatedMachine, online: bool) -> None:
         (self.offline.discard if online else self.offline.add)(machine.name)
         self.network.set_online(machine.index, online)
+        machine.is_online = online
         if online:
+            self._send_orders(machine)
             self._scheduler.set_presence(machine.name, Presence.HEARD, self._clock.now)
             self._unadvanced[machine] = None
 

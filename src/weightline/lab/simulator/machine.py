@@ -7,28 +7,39 @@ from dataclasses import dataclass
 from functools import partial
 
 from weightline.lab.simulator.clock import VirtualClock
+from weightline.lab.simulator.custody import CustodyReads, Proofs
+from weightline.lab.simulator.disk import Disk
 from weightline.lab.simulator.memory import Memory
 from weightline.lab.simulator.network import Flow, Network
 from weightline.lab.workloads.model import Fleet
 from weightline.policy.agent.actions import (
+    Action,
     ActionQueue,
     BeginFetch,
     BeginFlush,
+    CallOffConfirmation,
+    CancelInspection,
     ConfirmElsewhere,
     DiskJob,
     EndJob,
+    Inspect,
 )
+from weightline.policy.agent.beneath import READ_FIRST_S
 from weightline.policy.agent.disk_usage import Copy, Stage
 from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, LookedElsewhere
 from weightline.policy.agent.layout import DiskBudget
+from weightline.policy.agent.room import SETTLED_S
 from weightline.policy.agent.store import Condition, Needs, Store
+from weightline.records.custody import CustodyReport
 from weightline.records.guidance import Wants
 from weightline.records.manifests import Manifest
+from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase, Report
 
 _REPORTS_PER_FETCH = 5
 _LEAST_REPORT_S = 0.5
+_TICK_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -43,8 +54,9 @@ class World:
     on_copies: Callable[["SimulatedMachine"], None]
     """Its copies have changed, or it has given up on some."""
     on_report: Callable[[Report], None]
+    on_fetch: Callable[["SimulatedMachine", str], None]
     verifies: bool
-    """Whether a copy is hashed before its server reads it, which the rivals leave out."""
+    """Whether copies are hashed, and last copies are guarded. The rivals do neither."""
     reports_memory: bool
 
 
@@ -61,13 +73,24 @@ class SimulatedMachine:
         self.wants = Wants()
         self._actions_due = ActionQueue()
         self._flows: dict[int, Flow] = {}
-        self.memory = Memory(world.fleet)
-        self.store = self._empty_store()
+        self.is_online = True
+        self._tick_at = math.inf
+        self._disk = Disk(world.fleet.disk_bytes_per_s)
+        self.memory = Memory(world.fleet, self._disk)
+        self._empty_store()
 
-    def _empty_store(self) -> Store:
-        store = Store(DiskBudget.of_cap(self._world.fleet.disk_bytes).store_bytes, self._actions_due)
+    def _empty_store(self) -> None:
+        world, clock = self._world, self._clock
+        store = self.store = Store(DiskBudget.of_cap(world.fleet.disk_bytes).store_bytes, self._actions_due)
         store.condition = Condition.SOUND
-        return store
+        self._reads = CustodyReads(store, self._actions_due, self._disk, clock, self.advance)
+        self._proofs = Proofs(
+            self.index,
+            world.network,
+            clock,
+            lambda news: store.looked_elsewhere(news, clock.now),
+            self.advance,
+        )
 
     def versions(self) -> tuple[str, ...]:
         return tuple([v for v, copy in self.store.usage.copies.items() if copy.stage is Stage.LISTED])
@@ -80,12 +103,29 @@ class SimulatedMachine:
         return True
 
     def reboot(self, wipe: bool) -> None:
-        self.memory = Memory(self._world.fleet)
+        self.memory = Memory(self._world.fleet, self._disk)
         if wipe:
             for flow in self._flows.values():
                 self._world.network.end(flow)
             self._flows.clear()
-            self.store = self._empty_store()
+            self._proofs.call_off_all()
+            self._reads.cancel()
+            self._empty_store()
+
+    def obey(self, orders: Orders) -> bool:
+        """Takes in its leases and marks, and says whether it has to `advance` for them."""
+        store, now = self.store, self._clock.now
+        before = store.leases.orders, store.leases.versions
+        store.obey(orders, now)
+        self._reads.custodian.obey(store.leases.orders, now)
+        return before != (store.leases.orders, store.leases.versions) or self._may_lack_room()
+
+    def _may_lack_room(self) -> bool:
+        """False if no start's coming or going changes what it reports. That spares most of the work."""
+        usage, leases = self.store.usage, self.store.leases
+        fixed = {*self.pinned, *self.awaited, *leases.versions, *leases.custody, *leases.orders.guarded}
+        taken = sum([self._world.sizes[version] for version in fixed])
+        return taken + 2 * leases.orders.room_bytes > usage.capacity_bytes
 
     def wish(self, wants: Wants) -> None:
         """The part of new guidance that a start in the same batch must find in place."""
@@ -103,14 +143,19 @@ class SimulatedMachine:
         if wants.fetch != before.fetch or self.store.failures:
             self.advance()
 
-    def pin(self, version: str) -> float:
-        """Returns when a server launched on this pin has read its files."""
+    def pin(self, version: str, is_warm: bool) -> float:
+        """Returns when a server launched on this pin has read its files. `is_warm`: it has not just come."""
         world, now, size = self._world, self._clock.now, self._world.sizes[version]
         self.pinned[version] += 1
         self.store.usage.copies[version].used_at = now
         if not world.fleet.disk_bytes_per_s:
             return now
         self.memory.drop_last = self.pinned if world.verifies else ()
+        if world.verifies and is_warm and version in self.memory.resident(now):
+            if size > READ_FIRST_S * self._disk.bytes_per_s:
+                self._disk.read_behind(version, size, now)
+            else:
+                now = self._disk.read(size, now)
         if (loaded_at := self.memory.load(version, size, now)) > now and world.reports_memory:
             self._clock.at(loaded_at, self.report)
             self.report()
@@ -120,32 +165,63 @@ class SimulatedMachine:
         self.pinned -= Counter((version,))
         if copy := self.store.listed(version):
             copy.used_at = self._clock.now
+        if self._world.verifies and self._may_lack_room():
+            self._clock.after(SETTLED_S, self.advance)
 
     def advance(self) -> None:
         manifests = self._world.manifests
         awaited = {version: manifests[version] for version in self.awaited}
         needs = Needs(awaited, self.pinned, {v: manifests[v] for v in self.wants.fetch}, self.wants, {})
+        store, now = self.store, self._clock.now
+        if self.is_online:
+            store.leases.orders_were_current_at(now)
+        self._proofs.show_progress()
+        self._reads.show_progress()
         answered = True
         while answered:
-            self.store.advance(needs, self._clock.now)
-            answered = False
-            for action in self._actions_due.take():
-                if isinstance(action, BeginFetch):
-                    self._begin(action)
-                elif isinstance(action, EndJob) and action.job in self._flows:
-                    self._world.network.end(self._flows.pop(action.job))
-                elif isinstance(action, BeginFlush):
-                    self.store.flushed(Flushed(action.job), self._clock.now)
-                elif isinstance(action, DiskJob):
-                    self.store.disk_done(DiskDone(action.job))
-                elif isinstance(action, ConfirmElsewhere):
-                    self.store.looked_elsewhere(LookedElsewhere(action.version), self._clock.now)
-                answered |= isinstance(action, BeginFlush | DiskJob | ConfirmElsewhere)
+            # An agent reviews its room every second. This one sleeps, and so reviews it whenever it wakes.
+            store.room.review_at = now if self._world.verifies else math.inf
+            store.advance(needs, now)
+            self._reads.custodian.advance(now)
+            answered = sum(map(self._carry_out, self._actions_due.take())) > 0
+        if store.last_copies.pressing() and not now < self._tick_at < math.inf:
+            self._tick_at = now + _TICK_S
+            self._clock.at(self._tick_at, self.advance)
         for version in self.memory.resident(math.inf) if self._world.reports_memory else ():
             if version not in self.store.usage.copies:
                 self.memory.forget(version)
         self._world.on_copies(self)
         self.report()
+
+    def _carry_out(self, action: Action) -> bool:
+        """Returns whether the store has had its answer."""
+        world, store, now = self._world, self.store, self._clock.now
+        match action:
+            case BeginFetch():
+                self._begin(action)
+            case EndJob() if action.job in self._flows:
+                world.network.end(self._flows.pop(action.job))
+            case BeginFlush():
+                store.flushed(Flushed(action.job), now)
+                return True
+            case DiskJob():
+                store.disk_done(DiskDone(action.job))
+                return True
+            case Inspect():
+                self._reads.begin(action)
+                return True
+            case CancelInspection():
+                self._reads.cancel()
+            case ConfirmElsewhere() if world.verifies:
+                is_needed = action.version not in store.leases.orders.purged
+                self._proofs.begin(action, world.manifests[action.version], is_needed)
+            case ConfirmElsewhere():
+                store.looked_elsewhere(LookedElsewhere(action.version), now)
+                return True
+            case CallOffConfirmation():
+                self._proofs.call_off(action.version)
+                return True
+        return False
 
     def _begin(self, order: BeginFetch) -> None:
         local = {source.file.digest for source in order.local}
@@ -158,9 +234,15 @@ class SimulatedMachine:
             # An agent gives a fetch its memory before the first byte arrives.
             self.memory.make_room(size)
         self._report_while(flow, first=True)
+        self._world.on_fetch(self, flow.version)
 
     def _done(self, order: BeginFetch, flow: Flow) -> None:
         now, size = self._clock.now, self._world.sizes[flow.version]
+        if self._flows.get(order.job) is not flow:
+            return
+        if self._world.verifies and now < (written_at := flow.began_at + flow.done / self._disk.bytes_per_s):
+            self._clock.at(written_at, self._done, order, flow)
+            return
         if flow.lost:
             reason = Reason(Code.ORIGIN_CHANGED, f"the origin no longer has {flow.version}")
             self.store.failed(Failed(order.job, reason), now)
@@ -190,7 +272,7 @@ class SimulatedMachine:
             work.append(
                 CopyWork(flow.version, Phase.FETCHING, int(total - flow.size + flow.done), total, flow.rate)
             )
-        if len(work) < len(self.wants.fetch):
+        if len(work) < len({*self.wants.fetch, *self.awaited}):
             work += [each for each in self.store.work() if each.reason]
         now, memory = world.clock.now, self.memory
         if world.reports_memory:
@@ -205,5 +287,19 @@ class SimulatedMachine:
             resident=memory.resident(now) if world.reports_memory else (),
             used_bytes=self.store.usage.used_bytes,
             read_bytes_per_s=world.fleet.disk_bytes_per_s or 0.0,
+            custody=self._custody_report() if world.verifies else None,
         )
         world.on_report(report)
+
+    def _custody_report(self) -> CustodyReport:
+        custodian, last_copies, room = self._reads.custodian, self.store.last_copies, self.store.room
+        return CustodyReport(
+            read=dict(custodian.read),
+            read_bytes=custodian.urgent_bytes,
+            spare=last_copies.spare,
+            pressing=last_copies.pressing(),
+            proved=last_copies.proved(),
+            ready_bytes=room.ready_bytes,
+            plain_bytes=room.plain_bytes,
+            shared_bytes=room.shared_bytes,
+        )

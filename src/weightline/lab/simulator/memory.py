@@ -1,25 +1,21 @@
-"""One machine's reads: a disk that does one at a time, and a page cache of whole versions."""
+"""One machine's page cache, which holds whole versions."""
 
 import math
 from collections.abc import Collection, Sequence
 
-from weightline.agent.store.rereading import BYTES_PER_WORKER, SPAN_BYTES, THREADS
+from weightline.lab.simulator.disk import Disk
 from weightline.lab.workloads.model import Fleet
-
-_WORKERS = 16
-"""The readers of an agent that has as many cores."""
 
 
 class Memory:
     """The page cache. A copy stays verified for as long as it stays here."""
 
-    def __init__(self, fleet: Fleet) -> None:
-        self._disk_rate = fleet.disk_bytes_per_s or math.inf
+    def __init__(self, fleet: Fleet, disk: Disk) -> None:
+        self._disk = disk
         self._cache_rate = fleet.page_cache_bytes_per_s or math.inf
         self.capacity = fleet.page_cache_bytes or fleet.disk_bytes // 8
         self._cached: dict[str, tuple[int, float]] = {}
         """Least recently read first, each with its size and the time from which it is all there."""
-        self._disk_free_at = 0.0
         self.drop_first: Sequence[str] = ()
         self.drop_last: Collection[str] = ()
 
@@ -28,10 +24,7 @@ class Memory:
 
         Readers of the same version share one pass over the disk.
         """
-        if version in self._cached:
-            loaded_at = self._cached[version][1]
-        else:
-            loaded_at = self._disk_free_at = max(now, self._disk_free_at) + size / self._disk_rate
+        loaded_at = self._cached[version][1] if version in self._cached else self._disk.read(size, now)
         self.keep(version, size, loaded_at)
         return max(now, loaded_at)
 
@@ -42,11 +35,8 @@ class Memory:
     def call_off(self, version: str, now: float) -> None:
         """Ends a load, unless it has finished or another is queued behind it. Reads under way finish."""
         size, loaded_at = self._cached.get(version, (0, now))
-        if now < loaded_at == self._disk_free_at:
-            span = min(max(size // 64, SPAN_BYTES[0]), SPAN_BYTES[1])
-            under_way_s = span * max(THREADS, min(_WORKERS, size // BYTES_PER_WORKER)) / self._disk_rate
-            began_at = loaded_at - size / self._disk_rate
-            self._disk_free_at = began_at if began_at > now else min(loaded_at, now + under_way_s)
+        if now < loaded_at == self._disk.free_at:
+            self._disk.call_off(size, now)
             self.forget(version)
 
     def resident(self, now: float) -> tuple[str, ...]:

@@ -20,6 +20,8 @@ class Flow:
     version: str
     size: int
     on_done: Callable[["Flow"], None]
+    is_proof: bool = False
+    """It reads the origin for its machine alone, and stores nothing."""
     began_at: float = 0.0
     rate: float = 0.0
     done: float = 0.0
@@ -28,6 +30,11 @@ class Flow:
     """It ended because neither a machine nor the origin has its bytes."""
     turn: int = 0
     """Rises whenever the time of its end changes; negative once it has ended."""
+
+    @property
+    def stream(self) -> str:
+        """Flows of one stream feed each other."""
+        return f"{self.version} for {self.machine}" if self.is_proof else self.version
 
 
 class Origin:
@@ -98,7 +105,7 @@ class Network:
         self._from_origin: dict[str, float] = {}
         """Versions that no machine can supply, with the bytes that the origin has sent so far."""
         self._offline: set[int] = set()
-        self.fetched_bytes = 0.0
+        self.fetched_bytes = self.proof_bytes = 0.0
         self.origin_bytes: Counter[str] = Counter()
         """By version."""
 
@@ -114,10 +121,13 @@ class Network:
     def wan_share(self) -> float:
         return 0.0 if self._cuts else self._wan_bytes_per_s / max(1, self.copies_entering)
 
+    def is_lost(self, version: str) -> bool:
+        return version in self._origin.gone
+
     def begin(self, flow: Flow) -> None:
         flow.began_at = flow.settled_at = self._clock.now
         self._on_machine[flow.machine].append(flow)
-        self.of_version.setdefault(flow.version, {})[flow] = None
+        self.of_version.setdefault(flow.stream, {})[flow] = None
         self._changed(flow, 1)
 
     def end(self, flow: Flow) -> None:
@@ -126,9 +136,9 @@ class Network:
         self.settle(flow)
         flow.turn = -1
         self._on_machine[flow.machine].remove(flow)
-        del self.of_version[flow.version][flow]
-        if not self.of_version[flow.version]:
-            del self.of_version[flow.version]
+        del self.of_version[flow.stream][flow]
+        if not self.of_version[flow.stream]:
+            del self.of_version[flow.stream]
         self._changed(flow, -1)
 
     def set_online(self, machine: int, online: bool) -> None:
@@ -143,10 +153,10 @@ class Network:
         self._origin.review(self)
 
     def review_source(self, version: str) -> None:
-        needs_origin = version in self.of_version and not self._has_source(version)
+        flows = self.of_version.get(version, {})
+        needs_origin = bool(flows) and (next(iter(flows)).is_proof or not self._has_source(version))
         if needs_origin == (version in self._from_origin):
             return
-        flows = self.of_version.get(version, ())
         for flow in flows:
             self.settle(flow)
         if needs_origin:
@@ -163,10 +173,13 @@ class Network:
         moved = min(flow.size - flow.done, flow.rate * (self._clock.now - flow.settled_at))
         flow.done += moved
         flow.settled_at = self._clock.now
-        self.fetched_bytes += moved
-        if flow.done > self._from_origin.get(flow.version, flow.size):
-            self.origin_bytes[flow.version] += round(flow.done) - round(self._from_origin[flow.version])
-            self._from_origin[flow.version] = flow.done
+        if flow.is_proof:
+            self.proof_bytes += moved
+        else:
+            self.fetched_bytes += moved
+        if flow.done > self._from_origin.get(stream := flow.stream, flow.size):
+            self.origin_bytes[flow.version] += round(flow.done) - round(self._from_origin[stream])
+            self._from_origin[stream] = flow.done
 
     def settle_all(self) -> None:
         for flows in self.of_version.values():
@@ -174,13 +187,13 @@ class Network:
                 self.settle(flow)
 
     def _changed(self, flow: Flow, change: int) -> None:
-        self.review_source(flow.version)
+        self.review_source(flow.stream)
         if self._fleet.rack_bytes_per_s:
             rack = flow.machine % self._fleet.racks
             entering = self._entering_rack[rack]
             before = len(entering)
-            if flows := entering.pop(flow.version, 0) + change:
-                entering[flow.version] = flows
+            if flows := entering.pop(flow.stream, 0) + change:
+                entering[flow.stream] = flows
             if len(entering) != before:
                 self._rerate(f for flows in self._on_machine[rack :: self._fleet.racks] for f in flows)
         self._rerate(self._on_machine[flow.machine])
@@ -191,7 +204,7 @@ class Network:
     def _rerate(self, flows: Iterable[Flow]) -> None:
         for flow in flows:
             rate = EFFICIENCY * self._share(flow)
-            if rate and flow.version in self._origin.gone and flow.version in self._from_origin:
+            if rate and self.is_lost(flow.version) and flow.stream in self._from_origin:
                 rate, flow.lost = 0.0, True
                 self._clock.after(0.0, self._finish, flow)
             if rate != flow.rate:
@@ -208,9 +221,9 @@ class Network:
         rate = self.links[flow.machine] / len(self._on_machine[flow.machine])
         if uplink := self._fleet.rack_bytes_per_s:
             rate = min(rate, uplink / max(1, len(self._entering_rack[flow.machine % self._fleet.racks])))
-        if flow.version in self._from_origin:
+        if flow.stream in self._from_origin:
             rate = min(rate, self._origin.share, self.wan_share)
-            rate *= self._clock.now >= self._flowing_at[flow.version]
+            rate *= self._clock.now >= self._flowing_at[flow.stream]
         return rate
 
     def _finish(self, flow: Flow, turn: int | None = None) -> None:

@@ -25,6 +25,7 @@ from weightline.lab.workloads.model import (
     Workload,
 )
 from weightline.lab.workloads.summary import Crossings, Sample, Summary, summarize
+from weightline.policy.agent.room import SETTLED_S
 from weightline.policy.planner import PlannerSettings
 
 _DAY_S = 86_400
@@ -46,6 +47,8 @@ class Result:
     unused_copies: int
     """Made during the measurement, never used, and still on a disk at its end."""
     fetched_by_time: list[tuple[float, float]]
+    proof_bytes: int
+    """Read at the origin, so that last copies could go. They are not among the fetched bytes."""
 
     def rows(self) -> dict[str, str]:
         """The results as labelled text."""
@@ -105,6 +108,9 @@ class _Player:
             machine.advance()
         for cluster in self._clusters:
             cluster.step()
+        for machine in machines:
+            if machine.store.room.pending:
+                self._clock.at(SETTLED_S, machine.advance)
 
     def play(self) -> Result:
         workload, clock, sites = self._workload, self._clock, list(self._sites.values())
@@ -213,7 +219,7 @@ class _Player:
     def _begin_measuring(self) -> None:
         for cluster in self._clusters:
             cluster.network.settle_all()
-            cluster.network.fetched_bytes = 0.0
+            cluster.network.fetched_bytes = cluster.network.proof_bytes = 0.0
             cluster.network.origin_bytes.clear()
             cluster.used_copies.clear()
         self._copies_before = [[machine.versions() for machine in c.machines] for c in self._clusters]
@@ -257,6 +263,7 @@ class _Player:
             fetched_bytes / (fleet.machines * fleet.disk_bytes * days) if days else 0.0,
             unused,
             self._fetched_by_time,
+            round(sum(cluster.network.proof_bytes for cluster in clusters)),
         )
 
 

@@ -1,0 +1,165 @@
+"""Custody's messages and reads. Its rules are the controller's and the agent's own."""
+
+import math
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from weightline.lab.simulator.clock import VirtualClock
+from weightline.lab.simulator.disk import Disk
+from weightline.lab.simulator.network import Flow, Network
+from weightline.origin.proof import AHEAD, REREAD_BYTES_PER_S
+from weightline.policy.agent.actions import ActionQueue, ConfirmElsewhere, Inspect
+from weightline.policy.agent.custodian import Custodian
+from weightline.policy.agent.events import Confirming, Inspected, LookedElsewhere, Stamp
+from weightline.policy.agent.memory import Memory
+from weightline.policy.agent.store import Store
+from weightline.policy.agent.verifier import Verifier
+from weightline.policy.footprint import SMALL_FILE_BYTES
+from weightline.policy.orders import LargestVersion, custody_for, leases_changed, orders_for
+from weightline.policy.state import CatalogState, Transition, machines_in
+from weightline.records.catalog import Change, Deletion
+from weightline.records.custody import CustodyOrders
+from weightline.records.machines import Machine
+from weightline.records.manifests import Manifest
+from weightline.records.orders import Orders
+
+_LOOK_S = 0.05
+"""A question to a controller, and a look at the origin's files."""
+
+
+class Dispatcher:
+    """Works out whose orders a commit has changed, as a controller does."""
+
+    def __init__(self) -> None:
+        self._state = CatalogState()
+        self._largest = LargestVersion()
+        self._custody: dict[str, CustodyOrders] = {}
+
+    def apply(self, changes: Iterable[Change | Deletion]) -> dict[str, None]:
+        transitions: list[Transition] = [pair for pair in map(self._state.apply, changes) if any(pair)]
+        if self._largest.follow(transitions):
+            self._custody.clear()
+            return dict.fromkeys(self._state.machines)
+        leased = leases_changed(self._state, transitions)
+        for name in leased:
+            self._custody.pop(name, None)
+        return dict.fromkeys(machines_in(transitions, (Machine,))) | leased
+
+    def orders_for(self, name: str) -> Orders:
+        if name not in self._custody:
+            self._custody[name] = custody_for(self._state, name, 0, self._largest.bytes)
+        return orders_for(self._state, self._state.machines[name], 0, 0, self._custody[name])
+
+
+class CustodyReads:
+    """Carries out what one machine's custodian reads from its disk. Every copy proves sound."""
+
+    def __init__(
+        self,
+        store: Store,
+        actions_due: ActionQueue,
+        disk: Disk,
+        clock: VirtualClock,
+        wake: Callable[[], None],
+    ) -> None:
+        verifier = Verifier(store, Memory(store, actions_due, 0), actions_due, 0.0)
+        self.custodian = Custodian(store, verifier, actions_due)
+        self._disk, self._clock, self._wake = disk, clock, wake
+        self._reading: tuple[int, float] | None = None
+        """The job, and when it began."""
+
+    def begin(self, order: Inspect) -> None:
+        now, size = self._clock.now, sum(file.bytes for file in order.files.values())
+        # What the disks begin with was read for custody long ago.
+        if size <= SMALL_FILE_BYTES or not now:
+            self._answer(order)
+            return
+        self._reading = order.job, now
+        end = self._disk.read_gently(size, now) if order.gently else self._disk.read(size, now)
+        self._clock.at(end, self._end, order)
+
+    def cancel(self) -> None:
+        self._reading = None
+        self._disk.end_gentle_read()
+
+    def show_progress(self) -> None:
+        """A simulated disk never hangs. Only the growth of the figure matters."""
+        if self._reading:
+            job, began_at = self._reading
+            self.custodian.progressed({job: round(1e6 * (self._clock.now - began_at))}, self._clock.now)
+
+    def _end(self, order: Inspect) -> None:
+        if self._reading and self._reading[0] == order.job:
+            self._reading = None
+            self._answer(order)
+            self._wake()
+
+    def _answer(self, order: Inspect) -> None:
+        stamps = {
+            f"{folder}/{file.path}": Stamp(0, file.bytes, 0, 0, 1)
+            for folder, manifest in order.copies.items()
+            for file in manifest.files
+        }
+        self.custodian.inspected(Inspected(order.job, stamps, stamps), self._clock.now)
+
+
+class Proofs:
+    """One machine's reads of the origin before a last copy goes. They share its link and the origin's."""
+
+    def __init__(
+        self,
+        machine: int,
+        network: Network,
+        clock: VirtualClock,
+        tell: Callable[[LookedElsewhere | Confirming], None],
+        wake: Callable[[], None],
+    ) -> None:
+        self._machine, self._network, self._clock = machine, network, clock
+        self._tell, self._wake = tell, wake
+        self._open: dict[str, Flow] = {}
+        self._counts_until: dict[str, float] = {}
+
+    def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:
+        """`is_needed`: it has not been purged."""
+        version, now = order.version, self._clock.now
+        is_read = is_needed and now >= self._counts_until.get(version, -math.inf)
+        done = partial(self._done, order, manifest, is_needed)
+        flow = self._open[version] = Flow(self._machine, version, manifest.bytes * is_read, done, True)
+        if flow.size and self._network.reaches_origin:
+            self._network.begin(flow)
+        else:
+            flow.turn = -1
+            self._clock.after(_LOOK_S, done, flow)
+
+    def call_off(self, version: str) -> None:
+        if flow := self._open.pop(version, None):
+            self._network.end(flow)
+            self._tell(LookedElsewhere(version, called_off=True))
+
+    def call_off_all(self) -> None:
+        for version in list(self._open):
+            self.call_off(version)
+
+    def show_progress(self) -> None:
+        for flow in [flow for flow in self._open.values() if flow.turn >= 0]:
+            self._network.settle(flow)
+            self._tell(Confirming(flow.version, int(flow.done)))
+
+    def _done(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool, flow: Flow) -> None:
+        version, now = order.version, self._clock.now
+        if self._open.get(version) is not flow:
+            return
+        del self._open[version]
+        if not is_needed:
+            self._tell(LookedElsewhere(version))
+        elif flow.lost or self._network.is_lost(version):
+            self._tell(LookedElsewhere(version, tuple(file.sha256 for file in manifest.files)))
+        elif not self._network.reaches_origin or (flow.size and not flow.done):
+            self._tell(LookedElsewhere(version, problem="it does not answer"))
+        else:
+            if flow.size:
+                ahead_s = min(AHEAD[0] * (now - flow.began_at), AHEAD[1]) * order.ahead
+                self._counts_until[version] = now + max(flow.size / REREAD_BYTES_PER_S, ahead_s)
+                self._clock.at(self._counts_until[version], self._wake)
+            self._tell(LookedElsewhere(version, counts_s=max(0.0, self._counts_until[version] - now)))
+        self._wake()

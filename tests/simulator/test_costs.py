@@ -1,0 +1,72 @@
+"""The simulator charges Weightline for what its checks cost, and the rivals for none of it."""
+
+from random import Random
+
+import pytest
+
+from weightline.lab.baseline import Baseline
+from weightline.lab.simulator import simulate
+from weightline.lab.simulator.disk import Disk
+from weightline.lab.workloads.model import FaultEvent, Fleet, Preload, StartEvent, Workload
+from weightline.lab.workloads.named import generate
+from weightline.lab.workloads.parts import make_model
+from weightline.policy.agent.locks import LONGEST_DELAY_S
+from weightline.policy.planner import PlannerSettings
+
+MB = 10**6
+OURS = PlannerSettings()
+
+
+def full_disks(holders, *events, disk_bytes_per_s=20 * MB):
+    """Each machine has room for one version, and holds old:1. A fetch takes 10 s, and a read 5 s."""
+    fleet = Fleet(holders, 1, 8, 120 * MB, 10 * MB, 100 * MB, None, disk_bytes_per_s, page_cache_bytes=10**9)
+    models = tuple(make_model(name, 100 * MB, 8, Random(name), warm=0) for name in ("old:1", "new:1"))
+    preload = tuple(Preload(index, ("old:1",)) for index in range(holders))
+    return Workload("full", fleet, models, events, preload=preload)
+
+
+@pytest.mark.parametrize(("holders", "wait_s", "proofs"), [(1, 20.7, 1), (2, 15.4, 0), (5, 10.4, 0)])
+def test_a_fetch_waits_for_the_read_that_lets_its_victim_go(holders, wait_s, proofs):
+    workload = full_disks(holders, StartEvent(1, "new:1", 1, 5))
+    result = simulate(workload, OURS)
+    assert result.summary.wait_max_s == pytest.approx(wait_s, abs=0.3)
+    assert result.proof_bytes == pytest.approx(proofs * 100 * MB, abs=MB)
+    assert simulate(workload, Baseline()).summary.wait_max_s == pytest.approx(10.4, abs=0.1)
+
+
+def test_after_a_quiet_spell_that_read_has_been_made_ahead():
+    result = simulate(full_disks(1, StartEvent(60, "new:1", 1, 5)), OURS)
+    assert result.summary.wait_max_s == pytest.approx(10.4, abs=0.1)
+    assert result.summary.origin_bytes == pytest.approx(200 * MB, abs=MB)
+
+
+def test_a_last_copy_stays_once_the_origin_has_lost_it():
+    events = FaultEvent(0, "corrupt", "origin"), StartEvent(1, "new:1", 1, 5), StartEvent(900, "old:1", 1, 5)
+    waits = {sample.version: sample.wait_s for sample in simulate(full_disks(1, *events), OURS).samples}
+    assert waits == {"new:1": None, "old:1": pytest.approx(5.04, abs=0.1)}
+
+
+def test_a_fetch_is_no_faster_than_the_disk_writes():
+    workload = full_disks(5, StartEvent(1, "new:1", 1, 5), disk_bytes_per_s=5 * MB)
+    assert simulate(workload, OURS).summary.wait_max_s == pytest.approx(20.04, abs=0.1)
+
+
+def test_the_read_behind_a_launch_gives_way_until_it_is_overdue():
+    disk = Disk(MB)
+    disk.read_behind("a:1", 50 * MB, 0.0)
+    assert disk.read(100 * MB, 0.0) == 100 < LONGEST_DELAY_S
+    assert disk.read(100 * MB, 100.0) == 250
+    disk.read_behind("a:1", 50 * MB, 1000.0)
+    assert disk.read(200 * MB, 1050.0) == 1250
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_no_start_circles_among_machines_that_lack_room(seed):
+    summary = simulate(generate("mixed-lab", seed, machines=12), OURS).summary
+    assert summary.wait_max_s < 3 * summary.floor_s and not summary.failed
+
+
+@pytest.mark.xfail(strict=True, reason="a slow link is forgotten once its fetch has ended")
+def test_a_ramp_amid_traffic_keeps_off_the_slow_machines():
+    burst = simulate(generate("ramp-amid-traffic", 2, machines=33), OURS, 2).summary.labels["burst"]
+    assert burst.wait_p99_s < 1.5 * burst.floor_s
