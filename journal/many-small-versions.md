@@ -37,9 +37,42 @@ The workload is that of `python -m bench.many_versions`. Agent, controller, orig
 | A line of 16 to 64 that gives way for a second, on a new cluster each time | 7.8, 6.5 and 6.1 s | Not run | 2.8, 2.6 and 2.0 s |
 
 Do not trust the cold starts of under a second. Those runs reused a cluster, which could fetch that model ahead from its past demand. The first run on a new cluster took 2.6 s, so the shorter line gained little or nothing.
-In one trace, 0.56 s passed before the fetch, the fetch took 0.17 s, and 1.07 s passed from there to the pin. We suspect the store's single queue, but did not show it.
+In one trace, 0.56 s passed before the fetch, the fetch took 0.17 s, and 1.07 s passed from there to the pin. The cause is under "What held up the cold start".
 
-The agent grew by up to 25 MB for 300 and by 70 MB for 3,000. The targets of 2 s and 20 s are **missed** by a factor of three, and beside 3,000 pins a warm start takes 1 s.
+The agent grew by up to 25 MB for 300 and by 70 MB for 3,000. The targets of 2 s and 20 s are **missed**, and beside 3,000 pins a warm start takes 1 s.
 
-Lines of 12, 48 and 128 took 7.7, 7.6 and 6.8 s. What is left is about 21 ms of the agent's processor time for each version, with no hot spot. It starts nine threads for each, and a fifth of its time goes to switching between them.
+Lines of 12, 48 and 128 took 7.7, 7.6 and 6.8 s.
+
+## What held up the cold start
+
+A trace of the agent's jobs showed about fifty versions at work where the line allowed sixteen. Guidance names a version before the paced orders name its start, so the agent took it for a fetch ahead, and those stood in no line. Now they take turns too.
+
+These runs are of 300 versions, at a load of 30 to 120. At that load the same code varies by a third, so only the gain of the cold start is beyond doubt.
+
+| Change | 300 versions | The agent's processor time | The cold start |
+|---|---|---|---|
+| Before | 7.4 s | 7.5 s | 2.0 s |
+| A thread waits 0.25 s for more work of its kind, where each version started nine | 7.0, 5.7 s | 5.2, 5.3 s | 2.0, 2.3 s |
+| Small fetches ahead take turns as well | 6.8, 10.4, 7.0 s | 6.4, 7.3, 6.3 s | 0.9, 1.0, 0.8 s |
+| The same later, at a load of 30 to 45 | 4.7, 5.4, 7.7 s | 5.4, 6.2, 8.6 s | 0.68, 0.76, 0.97 s |
+| Not kept: a line of 32; of 64 | 6.3 s; 6.6 s | 6.3 s; 6.4 s | 1.8 s; 1.9 s |
+| Not kept: short disk work takes turns on one lock, to save hand-offs | 6.9, 8.4 s | 6.6, 7.7 s | 1.0, 1.1 s |
+
+Taking turns seems to cost what the threads gained, probably because fewer events share a step.
+One run of 3,000 then took 87 s, of which asking took 31, with 73 s of the agent's time, 59 MB and a cold start of 2.0 s. That is slower than the 64 s above. The old code was not run beside it, so we do not know whether the load or the stricter line is the cause.
+
+The delays that read "made no progress" had a cause in the scheduler: a start's time in line still counted as a stall once its turn had come. That clock now starts again, once for each attempt.
+
+## Where the time goes
+
+One run of 300 that cost the agent 6.3 s, or 21 ms for each version:
+
+| Part | For each version | Of which |
+|---|---|---|
+| The event loop | 8 ms | About two thirds are steps and reports on the whole state |
+| The origin's loop and client | 3 ms | A listing, a chunk list and a range |
+| Threads for the disk and the fetch | 10 ms | Many short system calls, each of which hands the interpreter lock on |
+| The controller, besides | 9 ms | A fifth is guidance |
+
+In a sampled profile, a quarter of the agent's time was spent in the kernel's futex calls, and a fourteenth in ext4's search for an inode that was not lately deleted. The four clients need 1 to 2 s only to ask.
 The next step would be one thread that takes many tiny copies from the request to the pin, and orders that leave out starts which have not changed.
