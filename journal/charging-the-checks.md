@@ -18,7 +18,7 @@ Simulated messages take no time, so a circle that wastes commits live stops the 
 | The same with the origin away | Each reported room that needs no origin, and then waited for the origin | A machine that a start has left for want of room draws none back for 10 s. That bounds every circle of this kind |
 | An agent asked to give a copy up, and withdrew that when told to read the origin | The answer ranked the copy behind other victims | A copy that has been asked for keeps its rank |
 
-The first arose on the very workload and seed that had the 97 s, whose longest simulated wait is then 16 s. That it was the cause is likely, but not shown: a second live run before the fix had a p99 of 16.5 s.
+The first arose on the very workload and seed that had the 97 s, whose longest simulated wait is then 8 or 16 s, by the policy's seed. That it was the cause is likely, but not shown: a second live run before the fix had a p99 of 16.5 s.
 
 Two clusters that shared two cores showed something that the simulator cannot. Each proof keeps 16 ranges in flight, so several at once starved fetches at the origin, and starts waited for 120 s. That is open.
 
