@@ -78,3 +78,9 @@ The figures of 0.6.0 are from an earlier script of the same kind. Each row shows
 Before direct reads could be held, the same server waited 4.06 s for 1 GB at 250 MB/s, and 4.17 s if it came a second after another. So joining alone brings the second start down to one read.
 
 A copy that cannot be resident is still hashed for its pin and again for its launch, though the second pass is from the cache if it fits.
+
+## A mapper that outlived its agent used up the host's process ids
+
+Unrelated tests began to fail with "can't start new thread". A count of threads each second showed a mapper with up to 28,000. Each of its threads starts a
+successor on taking a request, and the end of the agent's socket reads as an empty request, for ever. That was harmless while the first such thread ended the
+process. Once the mapper stayed to guard locked pages, the chain ran on. An empty request now starts no thread. The first guess, that many small fetches were the cause, was wrong.

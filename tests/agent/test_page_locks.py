@@ -180,6 +180,7 @@ def test_over_a_rotten_disk_it_stays_until_the_file_is_repaired_or_deleted(subje
     subject.residency.close()
     time.sleep(1)
     assert not subject.mapper_has_ended() and subject.is_right_under_pressure()
+    assert subject.mapper.num_threads() < 50
     if end == "deletion":
         subject.path.unlink()
     else:

@@ -347,6 +347,9 @@ def _serve(requests: _socket.socket, idle: list[None]) -> None:
     try:
         while True:
             request, attached, *_ = requests.recvmsg(_REQUEST_BYTES, _socket.CMSG_SPACE(4))
+            if not request:
+                # Every further thread would find the agent gone at once, and start yet another.
+                raise EOFError
             idle.pop()
             if not idle:
                 idle.append(None)
