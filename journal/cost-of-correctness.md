@@ -29,3 +29,20 @@ and that all eight were evicting too while thirty others kept their copies. Comm
 In fact all 330 machines fetch the model, since spare ones are warmed. So the fleet's last copy of each evicted version goes, and the rule rightly has the origin read first.
 
 These bursts ran while a holder's read still counted for six hours. The manual's figures are with a fresh read for each eviction.
+
+## Measured at the release of 0.6.0
+Each case ran in turn with `0c1bacd`, three times each, on a host with 32 cores that ran nothing else.
+The burst is of commit `ac74338`, and the other cases are of `c88c417`. Both came before the release's last fixes.
+
+| Case | Command | 0.6.0 | 0.5.0 |
+|---|---|---|---|
+| [Standard burst](../docs/reference/performance.md#cold-starts-on-one-host), p99 over the floor | `python bench/play.py standard-burst --seed 5101` | 1.430, 1.125, 1.181 | 1.122, 1.098, 1.101 |
+| The origin's traffic in it, in copies of the model | | 2.01, 2.00, 2.00 | 1.00, 1.00, 1.00 |
+| Mixed traffic on 64 machines with full disks, mean wait in seconds | `python bench/play.py mixed-lab --seed 2 --days 1` | 0.55, 0.45, 0.48 | 0.53, 0.43, 0.40 |
+| The same, p99 | | 7.0, 6.7, 6.7 | 6.6, 6.6, 6.6 |
+| A small warm start of the `serial` runtime, median in ms | `python -m bench.agent_costs --starts 100 --idle 2` | 102, 107, 125 | 73, 89, 79 |
+| The same of the `checksum` runtime, which needs no read from the disk | | 62, 63, 76 | 58, 68, 62 |
+
+The standard burst now **misses** its target of 1.15 in two runs of three. All 330 machines evict the same versions in it, so the last holder of each must [read it from the origin](../docs/concepts/last-copies.md) first.
+That accounts for about one more copy. The longer waits probably come from those reads sharing links with the burst, which was not traced. The host took a fifth of the processors' time in the first burst of each release,
+and in that one 0.5.0 reported 27 violations, the first for a stopped server that it called failed. One start of 164 was refused for want of GPUs in the second mixed run of each release. Warm starts of large copies, which now read the disk once, were not timed.
