@@ -16,6 +16,7 @@ def play(request, tmp_path):
         result = weightline(request.param, write_workload(tmp_path, fleet, models, events, **more), "--json")
         assert result.stdout, result.stderr
         figures = json.loads(result.stdout)
+        print(result.stderr)  # It names the first violation.
         assert bool(result.returncode) == bool(figures["violations"])
         return figures
 

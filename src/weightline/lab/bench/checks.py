@@ -27,7 +27,7 @@ class Checks:
         self._live: dict[str, StartView] = {}
         self._gpus: dict[tuple[str | None, int], str] = {}
         self._unchanged: dict[str, tuple[object, float]] = {}
-        self._seemed_unpinned: set[str] = set()
+        self.seemed_unpinned: set[str] = set()
 
     def live(self) -> dict[str, StartView]:
         return dict(self._live)
@@ -89,9 +89,9 @@ class Checks:
             and (start.id, start.machine, start.version) not in pins
             and self._latest[start.id].state is State.RUNNING
         }
-        for start_id in unpinned & self._seemed_unpinned:
+        for start_id in unpinned & self.seemed_unpinned:
             self._add("running_unpinned", start_id, f"{known[start_id].machine} lists no pin for it")
-        self._seemed_unpinned = unpinned
+        self.seemed_unpinned = unpinned
 
     def see_disk(self, machine: str, used_bytes: int, cap_bytes: int) -> None:
         if used_bytes > cap_bytes:

@@ -83,7 +83,10 @@ class Watcher:
             starts = list(self._client.starts(state="queued,placed"))
             self._checks.see_list(known, starts, asked_s, time.monotonic())
             ready = {m.name for m in machines if m.state is MachineState.READY}
-            self._checks.see_copies(known, list(self._client.copies()), ready)
+            copies = list(self._client.copies())
+            # After an outage the stream can lag by more than a poll, so the catalog says what still runs.
+            known |= {start.id: start for start in self._client.lookup(self._checks.seemed_unpinned)}
+            self._checks.see_copies(known, copies, ready)
         except WeightlineError:
             self._checks.missed_list()
 
