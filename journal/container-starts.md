@@ -43,7 +43,7 @@ The tests of containers' starts run on containerd 1.6.20. On 1.7.24 they pass up
 
 The file system has six operations and no state, in about 120 lines. libfuse would have added a native package to the image, and a second event loop.
 
-- A runtime follows the link several times for one container. With a check for each, the second would count as relying on the first, which orders a read of the disk. So a verdict serves for 0.2 s.
+- A runtime follows the link several times for one container. With a check for each, the second would count as relying on the first, which orders a read of the disk. So a verdict first served for 0.2 s. Then a container was damaged, crashed and restarted within 0.3 s of its fetch, and read the wrong bytes, apparently on the first one's verdict. Each reading of the link now gets a check. What that costs has not been measured.
 - The first version let a reader take the result of any check that was under way. A driver that is paused with the agent's answer unread would then pass a container on an old verdict. The agent now stamps its answer.
 - A hung driver holds the runtime without limit, where the lease ran out after 45 s and let the container start. The chart's liveness probe ends it.
   At first it did not: FUSE takes look-ups in one folder one at a time, so the probe queued behind the runtime where it could not be killed, and the driver was still there after 200 s. Look-ups are now parallel, and the container started after 110 s.

@@ -10,8 +10,11 @@ from weightline.records.starts import Owner
 
 HOLD_S = 30.0
 """Well within the kubelet's two minutes for a call to the runtime. It tries again about every 10 s."""
-SAME_CONTAINER_S = 0.2
-"""The runtime follows each link several times for one container, and one check serves for them all."""
+SAME_CONTAINER_S = 0.0
+"""How long a verdict serves further readings of a link, of which the runtime makes several for a container.
+
+Above 0 it saves checks, but a quick restart passes for the same container (journal/container-starts.md).
+"""
 
 
 class Checks:
