@@ -1,7 +1,7 @@
 """The mirrored records, with the indexes that every reader needs."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, cast
 
 from weightline.records.catalog import Change, Deletion, MirroredRecord
@@ -79,6 +79,9 @@ class CatalogState:
         # Dicts, not sets, so that iteration order repeats from run to run.
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         self.starts_of_deployment: defaultdict[str, dict[str, Start]] = defaultdict(dict)
+        """Its replicas, and not their members."""
+        self.members: dict[str, dict[int, Start]] = {}
+        """The live members of each group, by rank. One on a silent machine may outlive its replica."""
         self.holders: defaultdict[str, dict[str, None]] = defaultdict(dict)
         self.remains_on: defaultdict[str, dict[str, None]] = defaultdict(dict)
         """By version: the machines that have some of its files, but no listed copy."""
@@ -103,6 +106,17 @@ class CatalogState:
 
     def live_holders(self, version: str) -> list[str]:
         return [name for name in self.holders.get(version, ()) if name not in self._dead]
+
+    def bookings(self, start: Start) -> Sequence[Start]:
+        """The live starts that hold a replica's GPUs: itself, or its members by rank."""
+        if start.group is None:
+            return (start,)
+        members = self.members.get(start.name, {})
+        return [members[rank] for rank in sorted(members)]
+
+    def replica_of(self, start: Start) -> Start:
+        """A member's replica, for as long as that is live. Any other start stands for itself."""
+        return self.starts.get(start.member.group, start) if start.member else start
 
     def apply(self, change: Change) -> Transition:
         """Records that are not mirrored change nothing and give (None, None)."""
@@ -133,7 +147,11 @@ class CatalogState:
     def _index_start(self, old: Start | None, new: Start | None) -> None:
         if old and old.machine:
             del self.starts_on[old.machine][old.name]
-        if old and old.deployment:
+        if old and old.member:
+            del self.members[old.member.group][old.member.rank]
+            if not self.members[old.member.group]:
+                del self.members[old.member.group]
+        elif old and old.deployment:
             del self.starts_of_deployment[old.deployment][old.name]
         if old and old.owner and self.start_of_pod.get(old.owner.uid) is old:
             del self.start_of_pod[old.owner.uid]
@@ -141,7 +159,9 @@ class CatalogState:
             self.start_of_pod[new.owner.uid] = new
         if new and new.machine:
             self.starts_on[new.machine][new.name] = new
-        if new and new.deployment:
+        if new and new.member:
+            self.members.setdefault(new.member.group, {})[new.member.rank] = new
+        elif new and new.deployment:
             self.starts_of_deployment[new.deployment][new.name] = new
 
     def _index_custody(self, version: str, old: Custody | None, new: Custody | None) -> None:

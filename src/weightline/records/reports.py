@@ -6,7 +6,7 @@ from weightline.records.base import Data
 from weightline.records.custody import CustodyReport
 from weightline.records.plans import FetchDetail
 from weightline.records.reasons import Reason
-from weightline.records.starts import Owner, StartSpec
+from weightline.records.starts import Member, Owner, StartSpec
 
 
 class Phase(StrEnum):
@@ -24,6 +24,14 @@ class Phase(StrEnum):
 
 
 ALIVE = frozenset({Phase.STARTING, Phase.READY, Phase.STOPPING})
+
+
+class Meeting(Data):
+    """Where the other members of a group reach this one."""
+
+    host: str
+    port: int = 0
+    """Only rank 0 sets one aside."""
 
 
 class Holding(Data):
@@ -44,6 +52,10 @@ class Holding(Data):
     """Of the runtime's definition when its server was launched. Release 0.3.0 recorded none."""
     unchecked: bool = False
     """Its server is ready, but the first health check since then has yet to end."""
+    member: Member | None = None
+    """As launched, so that a catalog that has lost the group can adopt it."""
+    meeting: Meeting | None = None
+    """Of a member that is pinned."""
 
 
 class CopyWork(Data):

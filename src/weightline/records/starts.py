@@ -122,15 +122,46 @@ class Member(Data):
     """A start's place in a replica of several machines."""
 
     group: str
-    """The id of the start that has rank 0, which stands for the replica."""
+    """The replica's id."""
     rank: int
+    machines: tuple[str, ...] = ()
+    """By rank. They are committed with `placed`, as are the fields below."""
     hosts: tuple[str, ...] = ()
-    """By rank. They are committed with `placed`, as is `head_port`."""
     head_port: int = 0
 
 
+def member_id(group: str, rank: int) -> str:
+    return f"{group}-r{rank}"
+
+
+class Seat(Data):
+    """What a replica's record repeats of one member, so that events and history need no other record."""
+
+    state: State
+    machine: str | None = None
+    gpus: tuple[int, ...] = ()
+    model_dir: str | None = None
+    incarnation: int = 0
+
+
+class Group(Data):
+    """What only a replica of several machines has."""
+
+    seats: tuple[Seat, ...]
+    """By rank."""
+    fate: State | None = None
+    """How the replica will end, once a member has. Its `reason` then stays as it is."""
+    culprit: int = 0
+    """The rank whose end decided that."""
+    adopted: bool = False
+    """It was found running, so members that have no record may yet be heard of."""
+
+
 class Start(Data, tag="start"):
-    """The catalog's record of one replica."""
+    """The catalog's record of one replica, or of one machine's part in a replica of several.
+
+    Such a replica has a `group`, but no machine or GPUs. Its members have those, and clients never see them.
+    """
 
     name: str
     """The start's id. Ids sort by time of creation."""
@@ -164,6 +195,7 @@ class Start(Data, tag="start"):
     source: CopySource | None = None
     delays: tuple[Delay, ...] = ()
     member: Member | None = None
+    group: Group | None = None
     attachments: dict[str, str] = {}
     """The versions that its running server is to be given, by the name that it knows them by."""
     team: str = ""
@@ -174,6 +206,33 @@ class Start(Data, tag="start"):
     def claimed(self) -> bool:
         """Whether it belongs to a Pod that has reached its node."""
         return self.owner is not None and self.spec.machine is not None
+
+    @property
+    def machines(self) -> tuple[str, ...]:
+        """All that it is on, by rank."""
+        if self.group:
+            return tuple(seat.machine for seat in self.group.seats if seat.machine)
+        return (self.machine,) if self.machine else ()
+
+    @property
+    def rank(self) -> int:
+        return self.member.rank if self.member else 0
+
+    @property
+    def replica_id(self) -> str:
+        """The id that clients know."""
+        return self.member.group if self.member else self.name
+
+    def of_rank(self, reason: Reason) -> Reason:
+        """A member's reason, as its replica gives it."""
+        return replace(reason, message=f"rank {self.rank}: {reason.message}")
+
+    def new_members(self) -> list["Start"]:
+        """Those of a new replica of several machines, which have no machines yet."""
+        return [
+            replace(self, name=member_id(self.name, rank), member=Member(self.name, rank), group=None)
+            for rank in range(self.spec.machines or 1)
+        ]
 
     def seconds(self, now: float) -> dict[str, float]:
         """How long each step took. A step lasts until the next one that happened."""

@@ -25,6 +25,8 @@ class Drains:
 
     def end(self, start: Start) -> None:
         self._cache.write(replace(start, stop_at=None))
+        for member in self._cache.state.bookings(start) if start.group else ():
+            self.end(member)
 
     def continue_from(self, earlier: "Drains") -> None:
         shift_s = self._cache.working_s - earlier._cache.working_s

@@ -56,12 +56,20 @@ class Health:
                 self._unwritten[name] = None
 
     def publish(self) -> None:
-        cache = self._cache
         for name in list(islice(self._unwritten, WRITES_PER_STEP)):
-            del self._unwritten[name]
-            start, trouble = cache.state.starts[name], self.troubles.get(name)
-            if start.reason != trouble:
-                cache.write(replace(start, reason=trouble))
+            self._write(name)
+
+    def publish_now(self, name: str) -> None:
+        """For a start that has come to run with no news of its own machine."""
+        state = self._cache.state
+        self.review(state.machines[state.starts[name].machine or ""])
+        self._write(name)
+
+    def _write(self, name: str) -> None:
+        self._unwritten.pop(name, None)
+        start, trouble = self._cache.state.starts[name], self.troubles.get(name)
+        if start.reason != trouble:
+            self._cache.write(replace(start, reason=trouble))
 
     def _forget(self, name: str) -> None:
         self.troubles.pop(name, None)

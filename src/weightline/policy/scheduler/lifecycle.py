@@ -1,6 +1,7 @@
 """The life of a start, driven by what its agent reports."""
 
 from collections import deque
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from weightline.records.commands import AdoptServers
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
-from weightline.records.starts import Start, State
+from weightline.records.starts import Group, Seat, Start, State
 
 DRAIN_S = 5.0
 REMEMBERED_ENDS = 10_000
@@ -32,6 +33,8 @@ class Lifecycle:
         self._starts = starts
         self._waiting = waiting
         self._faulty = faulty
+        self.on_member_news: Callable[[Start], None] = lambda _: None
+        """A member is pinned or ready. Its group takes the step."""
         self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
         """The sender of an adoption checks the history, but a start can end while the command travels."""
         cache.end_listeners.append(lambda start: self._lately_ended.append(start.name))
@@ -41,7 +44,7 @@ class Lifecycle:
         live = cache.state.starts_on[machine.name]
         report = None if machine.dead else cache.report_of(machine)
         holdings = report.holdings if report else ()
-        busy_gpus = {gpu for held in holdings if held.phase in ALIVE for gpu in held.gpus}
+        busy_gpus = _busy_gpus(holdings)
         queued, running, ready = State.QUEUED, State.RUNNING, Phase.READY
         for holding in holdings:
             start = live.get(holding.start_id)
@@ -98,14 +101,62 @@ class Lifecycle:
                     decisions=(f"{machine.name} was found running it, with no record in the catalog",),
                     placed_at=cache.now,
                     owner=held.owner,
+                    member=held.member,
                 )
             )
+            is_new = self._adopt_group(cache.state.starts[held.start_id]) if held.member else True
             # Its deployment's next pass would stop a replica that seems to load with no drain.
             self._follow_placed(machine, cache.state.starts[held.start_id], held)
             if held.deployment and was_deleted(cache, held.deployment):
                 self._starts.stop(cache.state.starts[held.start_id])
-            elif held.deployment:
+            elif held.deployment and is_new:
                 adopt_replica(cache, held.deployment, held.spec)
+
+    def may_place(self, start: Start) -> bool:
+        """Whether a start that is pinned can still be launched where it is."""
+        machine = self._cache.state.machines[start.machine or ""]
+        report = self._cache.report_of(machine)
+        return (
+            report is not None
+            and machine.duty is not Duty.DRAINING
+            and self._starts.still_suits(start, machine)
+            and _has_its_gpus(start, _busy_gpus(report.holdings))
+        )
+
+    def place(self, start: Start, holding: Holding) -> None:
+        now = self._cache.now
+        self._cache.write(
+            replace(
+                start,
+                state=State.PLACED,
+                incarnation=self._cache.state.machines[start.machine or ""].incarnation,
+                model_dir=holding.model_dir,
+                fetched_at=start.fetched_at or (now if start.fetched else None),
+                placed_at=now,
+            )
+        )
+
+    def run(self, start: Start, holding: Holding) -> None:
+        self._cache.write(
+            replace(
+                start,
+                state=State.RUNNING,
+                endpoint=holding.endpoint,
+                cache_dir=holding.cache_dir,
+                model_dir=holding.model_dir,
+                running_at=self._cache.now,
+            )
+        )
+
+    def _adopt_group(self, start: Start) -> bool:
+        """Gives an adopted member a replica, unless another has. Says whether it did."""
+        if start.member is None or start.replica_id in self._cache.state.starts:
+            return False
+        group = Group(tuple(Seat(State.PLACED, name) for name in start.member.machines), adopted=True)
+        self._cache.write(
+            replace(start, name=start.replica_id, machine=None, gpus=(), member=None, group=group)
+        )
+        return True
 
     def _follow_queued(self, machine: Machine, start: Start, holding: Holding, busy_gpus: set[int]) -> None:
         now = self._cache.now
@@ -117,20 +168,10 @@ class Lifecycle:
         elif holding.phase is Phase.PINNED and (start.claimed or machine.duty is not Duty.DRAINING):
             if not self._starts.still_suits(start, machine):
                 self._waiting.move_off(start)
-                return
-            # After a restore, its GPUs may be in use by a server that the catalog has yet to learn of.
-            if not busy_gpus.isdisjoint(start.gpus):
-                return
-            self._cache.write(
-                replace(
-                    start,
-                    state=State.PLACED,
-                    incarnation=machine.incarnation,
-                    model_dir=holding.model_dir,
-                    fetched_at=start.fetched_at or (now if start.fetched else None),
-                    placed_at=now,
-                )
-            )
+            elif start.member:
+                self.on_member_news(start)
+            elif _has_its_gpus(start, busy_gpus):
+                self.place(start, holding)
         elif holding.phase in (Phase.REJECTED, Phase.EXITED):
             reason = holding.reason or Reason(Code.STALLED, f"machine {machine.name} gave up the attempt")
             if reason.code is Code.DISK_ERROR:
@@ -144,16 +185,10 @@ class Lifecycle:
     def _follow_placed(self, machine: Machine, start: Start, holding: Holding) -> None:
         cache = self._cache
         if holding.phase is Phase.READY and start.state is State.PLACED:
-            cache.write(
-                replace(
-                    start,
-                    state=State.RUNNING,
-                    endpoint=holding.endpoint,
-                    cache_dir=holding.cache_dir,
-                    model_dir=holding.model_dir,
-                    running_at=cache.now,
-                )
-            )
+            if start.member:
+                self.on_member_news(start)
+            else:
+                self.run(start, holding)
         elif holding.phase in (Phase.EXITED, Phase.REJECTED):
             if start.state is State.STOPPING or _is_released(holding, start):
                 cache.end(start, State.STOPPED, None)
@@ -164,6 +199,15 @@ class Lifecycle:
             cache.end(start, State.FAILED, reason)
         elif holding.reason and start.state is State.PLACED and start.placed_at:
             note_delay(cache, start, holding.reason, start.placed_at)
+
+
+def _busy_gpus(holdings: tuple[Holding, ...]) -> set[int]:
+    return {gpu for held in holdings if held.phase in ALIVE for gpu in held.gpus}
+
+
+def _has_its_gpus(start: Start, busy_gpus: set[int]) -> bool:
+    """After a restore, they may be in use by a server that the catalog has yet to learn of."""
+    return busy_gpus.isdisjoint(start.gpus)
 
 
 def _is_released(holding: Holding, start: Start) -> bool:

@@ -15,6 +15,7 @@ from weightline.policy.scheduler.deployments import Context, Deployments
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.further_versions import refuse_unused
+from weightline.policy.scheduler.groups import Groups
 from weightline.policy.scheduler.guidance import Guide
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
@@ -88,6 +89,7 @@ class Scheduler:
         self._pods = Pods(cache, self.planner, self._starts)
         self._drains = Drains(cache)
         self._health = Health(cache, self.liveness)
+        self._groups = Groups(cache, self._lifecycle, self.liveness, self._health, settings.dead_after_s)
         self._deployments = Deployments(
             Context(cache, self.planner, self._starts, self._drains, self.liveness, self._health)
         )
@@ -126,6 +128,7 @@ class Scheduler:
         self.planner.lead(now)
         self._custodies.lead()
         self._waiting.lead()
+        self._groups.lead()
         self._deployments.lead()
 
     def follow(self, committed: CatalogState, now: float) -> None:
@@ -195,7 +198,9 @@ class Scheduler:
         for start, spot in self.planner.moves(now, self._shunned_by):
             self._starts.attempt(start, spot)
         self._health.publish()
+        self._groups.settle()
         self._deployments.reconcile()
+        self._groups.settle()
         guidance = self._guide.step()
         self._custodies.commit_kept()
         self._custodies.step()
@@ -295,9 +300,9 @@ class Scheduler:
 
     def _stop(self, command: commands.StopStarts) -> list[Start]:
         live = self.state.starts
-        chosen = {name: live[name] for name in command.ids if name in live}
+        chosen = {name: live[name] for name in command.ids if name in live and not live[name].member}
         if command.version is not None:
-            names = sorted(name for name, start in live.items() if start.spec.version == command.version)
+            names = sorted(n for n, s in live.items() if s.spec.version == command.version and not s.member)
             chosen |= {name: live[name] for name in names[-STOP_SLICE:]}
             if not chosen:
                 self._cache.version(command.version)
@@ -326,6 +331,7 @@ class Scheduler:
                 self._custodies.review(name)
                 if self._guide:
                     self._guide.review(name)
+        self._groups.settle()
 
     def _sweep(self) -> None:
         cache = self._cache
@@ -335,6 +341,7 @@ class Scheduler:
         self._reconcile_machines()
         self._waiting.sweep()
         self._drains.sweep()
+        self._groups.sweep()
         self._faulty.sweep(self.liveness.alive)
         self._registrations.sweep()
         self.liveness.remove_long_dead()

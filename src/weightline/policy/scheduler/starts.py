@@ -5,6 +5,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from weightline.policy.planner import Assignment, Planner
+from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.claims import Claims
 from weightline.policy.scheduler.faulty import FaultyMachines
@@ -125,8 +126,22 @@ class Starts:
         if start.machine is not None or start.reason != reason:
             self._cache.write(replace(start, machine=None, gpus=(), reason=reason))
 
+    def form(self, replica: Start) -> Start:
+        """Writes a new replica of several machines, once each of its `new_members` has had its attempt."""
+        return roster.form(self._cache, replica)
+
     def stop(self, start: Start, drain_s: float = 0.0) -> Start:
-        """Stops a start. A deployment's replica drains for that deployment's `drain_s`, whoever stops it."""
+        """Stops a start, with the whole of its group if it has one, and returns the replica."""
+        state = self._cache.state
+        if (replica := state.replica_of(start)).group is None:
+            return self._stop_one(start, drain_s)
+        for member in state.bookings(replica):
+            self._stop_one(member, drain_s)
+        roster.give_up_unheard(self._cache, replica.name)
+        return roster.refresh(self._cache, replica.name)
+
+    def _stop_one(self, start: Start, drain_s: float) -> Start:
+        """A deployment's replica drains for that deployment's `drain_s`, whoever stops it."""
         cache = self._cache
         if start.state is State.QUEUED:
             return cache.end(start, State.STOPPED, None)

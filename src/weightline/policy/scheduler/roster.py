@@ -1,0 +1,108 @@
+"""The record of a replica of several machines. It is worked out from its members', in the same commit."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.wait_record import MAX_DELAYS
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import ENDED_STATES, CopySource, Group, Seat, Start, State
+
+_NEAREST_FIRST = [None, *CopySource]
+
+
+def form(cache: SchedulerCache, replica: Start) -> Start:
+    seats = (Seat(State.QUEUED),) * (replica.spec.machines or 1)
+    replica = replace(replica, group=Group(seats))
+    cache.write(replica := _summary(replica, cache.state.bookings(replica)))
+    return replica
+
+
+def refresh(cache: SchedulerCache, name: str) -> Start:
+    """Brings a live replica up to date. It ends with its last member."""
+    replica = cache.state.starts[name]
+    if not (members := cache.state.bookings(replica)):
+        return cache.end(replica, group_of(replica).fate or State.LOST, replica.reason)
+    if (summary := _summary(replica, members)) != replica:
+        cache.write(summary)
+    return summary
+
+
+def note_end(cache: SchedulerCache, ended: Start) -> None:
+    """The first member to end decides how the replica does. A loss outweighs it, as the likelier cause."""
+    if ended.member is None or (replica := cache.state.starts.get(ended.member.group)) is None:
+        return
+    group = _with_seats(group_of(replica), [ended])
+    if group.fate is None or (ended.state is State.LOST and group.fate is not State.LOST):
+        group = replace(group, fate=ended.state, culprit=ended.member.rank)
+        replica = replace(replica, reason=ended.reason and ended.of_rank(ended.reason))
+    cache.write(replace(replica, group=group))
+
+
+def doom(cache: SchedulerCache, member: Start, fate: State, reason: Reason) -> None:
+    """Decides the replica's end on account of a member that cannot say that it has ended."""
+    replica = cache.state.replica_of(member)
+    group = replace(group_of(replica), fate=fate, culprit=member.rank)
+    cache.write(replace(replica, group=group, reason=member.of_rank(reason)))
+
+
+def unheard(cache: SchedulerCache, name: str) -> list[Start]:
+    """The members that have neither a record nor an end, which happens only after a restore."""
+    replica, live = cache.state.starts[name], cache.state.members.get(name, {})
+    seats = group_of(replica).seats
+    ranks = [rank for rank, seat in enumerate(seats) if rank not in live and seat.state not in ENDED_STATES]
+    members = replica.new_members() if ranks else []
+    return [replace(members[rank], machine=seats[rank].machine) for rank in ranks]
+
+
+def give_up_unheard(cache: SchedulerCache, name: str) -> None:
+    """Each gets an end on record, so that its server is stopped and not adopted if it turns up."""
+    for member in unheard(cache, name):
+        give_up(cache, member)
+
+
+def give_up(cache: SchedulerCache, member: Start) -> None:
+    message = f"the catalog was restored, and its server was not found on {member.machine}"
+    cache.end(member, State.LOST, Reason(Code.MACHINE_RESTARTED, message))
+
+
+def group_of(replica: Start) -> Group:
+    if replica.group is None:
+        raise RuntimeError(f"{replica.name} is not a replica of several machines")
+    return replica.group
+
+
+def _with_seats(group: Group, members: Sequence[Start]) -> Group:
+    seats = list(group.seats)
+    for each in members:
+        seats[each.rank] = Seat(each.state, each.machine, each.gpus, each.model_dir, each.incarnation)
+    return replace(group, seats=tuple(seats))
+
+
+def _summary(replica: Start, members: Sequence[Start]) -> Start:
+    group, first = _with_seats(group_of(replica), members), members[0]
+    if group.fate:
+        return replace(replica, group=group, state=State.STOPPING, stop_at=None)
+    reasons = (each.of_rank(each.reason) for each in members if each.reason)
+    fetched_at = [each.fetched_at or 0.0 for each in members if each.fetched]
+    delays = [replace(delay, reason=each.of_rank(delay.reason)) for each in members for delay in each.delays]
+    longest = sorted(delays, key=lambda delay: delay.since - delay.until)[:MAX_DELAYS]
+    return replace(
+        replica,
+        group=group,
+        state=first.state,
+        attempt=max(1, 1 + sum(each.attempt - 1 for each in members)),
+        endpoint=first.endpoint,
+        model_dir=group.seats[0].model_dir,
+        cache_dir=first.cache_dir,
+        reason=next(reasons, None),
+        fetched=bool(fetched_at),
+        fetched_at=max(fetched_at) if fetched_at and all(fetched_at) else None,
+        placed_at=replica.placed_at or first.placed_at,
+        running_at=first.running_at,
+        stop_at=first.stop_at,
+        drain_s=first.drain_s,
+        source=max((each.source for each in members), key=_NEAREST_FIRST.index),
+        delays=tuple(sorted(longest, key=lambda delay: delay.since)),
+    )
