@@ -6,6 +6,7 @@ from tests.support.api import Http
 from tests.support.clusters import publish
 from weightline.client import ClusterFile
 from weightline.common.config import OriginAccess
+from weightline.origin.layout import Claim
 from weightline.origin.store import Origin
 
 
@@ -35,7 +36,7 @@ async def claim_only(cluster, version: str, ours: bool) -> None:
     origin = Origin(OriginAccess(url=access.origin), token=access.origin_token or access.token)
     files = [(file["path"], file["bytes"], file["sha256"]) for file in body_of(cluster, "a:1")["files"]]
     owner = (await origin.claim_of("a:1")).cluster if ours else "another"
-    await origin.claim(await origin.complete_manifest(version, files), 4, 0, owner)
+    await origin.claim(Claim(await origin.complete_manifest(version, files), 4, 0, owner))
 
 
 async def test_a_claimed_name_is_saved_by_whoever_meets_it(cluster):

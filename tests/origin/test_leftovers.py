@@ -13,6 +13,7 @@ from tests.support.origin import listing, noise, read_all, save, write_folder
 from tests.support.publishing import as_origin, bucket, s3
 from weightline.common.config import OriginAccess
 from weightline.origin import layout
+from weightline.origin.layout import Claim
 from weightline.publish.abandoned import abort_old_uploads
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
@@ -56,7 +57,7 @@ async def test_a_publish_whose_hold_seems_old_keeps_its_files_or_fails(origin, t
     new = await writer.complete_manifest("m:2", listing(old.files), (), hold := layout.new_id())
     pauses = Pauses((purger := origin.writer()).bucket, requests)
     purge = await pauses.run_until_paused(purger.purge(old, [], WEEK_ON))
-    await writer.claim(new)
+    await writer.claim(Claim(new, 1))
     (failure,) = await asyncio.gather(writer.confirm_hold("m:2", hold), return_exceptions=True)
     pauses.resume.set()
     await purge

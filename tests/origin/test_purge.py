@@ -13,6 +13,7 @@ from tests.support.origin import listing, noise, read_all, save, write_folder
 from weightline.controller.purging import delete_files
 from weightline.etcd.lasting import Lasting
 from weightline.origin.bucket import Bucket
+from weightline.origin.layout import Claim
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
@@ -126,12 +127,16 @@ async def test_another_cluster_that_saves_the_version_meanwhile_is_refused_or_ke
 ):
     purger, saver = origin.writer(), origin.writer()
     files = listing(await upload(write_folder(tmp_path / "m", {"w": b"w"}), saver))
-    manifest = await saver.claim(await saver.complete_manifest("m:1", files), cluster="first")
+    manifest = (
+        await saver.claim(Claim(await saver.complete_manifest("m:1", files), 1, cluster="first"))
+    ).manifest
     pauses = Pauses(purger.bucket, requests)
     purge = await pauses.run_until_paused(purge_in_cluster("first", purger, manifest))
     saved = None
     with suppress(WeightlineError):
-        saved = await saver.claim(await saver.complete_manifest("m:1", files), cluster="second")
+        saved = (
+            await saver.claim(Claim(await saver.complete_manifest("m:1", files), 1, cluster="second"))
+        ).manifest
     pauses.resume.set()
     assert (await purge).spared_for == ("second",) * bool(saved)
     assert (await saver.record_of("m:1"))[1] is (saved is None)
@@ -141,8 +146,10 @@ async def test_another_cluster_that_saves_the_version_meanwhile_is_refused_or_ke
 async def test_the_audit_notes_a_version_that_two_clusters_saved_under_the_last_release(origin, tmp_path):
     writer = origin.writer()
     files = listing(await upload(write_folder(tmp_path / "m", SHARED), writer))
-    manifest = await writer.claim(await writer.complete_manifest("m:1", files), cluster="first")
-    await writer.mend_claim(manifest, 1, "second")
+    manifest = (
+        await writer.claim(Claim(await writer.complete_manifest("m:1", files), 1, cluster="first"))
+    ).manifest
+    await writer.mend_claim(Claim(manifest, 1), "second")
     assert (await purge_in_cluster("first", writer, manifest)).spared_for == ("second",)
 
 

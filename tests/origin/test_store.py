@@ -8,6 +8,7 @@ import pytest
 from tests.support.origin import listing, noise, read_all, read_range, save, write_folder
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.origin import layout
+from weightline.origin.layout import Claim
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
@@ -84,7 +85,7 @@ async def test_a_wrong_hash_or_size_leaves_nothing_behind(origin, tmp_path):
 async def test_a_name_keeps_its_bytes_even_after_a_purge(origin, tmp_path):
     writer = origin.writer()
     manifest = await save(writer, "org/m:1", write_folder(tmp_path / "a", {"w": b"first"}))
-    await writer.claim(manifest)
+    await writer.claim(Claim(manifest, 1))
     await writer.purge(manifest, [])
     with pytest.raises(WeightlineError) as refusal:
         await save(writer, "org/m:1", write_folder(tmp_path / "b", {"w": b"other"}))
@@ -107,4 +108,5 @@ async def test_many_hashes_are_found_among_many_more(origin, tmp_path, monkeypat
 async def test_the_first_claim_fixes_the_folders(origin, tmp_path):
     writer = origin.writer()
     first = await save(writer, "m:1", write_folder(tmp_path / "m", {"w": b"w"}))
-    assert await writer.claim(await writer.complete_manifest("m:1", listing(first.files), ["new"])) == first
+    second = await writer.complete_manifest("m:1", listing(first.files), ["new"])
+    assert (await writer.claim(Claim(second, 1))).manifest == first

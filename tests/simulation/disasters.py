@@ -23,6 +23,7 @@ from tests.support.fake_agent import manifest_of
 from weightline.controller import purging
 from weightline.controller.core import Core
 from weightline.origin import layout
+from weightline.origin.layout import Claim
 from weightline.records import commands
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec, State
@@ -201,7 +202,7 @@ class Disasters:
 
         async def claim(core: Core) -> None:
             await core.origin.bucket.put(f"{layout.holds_folder(name)}/{layout.new_id()}", b"[]")
-            await core.origin.claim(manifest, 1, 0, core.catalog.cluster)
+            await core.origin.claim(Claim(manifest, 1, 0, core.catalog.cluster))
 
         await fleet.cluster.insist(claim)
         await fleet.cluster.submit(commands.SaveVersion(manifest, 1, 0))

@@ -17,6 +17,7 @@ from weightline.common import config as configuration
 from weightline.common.config import OriginAccess, OriginConfig, Tokens
 from weightline.lab.cuts.origin import SwitchedOrigin
 from weightline.net.network import HOST_NETWORK, Network
+from weightline.origin.layout import Claim
 from weightline.origin.process import serve
 from weightline.origin.store import Origin
 from weightline.publish.upload import upload
@@ -129,7 +130,7 @@ def listing(entries: list[FileEntry] | tuple[FileEntry, ...]) -> list[tuple[str,
 async def save(origin: Origin, version: str, source: str, **options: bool) -> Manifest:
     """The origin's side of a publish: the client's upload, and then the controller's steps."""
     manifest = await origin.complete_manifest(version, listing(await upload(source, origin, **options)))
-    await origin.claim(manifest)
+    await origin.claim(Claim(manifest, 1))
     return manifest
 
 

@@ -27,6 +27,8 @@ def publish(
     *,
     gpus: Annotated[int | None, Parameter(validator=validators.Number(gte=0, lte=MAX_GPUS))] = None,
     warm: Annotated[int | None, Parameter(validator=validators.Number(gte=0))] = None,
+    only_in: Patterns = None,
+    allow_guest: Patterns = None,
     include: Patterns = None,
     exclude: Patterns = None,
     in_place: Flag = False,
@@ -50,6 +52,10 @@ def publish(
         GPUs for each replica, unless a start says otherwise. Default: 1.
     warm
         Copies to make ahead of the first start. Default: as many as the model's recent demand calls for.
+    only_in
+        Only this site or region may hold the version, for good. May be repeated.
+    allow_guest
+        This guest site may hold it too. May be repeated.
     include
         Take only files that match this pattern. May be repeated. A hidden file, such as .env, is taken
         only if a pattern spells out its dot.
@@ -78,6 +84,8 @@ def publish(
                 source,
                 gpus=gpus,
                 warm=warm,
+                only_in=only_in or (),
+                allow_guest=allow_guest or (),
                 include=include or (),
                 exclude=exclude or (),
                 in_place=in_place,

@@ -50,6 +50,8 @@ class PublishOptions(TypedDict, total=False):
 
     gpus: int | None
     warm: int | None
+    only_in: Iterable[str]
+    allow_guest: Iterable[str]
     include: Iterable[str]
     exclude: Iterable[str]
     in_place: bool
@@ -224,18 +226,33 @@ class Client:
     ) -> "views.VersionView | PublishPlan": ...
 
     def publish(
-        self, version: str, source: _Path, *, gpus: int | None = None, warm: int | None = None, **options: Any
+        self,
+        version: str,
+        source: _Path,
+        *,
+        gpus: int | None = None,
+        warm: int | None = None,
+        only_in: Iterable[str] = (),
+        allow_guest: Iterable[str] = (),
+        **options: Any,
     ) -> "views.VersionView | PublishPlan":
         """Uploads a folder or URL to the origin, and returns once the version is saved.
 
         With `dry_run` it saves nothing, and returns what it would save and on what evidence.
         """
+        only_in, allow_guest = _names(only_in), _names(allow_guest)
         return self._publisher.publish(
             version,
             source,
             saved=self._saved_version,
             commit=lambda files, folders: self.save_version(
-                version, files, gpus=1 if gpus is None else gpus, warm=warm, folders=folders
+                version,
+                files,
+                gpus=1 if gpus is None else gpus,
+                warm=warm,
+                folders=folders,
+                only_in=only_in,
+                allow_guest=allow_guest,
             ),
             **options,
         )
@@ -248,10 +265,20 @@ class Client:
         gpus: int = 1,
         warm: int | None = None,
         folders: Iterable[str] = (),
+        only_in: Iterable[str] = (),
+        allow_guest: Iterable[str] = (),
     ) -> views.VersionView:
         """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin."""
         listed = tuple(views.FileView(*file) for file in files)
-        body = views.VersionBody(listed, version, gpus=gpus, warm=warm, folders=tuple(folders))
+        body = views.VersionBody(
+            listed,
+            version,
+            gpus=gpus,
+            warm=warm,
+            folders=tuple(folders),
+            only_in=_names(only_in),
+            allow_guest=_names(allow_guest),
+        )
         path = f"/v1/versions/{_segment(version)}"
         # The controller checks every file at the origin first.
         return self.call("PUT", path, views.VersionView, body, timeout_s=self._timeout_s + len(listed) / 20)
@@ -522,6 +549,10 @@ def _segment(name: str) -> str:
     return segment
 
 
+def _names(given: str | Iterable[str]) -> tuple[str, ...]:
+    return (given,) if isinstance(given, str) else tuple(given)
+
+
 def _batches(names: str | Iterable[str], size: int = MAX_PAGE_ITEMS) -> list[tuple[str, ...]]:
-    listed = (names,) if isinstance(names, str) else tuple(names)
+    listed = _names(names)
     return [listed[first : first + size] for first in range(0, len(listed), size)]

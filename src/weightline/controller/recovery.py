@@ -224,9 +224,7 @@ class Recovery:
         for each in sorted(versions, key=lambda each: each.purged):
             claim, name = each.claim, each.claim.manifest.version
             purged, retired = each.purged or name in facts.purged, name in facts.retired
-            await self._submitter.submit(
-                commands.SaveVersion(claim.manifest, claim.gpus, 0, purged, retired=retired)
-            )
+            await self._submitter.submit(claim.to_save(0, retired, purged))
 
     async def _adopt(self, foreign: list[Saved]) -> None:
         """Saves other clusters' versions, as retired if any cluster has retired them."""

@@ -4,7 +4,7 @@
     files/data/NAME     a mark on bytes that an interrupted publish left with no such copy
     data/ID             the bytes of a copy, unless they fit in one chunk
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
-    versions/VERSION    the manifest that owns a name, for ever
+    versions/VERSION    the manifest and terms that own a name, for ever
     versions/*.purged   the version of that name has been purged
     versions/*.purging  it is about to be, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
@@ -23,11 +23,13 @@ from collections.abc import Iterable, Mapping
 from enum import StrEnum
 
 from blake3 import blake3
-from msgspec import DecodeError, json
+from msgspec import DecodeError, json, structs
 
 from weightline.common.chunks import digest_of
 from weightline.records.base import Data
+from weightline.records.commands import SaveVersion
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.versions import Claimant, Terms, Version
 
 FORMAT = "v1"
 FILES = f"{FORMAT}/files"
@@ -71,15 +73,31 @@ class Record(Data):
 
 
 class Claim(Data):
+    """All that is settled for good when a version is saved."""
+
     manifest: Manifest
     gpus: int
     warm: int | None = None
     cluster: str = ""
     """The cluster that was about to commit it. 0.5.0 does not say."""
+    terms: Terms = Terms()
+    site: str = ""
+    at: float = 0.0
+
+    @classmethod
+    def of(cls, version: Version) -> "Claim":
+        by = version.claimant
+        return cls(version.manifest, version.gpus, by.warm, by.cluster, version.terms, by.site, by.at)
+
+    def to_save(self, warm: int | None, retired: bool = False, purged: bool = False) -> SaveVersion:
+        by = Claimant(self.cluster, self.site, self.at, self.warm)
+        return SaveVersion(self.manifest, self.gpus, warm, purged, retired, self.terms, by)
 
     def encoded(self) -> bytes:
         """JSON whose last field is a checksum of all before it. Releases up to 0.5.0 ignore that."""
-        fields = json.encode(self).removesuffix(b"}")
+        # The encoder leaves out a default only if it is the very same object, so equal claims could differ.
+        given = {f.name: value for f in structs.fields(self) if (value := getattr(self, f.name)) != f.default}
+        fields = json.encode(given).removesuffix(b"}")
         return b'%s%s%s"}' % (fields, _CHECKSUM, blake3(fields).hexdigest(16).encode())
 
     @classmethod
@@ -93,6 +111,10 @@ class Claim(Data):
         except (DecodeError, UnicodeDecodeError):
             return None
         return claim if version_key(claim.manifest.version) == key else None
+
+
+def has_checksum(claim: bytes) -> bool:
+    return _CHECKSUM in claim
 
 
 class StoredCopy(Data):

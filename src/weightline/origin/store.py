@@ -21,6 +21,7 @@ from weightline.records.base import Data
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Terms
 
 _REMEMBER_S = 5.0
 """How long a listing of a file's copies is used for."""
@@ -161,30 +162,30 @@ class Origin:
             )
             raise WeightlineError(Code.CONFLICT, message)
 
-    async def claim(
-        self, manifest: Manifest, gpus: int = 1, warm: int | None = None, cluster: str = ""
-    ) -> Manifest:
-        """Ties the name to these bytes, beyond the reach of a purge or a restore of the catalog.
+    async def claim(self, wanted: Claim) -> Claim:
+        """Ties the name to these bytes and terms, beyond the reach of a purge or a restore of the catalog.
 
-        Returns the manifest with the folders of the first claim.
+        Returns the claim that owns the name, whose folders and GPUs may be an earlier publisher's.
         """
-        key = layout.version_key(manifest.version)
+        name, cluster = wanted.manifest.version, wanted.cluster
+        key = layout.version_key(name)
         # Looking first keeps a name safe on a server that ignores the condition of a write.
         owner = await self._read_claim(key)
-        if owner is None and await self.bucket.create(key, Claim(manifest, gpus, warm, cluster).encoded()):
-            return manifest
+        if owner is None and await self.bucket.create(key, wanted.encoded()):
+            return wanted
         owner = owner or await self._read_claim(key)
         if owner is None:
             raise WeightlineError(
-                Code.ORIGIN_UNAVAILABLE, f"cannot read the origin's record of {manifest.version}, at {key}"
+                Code.ORIGIN_UNAVAILABLE, f"cannot read the origin's record of {name}, at {key}"
             )
-        if not owner.manifest.same_bytes(manifest):
-            raise name_taken(manifest.version)
-        name, is_anothers = manifest.version, cluster and owner.cluster != cluster
+        if not owner.manifest.same_bytes(wanted.manifest):
+            raise name_taken(name)
+        require_same_terms(name, owner.terms, wanted.terms)
+        is_anothers = cluster and owner.cluster != cluster
         if is_anothers and (await self._is_given_up(name) or not await self.note_saved(name, cluster)):
             message = f"another cluster on the origin has purged {name}; publish under a new tag"
             raise WeightlineError(Code.VERSION_RETIRED, message)
-        return msgspec.structs.replace(manifest, folders=owner.manifest.folders)
+        return owner
 
     async def note_saved(self, version: str, cluster: str) -> bool:
         """Call it before committing a version that another cluster has claimed. False if that is purged.
@@ -222,33 +223,40 @@ class Origin:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
-    async def mend_claim(self, saved: Manifest, gpus: int, cluster: str = "") -> None:
-        """Writes the record of a saved version again if it is missing or wrong. A restore has no other.
+    async def mend_claim(self, saved: Claim, cluster: str = "") -> None:
+        """Writes the record of a saved version again if it is missing or damaged. A restore has no other.
 
-        It also notes that `cluster` has another's version, which release 0.6.0 did not.
+        It never replaces one that its checksum shows to be whole. It also notes that `cluster` has
+        another's version, which release 0.6.0 did not.
         """
-        key = layout.version_key(saved.version)
+        name = saved.manifest.version
+        key = layout.version_key(name)
 
         def is_right(content: bytes | None) -> Claim | None:
             owner = Claim.read(key, content or b"")
-            return owner if owner and owner.manifest.files == saved.files else None
-
-        with suppress(Gone):
-            if owner := is_right(await self.bucket.get(key)):
-                note = layout.saver_key(saved.version, cluster)
-                if cluster and owner.cluster not in ("", cluster) and not await exists(self.bucket, note):
-                    await self._put_empty(note)
-                return
-            # That may have been a gateway's page, which a listing would not bear out.
-            size = (await whole_sizes(self.bucket, layout.VERSIONS)).get(key)
-            if size is None or is_right(await read_listed(self.bucket, key, size)):
-                return
-            await self.bucket.delete(key)
-        try:
-            if await self.bucket.create(key, Claim(saved, gpus).encoded()):
-                log.warning(
-                    "wrote the origin's record of %s again, since it was lost or damaged", saved.version
+            if owner and (owner.manifest.files, owner.terms) == (saved.manifest.files, saved.terms):
+                return owner
+            if owner and layout.has_checksum(content or b""):
+                message = (
+                    f"the origin's record of {name}, at {key}, has other bytes or terms than this catalog"
                 )
+                raise WeightlineError(Code.VERSION_CONFLICT, message)
+            return None
+
+        owner = None
+        with suppress(Gone):
+            if not (owner := is_right(await self.bucket.get(key))):
+                # That may have been a gateway's page, which a listing would not bear out.
+                size = (await whole_sizes(self.bucket, layout.VERSIONS)).get(key)
+                if size is None or is_right(await read_listed(self.bucket, key, size)):
+                    return
+                await self.bucket.delete(key)
+        note = layout.saver_key(name, cluster)
+        if cluster and (owner or saved).cluster not in ("", cluster) and not await exists(self.bucket, note):
+            await self._put_empty(note)
+        try:
+            if owner is None and await self.bucket.create(key, saved.encoded()):
+                log.warning("wrote the origin's record of %s again, since it was lost or damaged", name)
         except Gone:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
@@ -330,6 +338,20 @@ def name_taken(version: str, path: str | None = None) -> WeightlineError:
         f"{version} is already saved with other bytes{where}, and a version never changes; "
         "publish under a new tag",
     )
+
+
+def require_same_terms(version: str, saved: Terms, asked: Terms) -> None:
+    for field in msgspec.structs.fields(Terms):
+        if (value := getattr(saved, field.name)) != getattr(asked, field.name):
+            if flag := {"only_in": "--only-in", "guests": "--allow-guest"}.get(field.name):
+                setting = " ".join(f"{flag} {place}" for place in value) or f"no {flag}"
+            else:
+                setting = "other parts" if field.name == "parts" else f"{field.name} set to {value!r}"
+            message = (
+                f"{version} is already saved with {setting}, and a version's terms never change; "
+                "give the same, or publish under a new tag"
+            )
+            raise WeightlineError(Code.VERSION_CONFLICT, message, "other_terms")
 
 
 def _entry(path: str, size: int, copy: StoredCopy | None) -> FileEntry:

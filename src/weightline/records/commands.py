@@ -10,7 +10,7 @@ from weightline.records.pods import PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.starts import Start, StartSpec
-from weightline.records.versions import Damage
+from weightline.records.versions import Claimant, Damage, Terms
 
 
 class CreateStarts(Data, tag=True):
@@ -34,6 +34,9 @@ class SaveVersion(Data, tag=True):
     """A restored catalog lacks it, and the origin has only its manifest."""
     retired: bool = False
     """A restored catalog lacks it, and it had been retired."""
+    terms: Terms = Terms()
+    """Any but the default need format 3."""
+    claimant: Claimant = Claimant()
 
 
 class WarmVersion(Data, tag=True):

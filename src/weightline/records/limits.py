@@ -2,6 +2,8 @@
 
 MAX_REQUEST_BYTES = 8 * 1024 * 1024
 MAX_REPLICAS = 5_000
+MAX_PLACES = 256
+"""Of the sites and regions that a version names, and of its guests."""
 MAX_FILES = 20_000
 MAX_QUEUED_STARTS = 100_000
 MAX_MACHINE_START_BYTES = 24 * 1024 * 1024

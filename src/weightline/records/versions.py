@@ -62,6 +62,15 @@ class Terms(Data):
     in_memory: bool = False
 
 
+class Claimant(Data):
+    """Who claimed a version's name at the origin. With this, a lost claim can be written again exactly."""
+
+    cluster: str = ""
+    site: str = ""
+    at: float = 0.0
+    warm: int | None = None
+
+
 class Version(Data, tag="version"):
     """The catalog's record of a version: its manifest, and what operators have asked for it."""
 
@@ -86,6 +95,7 @@ class Version(Data, tag="version"):
     archived: Archived | None = None
     """Set once its manifest has moved to a `PurgedManifest`. `manifest` then lists no files."""
     terms: Terms = Terms()
+    claimant: Claimant = Claimant()
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)

@@ -5,7 +5,7 @@ from typing import Annotated, Generic, TypeVar, dataclass_transform
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from weightline.records.base import OpenEnum
-from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_REPLICAS
+from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_PLACES, MAX_REPLICAS
 from weightline.records.reasons import Reason
 from weightline.records.starts import CopySource, Delay, Owner, State
 
@@ -143,12 +143,16 @@ class VersionView(View):
     origin_broken: bool
     folders: tuple[str, ...] = ()
     """The empty ones."""
+    only_in: tuple[str, ...] = ()
+    """The sites and regions that may hold it. If there are none, every trusted site may."""
+    allow_guest: tuple[str, ...] = ()
+    """The guests that may hold it too."""
 
 
 class VersionBody(Body):
     """Files already uploaded to the origin.
 
-    The fields after `folders` are ignored. They are allowed so that a reply can be put back.
+    The fields from `published_at` on are ignored. They are allowed so that a reply can be put back.
     """
 
     files: Annotated[tuple[FileView, ...], Meta(min_length=1, max_length=MAX_FILES)]
@@ -157,6 +161,8 @@ class VersionBody(Body):
     gpus: Gpus = 1
     warm: Count | None = None
     folders: Annotated[tuple[str, ...], Meta(max_length=MAX_FILES)] = ()
+    only_in: Annotated[tuple[Name, ...], Meta(max_length=MAX_PLACES)] = ()
+    allow_guest: Annotated[tuple[Name, ...], Meta(max_length=MAX_PLACES)] = ()
     published_at: float = 0.0
     copies: int = 0
     keep: int = 0

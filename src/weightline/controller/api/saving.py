@@ -12,25 +12,43 @@ from contextlib import suppress
 from msgspec import msgpack
 
 from weightline.controller.api.context import Api
-from weightline.origin.layout import holds_folder, new_id
+from weightline.origin.layout import Claim, holds_folder, new_id
+from weightline.policy.sites.places import check_places, own_site
 from weightline.records.commands import SaveVersion, StopStarts
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Terms
 from weightline.records.views import VersionBody
 
 LOOK_S = 1.0
 """How long the origin may hold up the answer that a version is unknown."""
 
 
+async def terms_of(api: Api, body: VersionBody) -> Terms:
+    """In one form, so that the same request in another order has the same terms."""
+    terms = Terms(only_in=tuple(sorted({*body.only_in})), guests=tuple(sorted({*body.allow_guest})))
+    if terms != Terms():
+        await api.require_upgrade("a version's parts, regions and guests")
+    return terms
+
+
 async def save_new(
-    api: Api, version: str, files: Sequence[tuple[str, int, str]], body: VersionBody, key: str | None
+    api: Api,
+    version: str,
+    files: Sequence[tuple[str, int, str]],
+    body: VersionBody,
+    terms: Terms,
+    key: str | None,
 ) -> None:
-    origin, hold = api.core.origin, new_id()
+    origin, hold, site = api.core.origin, new_id(), own_site(api.state.sites)
+    check_places(terms, api.state.sites)
     manifest = await origin.complete_manifest(version, files, body.folders, hold)
-    await _refuse_as_the_leader_would(api, SaveVersion(manifest, body.gpus, body.warm), key)
+    cluster, now = api.core.catalog.cluster, api.core.now()
+    claim = Claim(manifest, body.gpus, body.warm, cluster, terms, site.name if site else "", now)
+    await _refuse_as_the_leader_would(api, claim.to_save(body.warm), key)
     try:
-        manifest = await origin.claim(manifest, body.gpus, body.warm, api.core.catalog.cluster)
+        claim = await origin.claim(claim)
     except WeightlineError as error:
         if error.reason.code is Code.VERSION_RETIRED:
             await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
@@ -43,7 +61,7 @@ async def save_new(
         raise
     try:
         await origin.confirm_hold(version, hold)
-        await api.core.submit(SaveVersion(manifest, body.gpus, body.warm), key)
+        await api.core.submit(claim.to_save(body.warm), key)
     except WeightlineError as error:
         if error.reason.code in (Code.VERSION_CONFLICT, Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE):
             raise
@@ -69,7 +87,7 @@ async def finish_save(api: Api, version: str) -> bool:
             async with asyncio.timeout(LOOK_S):
                 claim = await api.core.origin.claim_of(version)
         if claim and claim.cluster and claim.cluster == catalog.cluster:
-            await api.core.submit(SaveVersion(claim.manifest, claim.gpus, claim.warm))
+            await api.core.submit(claim.to_save(claim.warm))
     return version in api.state.versions
 
 

@@ -14,9 +14,9 @@ from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.refusals import use_up
 from weightline.controller.api.routes import Lane, Routes
-from weightline.controller.api.saving import finish_save, save_new, take_key
+from weightline.controller.api.saving import finish_save, save_new, take_key, terms_of
 from weightline.controller.purging import delete_files
-from weightline.origin.store import name_taken
+from weightline.origin.store import name_taken, require_same_terms
 from weightline.protocol.messages import VerifyCopies
 from weightline.records import views
 from weightline.records.commands import PurgeVersion, RetireVersion, WarmVersion
@@ -135,6 +135,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         )
     await api.catch_up()
     api.core.recovery.refuse_in_drill("save a version")
+    terms = await terms_of(api, body)
     saved = await api.whole_version(version) if version in api.state.versions else None
     if not saved:
         api.require_all_versions()
@@ -142,6 +143,8 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         await take_key(api, version, key)
     if saved and files != sorted((file.path, file.bytes, file.sha256) for file in saved.manifest.files):
         raise name_taken(version)
+    if saved:
+        require_same_terms(version, saved.terms, terms)
     if body.bytes not in (None, total := sum(size for _, size, _ in files)):
         raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
     if saved and (saved.purged or not saved.origin_broken):
@@ -152,7 +155,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         await api.core.audit.examine(version)
     else:
         try:
-            await save_new(api, version, files, body, key)
+            await save_new(api, version, files, body, terms, key)
         except WeightlineError as error:
             # A file is missing. Once it has been uploaded, a late copy of this call must not be saved.
             if key and error.reason.code is Code.CONFLICT:

@@ -157,7 +157,7 @@ class Audit:
         await self._record(version, damage, unseen)
         try:
             if not only:
-                await self._origin.mend_claim(version.manifest, version.gpus, self._catalog.cluster)
+                await self._origin.mend_claim(layout.Claim.of(version), self._catalog.cluster)
         except WeightlineError as error:
             log.warning("cannot check or mend the origin's record of %s: %s", name, error)
         return damage

@@ -15,7 +15,9 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
     manifest = command.manifest
     saved = cache.state.versions.get(manifest.version)
     if saved is None:
-        version = Version(manifest.version, manifest, command.gpus, cache.now, command.warm, cache.now)
+        at = command.claimant.at if command.claimant.site else cache.now
+        version = Version(manifest.version, manifest, command.gpus, at, command.warm, at)
+        version = replace(version, terms=command.terms, claimant=command.claimant)
         cache.write(replace(version, retired=command.retired or command.purged, purged=command.purged))
         _archive(cache, cache.version(version.name))
     elif not saved.has_bytes_of(manifest):

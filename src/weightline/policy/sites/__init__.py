@@ -1,0 +1,1 @@
+"""The decisions among sites. Pure."""

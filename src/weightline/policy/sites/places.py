@@ -1,0 +1,54 @@
+"""Which sites may hold a version."""
+
+from collections.abc import Mapping
+
+from weightline.records.names import check_name
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.sites import Site
+from weightline.records.versions import Terms
+
+NOT_ALLOWED_HERE = "not_allowed_here"
+
+
+def may_hold(site: Site | None, terms: Terms) -> bool:
+    """The one rule for every byte of a version. A lone cluster is None.
+
+    A sender must judge by its own record of the other site, and send only the files of that version.
+    """
+    if site is None:
+        return not terms.only_in
+    if site.removed and not site.own:
+        return False
+    if site.guest:
+        return site.name in terms.guests
+    return not terms.only_in or site.name in terms.only_in or site.region in terms.only_in
+
+
+def own_site(sites: Mapping[str, Site]) -> Site | None:
+    return next((site for site in sites.values() if site.own), None)
+
+
+def not_allowed(version: str, terms: Terms) -> Reason:
+    places = ", ".join((*(terms.only_in or ["trusted sites"]), *terms.guests))
+    return Reason(Code.FORBIDDEN, f"version {version} may be held only in {places}", NOT_ALLOWED_HERE)
+
+
+def check_places(terms: Terms, sites: Mapping[str, Site]) -> None:
+    """Refuses what must be a slip, since terms never change. A guest may be named before it is rented."""
+    trusted = [site for site in sites.values() if not site.guest and (site.own or not site.removed)]
+    known = {name for site in trusted for name in (site.name, site.region) if name}
+    for name in (*terms.only_in, *terms.guests):
+        check_name("site or region", name)
+    for name in sorted(set(terms.only_in) - known):
+        if name in sites and sites[name].guest:
+            if name in terms.guests:
+                continue
+            problem = f"{name} is a guest, so it needs --allow-guest {name} too"
+        elif known:
+            problem = f"no trusted site or region is called {name}; there are {', '.join(sorted(known))}"
+        else:
+            problem = "this cluster is not a site, so it could not hold a version with --only-in"
+        raise WeightlineError(Code.BAD_REQUEST, problem, "unknown_site")
+    if named := known.intersection(terms.guests):
+        problem = f"{min(named)} is a trusted site or a region, and --allow-guest takes a guest's name"
+        raise WeightlineError(Code.BAD_REQUEST, problem)
