@@ -20,7 +20,8 @@ Simulated messages take no time, so a circle that wastes commits live stops the 
 
 The first arose on the very workload and seed that had the 97 s, whose longest simulated wait is then 8 or 16 s, by the policy's seed. That it was the cause is likely, but not shown: a second live run before the fix had a p99 of 16.5 s.
 
-Two clusters that shared two cores showed something that the simulator cannot. Each proof keeps 16 ranges in flight, so several at once starved fetches at the origin, and starts waited for 120 s. That is open.
+Two clusters that shared two cores showed something that the simulator cannot. Each proof keeps 16 ranges in flight, so several at once starved fetches at the origin, and starts waited for 120 s.
+A proof now begins with one range, and has more in flight only while that slows none of them. Pausing it for fetches was rejected, since a start may come to wait for a read that began ahead of need. A fixed width of one would be 16 times slower from a far origin.
 
 ## Bytes
 

@@ -41,7 +41,7 @@ async def examine(origin, tmp_path, monkeypatch, pause_s: float) -> tuple[list, 
     monkeypatch.setattr(Bucket, "stream", slowly)
     monkeypatch.setattr(asyncio, "timeout", noted_timeout)
     reader = examiner.Examiner(writer.bucket, writer.copies)
-    reader.on_read = read.append
+    reader.on_read = lambda count: asyncio.sleep(0, read.append(count))
     return await reader.damage_in(manifest.files, {manifest.files[0].sha256}), read
 
 

@@ -7,7 +7,7 @@ a file whose damage is on record, since a backup of the origin may have been put
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
@@ -17,6 +17,7 @@ from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies, Place
 from weightline.origin.errors import Denied
 from weightline.origin.layout import Kind, StoredCopy, new_id
+from weightline.origin.read_window import ReadWindow
 from weightline.origin.tasks import in_parallel, together
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
@@ -53,12 +54,16 @@ class Examiner:
     def __init__(
         self, bucket: Bucket, copies: Copies, may_mark: bool = True, ranges_at_once: int = 4
     ) -> None:
-        self.on_read: Callable[[int], None] = lambda count: None
+        self.on_read: Callable[[int], Awaitable[None]] = lambda count: asyncio.sleep(0)
+        self.is_fetching: Callable[[], bool] = lambda: False
+        """Whether this machine needs its link for a fetch."""
         self._may_mark = may_mark
         self._bucket = bucket
         self._copies = copies
         self._ranges_at_once = ranges_at_once
-        self._reading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(ranges_at_once))
+        self._reading = defaultdict[str, ReadWindow](
+            lambda: ReadWindow(_RANGE_BYTES, ranges_at_once, self.is_fetching)
+        )
         """By URL, so that a slow bucket holds up no other."""
         self.linked_in: dict[str, str] = {}
         """By SHA-256: the bucket in which a file that was published in place was last found sound."""
@@ -171,7 +176,7 @@ class Examiner:
             # To those who may not list it, a bucket gives this answer for an object that has gone. The
             # origin has just listed the link, so it is not the nodes' credentials that have lapsed.
             return False
-        self.on_read(1)
+        await self.on_read(1)
         return True
 
     async def _recorded_at(self, copy: StoredCopy) -> datetime:
@@ -188,7 +193,7 @@ class Examiner:
 
         async def check(start: int) -> None:
             length = min(_RANGE_BYTES, copy.bytes - start)
-            async with self._reading[place.bucket.access.url]:
+            async with self._reading[place.bucket.access.url].turn(length):
                 data = await self._read_range(place, start, length, copy.bytes)
                 hashes = await asyncio.to_thread(hash_chunks, data, copy.chunk_bytes)
             if not chunk_list.startswith(hashes, start // copy.chunk_bytes * HASH_BYTES):
@@ -219,14 +224,14 @@ class Examiner:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_RANGE_S):
                     (whole,) = [piece async for piece in stream(at_once=True)]
-                self.on_read(length)
+                await self.on_read(length)
                 return whole
         self._is_slow, data, clock = True, bytearray(), asyncio.get_running_loop().time
         began_at = clock()
         async with asyncio.timeout(_RANGE_S) as limit:
             async for piece in stream():
                 data += piece
-                self.on_read(len(piece))
+                await self.on_read(len(piece))
                 limit.reschedule(clock() + _RANGE_S)
         if length == _RANGE_BYTES and clock() < began_at + _RANGE_S / 4:
             self._is_slow = False

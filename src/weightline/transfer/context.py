@@ -31,10 +31,10 @@ class TransferContext:
         self.prober = Prober(self.streams)
         self.origin = Origin(config.origin, network)
         self.cores = CoreBudget(config.transfer_cores)
-        self.origin_reader = OriginReader(self.origin, config.link_bytes_per_s, self.cores)
+        self.inbound = Inbound(config)
+        self.origin_reader = OriginReader(self.origin, config.link_bytes_per_s, self.cores, self.inbound)
         self.pool = FetchPool()
         self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)
-        self.inbound = Inbound(config)
         self.outbound = Direction(config, inbound=False)
         self.take_blocks: Callable[[int], None] = lambda count: None
         """Called before so many bytes may be written, and may wait. What was not written is given back."""

@@ -25,6 +25,7 @@ from weightline.origin.proof import Prover
 from weightline.origin.store import Origin
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.transfer.cores import CoreBudget
+from weightline.transfer.link import Inbound
 from weightline.transfer.origin_rate import ArrivalRate
 
 T = TypeVar("T")
@@ -35,6 +36,8 @@ MAX_READS = 320
 """The most reads in flight. Each has a connection, with buffers in the origin's client."""
 PROOF_READS = 16
 """The most ranges in flight, of 8 MiB each, while a last copy is read at the origin."""
+PROOF_SLICE_S = 0.02
+"""A proof takes a capped link for so long at a time, so that a fetch's chunks pass in between."""
 BOOK_EVERY_S = 0.02
 RISE = 1.4
 """Waiting sources are woken each time the rate of arrivals has grown by this factor."""
@@ -77,13 +80,19 @@ class OriginReader:
     """
 
     def __init__(
-        self, origin: Origin, link_bytes_per_s: float | None = None, cores: CoreBudget | None = None
+        self,
+        origin: Origin,
+        link_bytes_per_s: float | None = None,
+        cores: CoreBudget | None = None,
+        inbound: Inbound | None = None,
     ) -> None:
         self.origin = origin
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """Repeats a range that is slow to arrive in full. The bucket repeats one that gets no answer."""
         examiner = Examiner(origin.bucket, origin.copies, may_mark=False, ranges_at_once=PROOF_READS)
         examiner.on_read = self._count_proof
+        examiner.is_fetching = lambda: bool(inbound and inbound.readers)
+        self._inbound = inbound
         self._prover = Prover(examiner)
         self.ranges_proved = self._prover.ranges_read
         self.proof_counts_s = self._prover.counts_for_s
@@ -180,8 +189,11 @@ class OriginReader:
             self._reads -= booked > 0
             self._bytes -= booked
 
-    def _count_proof(self, count: int) -> None:
-        self.proof_bytes += count
+    async def _count_proof(self, count: int) -> None:
+        while part := math.ceil(min(count, self.link_bytes_per_s * PROOF_SLICE_S)):
+            if self._inbound:
+                await asyncio.sleep(self._inbound.reserve(part, 0, None) - time.monotonic())
+            self.proof_bytes, count = self.proof_bytes + part, count - part
 
     def _book_processor_time(self, cores: CoreBudget, now: float) -> None:
         """Books the processor time of this thread and the client's, except that from before a long pause."""
