@@ -18,6 +18,7 @@ from weightline.agent.host import default_memory_bytes, hardware_facts, hardware
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import CHECKSUM, RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
+from weightline.agent.passages import Passages
 from weightline.agent.pods.service import PodService
 from weightline.agent.store import directory
 from weightline.agent.store.confirming import Confirmations
@@ -151,6 +152,7 @@ class Agent:
             controllers, context, network, self._spec(), self._hear, Random(), self._tick
         )
         self._link.barred.update(self._known.barred)
+        self._passages = Passages(self._send_if_upgraded)
         self._confirmations = Confirmations(
             self._transfers.context.origin_reader, self._link.send, self._emit
         )
@@ -161,6 +163,8 @@ class Agent:
         self._transfers.context.knows_revoked = False
         await self._transfers.start()
         cleanup.push_async_callback(self._transfers.close)
+        if config.gateway:
+            self._transfers.open_gateway(config.listen_gateway or config.gateway, self._passages.ask)
         if config.metrics_address:
             try:
                 cleanup.callback((await metrics.serve(config.metrics_address, self._samples)).close)
@@ -272,6 +276,8 @@ class Agent:
                 self._remember(message)
             case messages.ClaimRefused():
                 self._emit(events.ClaimRefused(message.uid, message.reason))
+            case messages.Admitted():
+                self._passages.hear(message)
             case messages.Needed() | messages.Vouched():
                 self._confirmations.hear(message)
             case messages.Question(ask=messages.VerifyCopies(version, vouch_for)):
@@ -280,6 +286,11 @@ class Agent:
                 self._link.send(messages.Answer(message.id, metrics.render(self._samples()).decode()))
             case messages.Question(ask=messages.ReadLogs() as ask):
                 self._tasks.create_task(self._send_logs(message.id, ask))
+
+    def _send_if_upgraded(self, message: messages.FromAgent) -> None:
+        """A controller of level 2 would hang up on it."""
+        if self._state.store.leases.are_committed:
+            self._link.send(message)
 
     async def _send_logs(self, question: int, ask: messages.ReadLogs) -> None:
         if self._servers.logs.knows(ask.start_id):
@@ -326,7 +337,7 @@ class Agent:
         tick, now = self._storage.tick(), time.monotonic()
         is_quiet = not (tick.fetches or tick.done_bytes or tick.shortage) and tick.disk_delay_s < 0.1
         if not is_quiet or now >= self._idle_until:
-            self._emit(replace(tick, orders_age_s=self._link.orders_age_s))
+            self._emit(replace(tick, orders_age_s=self._link.orders_age_s, flows=self._transfers.flows()))
             self._idle_until = now + IDLE_TICK_S * (is_quiet and self._state.is_idle)
 
     def _announce_runtimes(self) -> None:
@@ -367,6 +378,7 @@ class Agent:
             host_id=host_id(self._root),
             hardware_id=hardware_id(self._root),
             hardware=hardware_facts(),
+            gateway=config.gateway or "",
         )
 
 

@@ -95,6 +95,7 @@ def agent(
     name: str | None = None,
     host: str | None = None,
     port: int | None = None,
+    gateway: str | None = None,
     runtimes: Path | None = None,
     default_runtime: str | None = None,
     label: list[str] | None = None,
@@ -125,6 +126,8 @@ def agent(
         How others reach this machine. Default: its address on the way to the controller.
     port
         For transfers between machines (7410). Metrics are on the next one, on loopback.
+    gateway
+        The HOST[:PORT] at which machines of other sites reach this one (7412), or `off`.
     runtimes
         The TOML file of server commands.
     default_runtime
@@ -164,7 +167,7 @@ def agent(
     logs.configure(name or "agent")
     settings = machine.prepare(
         home,
-        {key: value for key, value in given.items() if value is not None},
+        {key: value for key, value in given.items() if value is not None} | machine.gateway_settings(gateway),
         host,
         port,
         [url for urls in join or () for url in urls.split(",")],

@@ -87,6 +87,8 @@ class ControllerConfig(Config, kw_only=True):
     """The fleet's nominal link. Without it the rate is learnt from reports."""
     rack_bytes_per_s: Size | None = None
     origin_bytes_per_s: Size | None = None
+    wan_bytes_per_s: Size | None = None
+    """The site's link to other sites, each way. Without it the rate is learnt during each burst."""
     warming_writes_per_day: Annotated[float, Meta(ge=0, le=1_000)] = WARMING_WRITES_PER_DAY
     warming_share: Annotated[float, Meta(ge=0, le=1)] = WARMING_SHARE
     gate_file: FilePath | None = None
@@ -121,6 +123,9 @@ class AgentConfig(Config, kw_only=True):
     """The host in servers' endpoints."""
     origin: OriginAccess
     listen_peer: Address | None = None
+    gateway: Address | None = None
+    """Where machines of other sites reach this one. Without it, it takes no connection from outside."""
+    listen_gateway: Address | None = None
     labels: dict[str, str] = {}
     gpu_indexes: tuple[Annotated[int, Meta(ge=0, lt=MAX_GPUS)], ...] = ()
     """The GPUs that servers may use. Default: those in CUDA_VISIBLE_DEVICES, or else the first `gpus`."""

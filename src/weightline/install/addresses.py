@@ -11,6 +11,7 @@ from weightline.records.reasons import Code, WeightlineError
 ORIGIN_PORT = 7400
 CONTROLLER_PORT = 7401
 AGENT_PORT = 7410
+GATEWAY_PORT = 7412
 _HOST_NAME = re.compile(r"[a-z0-9_]([a-z0-9_.-]*[a-z0-9])?")
 _IPV4 = re.compile(r"[0-9.]+")
 

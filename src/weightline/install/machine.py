@@ -15,7 +15,7 @@ from weightline.common import config
 from weightline.common.config import CONFIG_NAME, AgentConfig, is_loopback
 from weightline.common.files import write_secret
 from weightline.install import joining
-from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, Site
+from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, GATEWAY_PORT, Site
 from weightline.net.channel import split_address
 from weightline.net.pki.identity import Credentials
 from weightline.protocol.enrolment import Admission
@@ -99,6 +99,16 @@ def prepare(
     # Servers run as the agent's user, and must not find a way to enrol.
     own_token.unlink(missing_ok=True)
     return _also_dialling(agent, join) if was_enrolled else agent
+
+
+def gateway_settings(text: str | None) -> dict[str, Any]:
+    """What `--gateway` changes. The address may be a translated one, so the agent listens on all its own."""
+    if text is None:
+        return {}
+    if text == "off":
+        return {"gateway": None, "listen_gateway": None}
+    site = Site.parse("--gateway", text, GATEWAY_PORT)
+    return {"gateway": site.address(), "listen_gateway": site.listen()}
 
 
 def _also_dialling(agent: AgentConfig, join: Sequence[str]) -> AgentConfig:

@@ -50,9 +50,8 @@ def plan_machines(blueprint: Blueprint, count: int, site: str | None) -> list[No
 
 
 def _machine(index: int, site: str | None, options: Options, free: Iterator[str]) -> Node:
-    return Node(
-        f"m{index}", Kind.AGENT, {"http": next(free), "peer": next(free)}, f"r{index % options.racks}", site
-    )
+    addresses = {purpose: next(free) for purpose in ("http", "peer", *(["gateway"] if site else []))}
+    return Node(f"m{index}", Kind.AGENT, addresses, f"r{index % options.racks}", site)
 
 
 def hold(address: str) -> socket.socket:

@@ -30,6 +30,7 @@ class SiteOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     first_machine: Index | None = None
     link_bytes_per_s: Count | None = None
     wan_bytes_per_s: Count | None = None
+    gateways: Index | None = None
 
 
 class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

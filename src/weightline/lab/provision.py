@@ -95,6 +95,7 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
             "link_bytes_per_s": options.link_in(node.site),
             "rack_bytes_per_s": options.rack_bytes_per_s,
             "origin_bytes_per_s": min(from_origin, default=None),
+            "wan_bytes_per_s": options.wan_of(node.site),
             "local": True,
         }
     memory_share = default_memory_bytes() // sum(map(options.machines_in, options.site_names))
@@ -105,6 +106,7 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
         "disk_bytes": options.disk_bytes,
         "memory_bytes": memory_share if options.memory_bytes is None else options.memory_bytes,
         "peer_address": addresses["peer"],
+        "gateway": addresses.get("gateway") if _is_gateway(blueprint, node) else None,
         "metrics_address": addresses["http"],
         "host": LOCALHOST,
         "runtimes_file": options.runtimes,
@@ -118,6 +120,11 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
         if options.rack_bytes_per_s
         else None,
     }
+
+
+def _is_gateway(blueprint: Blueprint, node: Node) -> bool:
+    most = blueprint.options.site(node.site).gateways
+    return most is None or node in blueprint.in_site(node.site, Kind.AGENT)[:most]
 
 
 def _describe_nodes(layout: Layout, blueprint: Blueprint) -> list[dict[str, str | None]]:

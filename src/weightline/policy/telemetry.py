@@ -7,6 +7,7 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from weightline.policy.fanout.reachability import Reachability
+from weightline.policy.sites.flows import Flows
 from weightline.records.base import Data
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import Code, Reason
@@ -60,6 +61,7 @@ class Telemetry:
         self._judges_from_s = 0.0
         self._revived_at: dict[str, float] = {}
         self._reachability = Reachability()
+        self.flows = Flows()
         self._claimed: dict[str, dict[str, None]] = {}
         self._relaying: set[str] = set()
         self._presence: dict[str, Presence] = {}
@@ -164,6 +166,7 @@ class Telemetry:
         if last and last.incarnation != news.incarnation:
             self._reachability.went_away(news.machine)
         self._reachability.hear(news, now)
+        self.flows.hear(last, news, now)
         self.on_change(news.machine)
         times = self._advanced_at.pop(news.machine, {})
         if news.work:

@@ -1,6 +1,7 @@
 """What agents and controllers say to each other."""
 
 from weightline.records.base import Data
+from weightline.records.crossings import Passage, Visit
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import FileEntry, Manifest
@@ -161,7 +162,22 @@ class Vouched(Data, tag="vouched"):
     """A machine that stays, and has found its own copy sound since it was asked."""
 
 
-FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim | GivingUp
+class Visited(Data, tag="visited"):
+    """A gateway asks whether to serve a machine of another site. Answered by Admitted, unless in doubt."""
+
+    id: int
+    visit: Visit
+    credential: str
+    again: bool
+    """It is serving that machine already, so it needs no files or source."""
+
+
+class Admitted(Data, tag="admitted"):
+    id: int
+    passage: Passage
+
+
+FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim | GivingUp | Visited
 ToAgent = (
     Welcome
     | Revoked
@@ -175,4 +191,5 @@ ToAgent = (
     | Needed
     | HoldersReading
     | Vouched
+    | Admitted
 )

@@ -51,6 +51,8 @@ class MachineSpec(Data):
     """Outlasts a reboot, and differs between a machine and its clone."""
     hardware: Hardware | None = None
     """None if the agent sees no physical card."""
+    gateway: str = ""
+    """Where machines of other sites reach it, if they may."""
 
 
 class Node(Data):

@@ -21,10 +21,31 @@ def stripe_count(version_bytes: int) -> int:
     return 2 if version_bytes < 512 * 1024**2 else 4 if version_bytes < 8 * 1024**3 else 8
 
 
+class Crossing(Data):
+    """What it takes to read from another site."""
+
+    site: str
+    gateway: str
+    authority: str
+    home: str
+    """The reader's own site."""
+    machine: str = ""
+    """The one behind the gateway that should send."""
+    lanes: int = 1
+    """How many connections to begin with."""
+
+
 class Peer(Data):
     name: str
+    """SITE/GATEWAY for one in another site."""
     rack: str
     address: str
+    crossing: Crossing | None = None
+
+
+def site_of(source: str | None) -> str | None:
+    """The site of the peer with that name, or None for one of this site."""
+    return (source or "").rpartition("/")[0] or None
 
 
 class Route(Data):

@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from weightline.records.base import Data
+from weightline.records.crossings import Flow
 from weightline.records.custody import CustodyReport
 from weightline.records.plans import FetchDetail
 from weightline.records.reasons import Reason
@@ -115,6 +116,8 @@ class Report(Data, tag="report"):
     """The versions that its Pods use although their copies are known to differ from their manifests."""
     custody: CustodyReport | None = None
     """None from an agent of level 2."""
+    flows: tuple[Flow, ...] = ()
+    """What has crossed the site's border here since this agent process began."""
 
 
 class Presence(StrEnum):

@@ -31,7 +31,7 @@ class Direction:
     """One direction of the machine's link, and of its rack's uplink."""
 
     def __init__(self, config: AgentConfig, *, inbound: bool) -> None:
-        self.wire_bytes = self.plain_bytes = self.cross_rack_bytes = 0
+        self.wire_bytes = self.plain_bytes = self.cross_rack_bytes = self.origin_bytes = 0
         self.is_capped = bool(config.link_bytes_per_s or config.rack_bytes_per_s)
         self._rack = config.rack
         self._machine = RateLimiter(config.link_bytes_per_s)
@@ -52,6 +52,8 @@ class Direction:
         if other_rack == self._rack:
             return due
         self.cross_rack_bytes += wire_bytes
+        if other_rack is None:
+            self.origin_bytes += wire_bytes
         return max(due, self._uplink.reserve(wire_bytes))
 
 

@@ -21,6 +21,8 @@ from weightline.transfer.wire import (
 WINDOW_S = 0.05
 MAX_WINDOW_BYTES = 96 * 1024 * 1024
 RUNS_IN_WINDOW = 4
+ROUND_TRIPS_IN_WINDOW = 3
+"""On a long path. With more than one, a rate that the window limits soon rises."""
 
 
 class PeerSource:
@@ -57,7 +59,8 @@ class PeerSource:
     def window_bytes(self, bytes_per_s: float) -> float:
         """How far ahead to ask at that rate. It also sets the size of the next runs."""
         self._run_bytes = self._inbound.run_bytes(bytes_per_s)
-        return min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * self._run_bytes), MAX_WINDOW_BYTES)
+        near_bytes = min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * self._run_bytes), MAX_WINDOW_BYTES)
+        return near_bytes + bytes_per_s * ROUND_TRIPS_IN_WINDOW * self._stream.round_trip_s
 
     def expect(self, bytes_per_s: float) -> None:
         if bytes_per_s:

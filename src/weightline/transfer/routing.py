@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Literal
 
-from weightline.records.plans import Peer, Route
+from weightline.records.plans import Crossing, Peer, Route, site_of
 from weightline.records.reasons import Code
 from weightline.transfer.wire import Keepalive
 
@@ -68,6 +68,13 @@ class _History:
     probing: bool = False
     mute: bool = False
     """It takes connections, and counts as unreachable all the same."""
+
+
+def _as_known_here(machine: str, crossing: Crossing | None) -> str:
+    """Sites name their machines as they like, so a name that comes from another one gets its site."""
+    if crossing is None:
+        return machine
+    return machine.removeprefix(f"{crossing.home}/") if site_of(machine) else f"{crossing.site}/{machine}"
 
 
 class Router:
@@ -200,8 +207,9 @@ class Router:
     def heard(self, peer: Peer, keepalive: Keepalive, now: float) -> bool:
         """Whether the peer is still worth waiting for."""
         # A loop must be seen more than once, since the path may date from the previous plan.
-        self._loops = self._loops + 1 if self._machine in keepalive.upstream else 0
-        self.upstream = (peer.name, *keepalive.upstream[:MAX_UPSTREAM])
+        above = [_as_known_here(name, peer.crossing) for name in keepalive.upstream]
+        self._loops = self._loops + 1 if self._machine in above else 0
+        self.upstream = (peer.name, *above[:MAX_UPSTREAM])
         if (keepalive.reason or keepalive.advancing) and not self._loops:
             self._explained_at = now
             if peer not in self._slow:

@@ -7,8 +7,10 @@ from pathlib import Path
 
 from weightline.common.config import AgentConfig
 from weightline.net.network import Network
+from weightline.records.crossings import ORIGIN, Flow
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
+from weightline.transfer.border.gateway import Ask, Gateway
 from weightline.transfer.codec import FloatCodec
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import SPARE
@@ -27,6 +29,7 @@ class Transfers:
         """Called with the digest of an offered file that was found wrong, and is no longer offered."""
         self.context = TransferContext(config, network, codec)
         self._uploads = Uploads(self.context, self._suspect)
+        self._gateway: Gateway | None = None
         self._fetches: set[Fetch] = set()
 
     @property
@@ -38,13 +41,25 @@ class Transfers:
     def sent_bytes(self) -> int:
         return self.context.outbound.plain_bytes
 
+    def flows(self) -> tuple[Flow, ...]:
+        """What has crossed the site's border at this machine."""
+        from_origin = self.context.inbound.origin_bytes + self.context.origin_reader.proof_bytes
+        return (Flow(ORIGIN, from_origin),) * bool(from_origin) + self.context.streams.tally.flows()
+
     async def start(self) -> None:
         SPARE.reserve()
         self.context.loop = asyncio.get_running_loop()
         await self.context.origin_reader.start()
         self._uploads.listen(self.context.config.listen_peer or self.context.config.peer_address)
 
+    def open_gateway(self, address: str, ask: Ask) -> None:
+        """Lets machines of other sites read what a controller, through `ask`, says that they may."""
+        self._gateway = Gateway(self._uploads, ask)
+        self._gateway.listen(address)
+
     async def close(self) -> None:
+        if self._gateway:
+            await self._gateway.close()
         await self._uploads.close()
         await asyncio.gather(*(fetch.close() for fetch in tuple(self._fetches)))
         await self.context.origin_reader.close()

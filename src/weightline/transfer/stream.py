@@ -6,17 +6,22 @@ import struct
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import cache
 
 from OpenSSL.SSL import Context
 
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials, Identity, Renewing, Role
-from weightline.records.plans import Peer
+from weightline.records.crossings import Visit
+from weightline.records.plans import Crossing, Peer
 from weightline.transfer import native, tls
+from weightline.transfer.border.bond import Bond
+from weightline.transfer.border.tally import Tally
 from weightline.transfer.descriptors import is_shortage
 from weightline.transfer.dialing import dial
 from weightline.transfer.frames import HEADER, Frame, ProtocolError
 from weightline.transfer.pump import Flow
+from weightline.transfer.wire import frame_of
 
 QUEUE_S = 0.08
 """How much of its share a stripe may have in flight, as a time.
@@ -49,7 +54,11 @@ class Stream:
     def __init__(self, connection: socket.socket, timeout_s: float) -> None:
         self.timeout_s = timeout_s
         """The limit for the handshake, for `receive_one`, and for a send that makes no progress."""
+        self.round_trip_s = 0.0
+        """No less than a round trip, if the stream was dialled to another site."""
         self._socket = connection
+        self._is_bond = connection.family == socket.AF_UNIX
+        self._authority: str | None = None
         self._aborted = self._limited = False
         self._inflow, self._outflow = Flow(connection), Flow(connection)
 
@@ -60,10 +69,13 @@ class Stream:
 
     def authenticate(self, context: Context, *, client: bool) -> None:
         self._check_open()
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if not self._is_bond:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.setblocking(False)
         session = tls.Session(context, self._socket, client=client)
         self.peer = session.shake_hands(self.timeout_s)
+        if self._is_bond:
+            self._session = session
         if self.peer.role != Role.AGENT:
             raise PermissionError(f"{self.peer.name} is not an agent")
         if session.protocol == tls.SEALED:
@@ -72,6 +84,12 @@ class Stream:
         elif not session.protocol:
             self._inflow.move_with(session.receive)
             self._outflow.move_with(session.send)
+
+    def check_authority(self, authority: str) -> None:
+        """Raises PermissionError unless it vouches for this peer of another site. Until then, nobody does."""
+        if authority != self._authority:
+            self._session.check_authority(authority)
+            self._authority = authority
 
     def receive(self, max_body_bytes: int, wait_s: float) -> Frame | None:
         """The next frame, or None after `wait_s`. Its body is valid until more is received."""
@@ -122,6 +140,8 @@ class Stream:
 
     def avoid_bbr(self) -> None:
         """Takes CUBIC if the kernel allows. BBR's timers are costly, and it shares a full link unevenly."""
+        if self._is_bond:
+            return
         algorithm = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
         if algorithm.startswith(b"bbr"):
             with suppress(OSError):
@@ -134,6 +154,8 @@ class Stream:
         subtree. The two are not added, since a connection that is made under load never sees a round trip
         without the queues. The kernel widens the window again by itself, so this must be repeated.
         """
+        if self._is_bond:
+            return
         window = max(round(bytes_per_s * max(2 * self._round_trip_s(), QUEUE_S)), MIN_IN_FLIGHT_BYTES)
         was_limited, self._limited = self._limited, window < MAX_IN_FLIGHT_BYTES
         if self._limited or was_limited:
@@ -167,7 +189,11 @@ class Streams:
     def __init__(self, credentials: Credentials, network: Network, encrypt: bool = True) -> None:
         native.library()  # If it is missing, the agent says so at its start.
         self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
+        self._for_strangers = cache(
+            lambda: Renewing(credentials, lambda: tls.load_context(credentials, True, strangers=True))
+        )
         self._network = network
+        self.tally = Tally()
 
     def connect(
         self,
@@ -188,12 +214,13 @@ class Streams:
                 raise
             raise UnreachableError(error.strerror or str(error)) from None
         try:
-            stream = self._open(connection, timeout_s, client=True)
+            if peer.crossing:
+                return self._cross(connection, peer.crossing, timeout_s, version)
+            stream = self._open(connection, self._context, timeout_s, client=True)
         except OSError as error:
             if isinstance(error, PermissionError) or error.errno == errno.EPROTO:
-                raise UnreachableError(
-                    f"no agent of this cluster answers: {error.strerror or error}"
-                ) from None
+                place = peer.crossing.site if peer.crossing else "this cluster"
+                raise UnreachableError(f"no agent of {place} answers: {error.strerror or error}") from None
             raise
         if stream.peer.name != peer.name:
             stream.close()
@@ -201,12 +228,37 @@ class Streams:
         return stream
 
     def accept(self, connection: socket.socket, timeout_s: float) -> Stream:
-        return self._open(connection, timeout_s, client=False)
+        return self._open(connection, self._context, timeout_s, client=False)
 
-    def _open(self, connection: socket.socket, timeout_s: float, *, client: bool) -> Stream:
+    def accept_stranger(self, bond: Bond, timeout_s: float) -> Stream:
+        """Nothing may be sent on it before `check_authority`."""
+        return self._open(bond.end, self._for_strangers(), timeout_s, client=False)
+
+    def _cross(
+        self, connection: socket.socket, crossing: Crossing, timeout_s: float, version: str | None
+    ) -> Stream:
+        context, began_at = self._for_strangers(), time.monotonic()
+        bond = Bond.dialled(connection, crossing.lanes if version else 1)
+        stream = self._open(bond.end, context, timeout_s, client=True)
+        stream.round_trip_s = time.monotonic() - began_at
+        try:
+            stream.check_authority(crossing.authority)
+            if stream.peer.name != crossing.gateway:
+                raise UnreachableError(f"{stream.peer.name} answers there instead")
+            if version:
+                bond.on_bytes = lambda received_bytes, _: self.tally.add(crossing.site, received_bytes, 0)
+                stream.send([frame_of(Visit(crossing.home, version, crossing.machine))])
+        except BaseException:
+            stream.close()
+            raise
+        return stream
+
+    def _open(
+        self, connection: socket.socket, context: Renewing[Context], timeout_s: float, *, client: bool
+    ) -> Stream:
         stream = self._network.stream(Stream, connection, timeout_s)
         try:
-            stream.authenticate(self._context.current(), client=client)
+            stream.authenticate(context.current(), client=client)
         except BaseException:
             stream.close()
             raise

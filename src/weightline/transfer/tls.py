@@ -14,8 +14,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import TypeVar
 
-from cryptography.x509 import NameOID
-from OpenSSL import SSL
+from cryptography.x509 import NameOID, load_pem_x509_certificates
+from OpenSSL import SSL, crypto
 
 from weightline.net.pki.identity import Credentials, Identity, Role
 from weightline.transfer.frames import HEADER, KEY_BYTES
@@ -34,8 +34,12 @@ _SUBJECT = (NameOID.ORGANIZATION_NAME, NameOID.COMMON_NAME, NameOID.ORGANIZATION
 T = TypeVar("T")
 
 
-def load_context(credentials: Credentials, encrypt: bool) -> SSL.Context:
-    """A node's credentials as they are on disk now, for both ends of a connection. Raises OSError."""
+def load_context(credentials: Credentials, encrypt: bool, strangers: bool = False) -> SSL.Context:
+    """A node's credentials as they are on disk now, for both ends of a connection. Raises OSError.
+
+    With `strangers`, the handshake shows only that the other end has its certificate's key. Who signed that
+    is left to `check_authority`, since it depends on the site for which the other end speaks.
+    """
     protocols = [PLAIN] * (not encrypt) + [SEALED] * library().pump_can_seal()
     with _as_os_errors():
         context = SSL.Context(SSL.TLS_METHOD)
@@ -48,7 +52,9 @@ def load_context(credentials: Credentials, encrypt: bool) -> SSL.Context:
         context.use_privatekey_file(credentials.key)
         context.check_privatekey()
         context.load_verify_locations(credentials.authority)
-        context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+        context.set_verify(
+            SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT, (lambda *_: True) if strangers else None
+        )
         # The other end has the authority's certificate already, and parsing it again is costly.
         context.set_mode(_SSL_MODE_NO_AUTO_CHAIN)
         if protocols:
@@ -85,6 +91,17 @@ class Session:
             if role in tuple(Role):
                 return Identity(Role(role), name, credential)
         raise PermissionError("its certificate is not a node's")
+
+    def check_authority(self, authorities: str) -> None:
+        """Raises PermissionError unless one of these certificates vouches for the other end now."""
+        store, certificate = crypto.X509Store(), self._tls.get_peer_certificate()
+        assert certificate
+        try:
+            for authority in load_pem_x509_certificates(authorities.encode()):
+                store.add_cert(crypto.X509.from_cryptography(authority))
+            crypto.X509StoreContext(store, certificate).verify_certificate()
+        except (ValueError, crypto.X509StoreContextError) as error:
+            raise PermissionError(f"its site's authority does not vouch for it: {error}") from None
 
     @property
     def protocol(self) -> bytes:

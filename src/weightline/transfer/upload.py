@@ -5,7 +5,7 @@ import logging
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import closing
 from functools import partial
 from operator import methodcaller
@@ -32,6 +32,7 @@ from weightline.transfer.wire import (
     Complaint,
     Hello,
     Keepalive,
+    Message,
     frame_of,
     message_in,
 )
@@ -53,6 +54,18 @@ _YIELDING = Keepalive(
 )
 
 T = TypeVar("T")
+
+
+def next_message(frame: Frame, digests: Container[str] | None) -> Message:
+    """Raises PermissionError if it names a file that is not among `digests`. None allows all."""
+    message = message_in(frame)
+    if (
+        digests is not None
+        and isinstance(message, ChunkRequest | Complaint)
+        and message.digest not in digests
+    ):
+        raise PermissionError("it asked for a file of another version")
+    return message
 
 
 class Uploads:
@@ -124,7 +137,9 @@ class Uploads:
 class Upload:
     """One connection's conversation. Chunks come from the page cache, also those that have just arrived."""
 
-    def __init__(self, uploads: Uploads, stream: Stream) -> None:
+    def __init__(self, uploads: Uploads, stream: Stream, digests: Container[str] | None = None) -> None:
+        """A machine of another site may read only the files with those `digests`."""
+        self._digests = digests
         self._uploads = uploads
         self._context = uploads.context
         self._stream = stream
@@ -138,7 +153,7 @@ class Upload:
 
     def run(self) -> None:
         while True:
-            match message_in(self._stream.receive_one(MAX_MESSAGE_BYTES)):
+            match next_message(self._stream.receive_one(MAX_MESSAGE_BYTES), self._digests):
                 case ChunkRequest() as request:
                     self._serve(request)
                 case Hello() as hello:

@@ -8,6 +8,7 @@ fault.
 from msgspec import DecodeError, field, msgpack
 
 from weightline.records.base import Data
+from weightline.records.crossings import Visit
 from weightline.records.reasons import Reason
 from weightline.transfer.frames import Frame, Kind, ProtocolError
 
@@ -60,7 +61,7 @@ class Keepalive(Data, tag="note"):
     """The delay is the sender's own, such as its link's or its disk's, so another source may do better."""
 
 
-Message = Hello | ChunkRequest | Complaint | Keepalive
+Message = Visit | Hello | ChunkRequest | Complaint | Keepalive
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder[Message](Message).decode
 

@@ -34,6 +34,8 @@ class Site(Data):
     """Caps, each way, all its traffic with other sites and the origin."""
     first_machine: Index | None = None
     """Default: the one after the previous site's last."""
+    gateways: Index | None = None
+    """How many of its machines take connections from other sites. Default: all."""
 
     @property
     def indexes(self) -> range:

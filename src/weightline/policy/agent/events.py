@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from weightline.policy.footprint import Room
 from weightline.records.base import Data
+from weightline.records.crossings import Flow
 from weightline.records.guidance import Guidance
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
@@ -119,6 +120,7 @@ class Tick(Data):
     """Disk work has lately been seen to wait for the agent's own processor time, and not for the disk."""
     memory_is_short: bool = False
     """The machine needs the pages that are locked."""
+    flows: tuple[Flow, ...] = ()
 
 
 class DiskScanned(Data):

@@ -19,6 +19,7 @@ from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Needs, Store
 from weightline.policy.agent.verifier import Verifier
 from weightline.records.base import Data
+from weightline.records.crossings import Flow
 from weightline.records.custody import CustodyReport
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
@@ -93,6 +94,7 @@ class AgentState:
         self._loadings: dict[str | None, Loading] = {}
         self._caches: tuple[tuple[str, str], ...] = ()
         self._fetched_bytes = self.wire_bytes = 0
+        self._flows: tuple[Flow, ...] = ()
         self._sequence = 0
         self._verify_asked_at = -inf
         self._versions: tuple[str, ...] = ()
@@ -160,6 +162,7 @@ class AgentState:
             used_bytes=self.store.usage.taken_bytes,
             fetched_bytes=self._fetched_bytes,
             wire_bytes=self.wire_bytes,
+            flows=self._flows,
             read_bytes_per_s=self.verifier.read_bytes_per_s,
             slow_disk=self.store.health.slow,
             lost_at_origin=self.store.last_copies.lost(),
@@ -226,6 +229,7 @@ class AgentState:
                 self.custodian.progressed(event.done_bytes, now)
                 self.store.leases.orders_were_current_at(now - event.orders_age_s)
                 self._fetched_bytes, self.wire_bytes = event.fetched_bytes, event.wire_bytes
+                self._flows = event.flows
             case events.Booted():
                 self.holdings.boot(event, now)
                 self.store.survey()

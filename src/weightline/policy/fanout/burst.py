@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 from itertools import count
 
-from weightline.policy.fanout.members import NO_TIER, Member, Receiver, Tier
+from weightline.policy.fanout.members import Member, Receiver, Tier
 from weightline.policy.fanout.repair import Repair
 from weightline.policy.fanout.routes import routes_for
 from weightline.policy.fanout.straggler_tracker import StragglerTracker
@@ -138,14 +138,27 @@ class Burst:
                 self._routes[member] = routes
                 self._unsent.add(member)
 
+    def spare_slots(self) -> Counter[str]:
+        """By machine, the slots that the trees leave free. Only the fittest receivers and holders count."""
+        feeders = [member for member in self.members.values() if member.is_placed and self._can_feed(member)]
+        fittest = min((member.tier.demotion for member in feeders), default=0)
+        ahead = min((sum(member.lacking) for member in feeders if member.tier.demotion == fittest), default=0)
+        return Counter(
+            {
+                member.peer.name: self.stripes - len(member.children)
+                for member in feeders
+                if member.tier.demotion <= max(fittest, 0)
+                and sum(member.lacking) <= ahead + 2 * self._tier_bytes
+            }
+        )
+
     def _add(self, peer: Peer) -> Member:
         member = Member(peer, [self._bytes / self.stripes] * self.stripes, [None] * self.stripes)
         self.members[peer.name] = member
         return member
 
     def _make_holder(self, member: Member) -> None:
-        member.detach()
-        member.holder, member.tier, member.lacking, member.stripes = True, NO_TIER, [0.0] * self.stripes, ()
+        member.make_holder()
         self._routes.pop(member, None)
         self._holders_grew = True
 
@@ -270,14 +283,7 @@ class Burst:
         """Builds new trees for these members, as a tier after all those of their fitness, or else `before`
         one.
         """
-        for member in members:
-            # A reader of the origin wins ties, since a new one would read the same bytes again.
-            for stripe, parent in enumerate(member.parents if member.is_placed else ()):
-                member.lacking[stripe] -= 0.5 * (parent is None and member.lacking[stripe] > 1)
-            self._repair.forget(member)
-            member.tier = NO_TIER
-        for member in members:
-            self._repair.cut(member.children)
+        self._repair.unplace(members)
         groups = self._groups(members)
         for number, group in enumerate(groups):
             tier = Tier(0, before.order - (len(groups) - number) / 1024) if before else self._next_tier(group)

@@ -71,6 +71,10 @@ class Member:
         for stripe in range(len(self.parents)):
             self.attach(stripe, None)
 
+    def make_holder(self) -> None:
+        self.detach()
+        self.holder, self.tier, self.lacking, self.stripes = True, NO_TIER, [0.0] * len(self.parents), ()
+
     def feeds_in(self, stripe: int) -> bool:
         return any(each == stripe for _, each in self.children)
 

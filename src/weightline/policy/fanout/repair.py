@@ -6,9 +6,9 @@ smaller one.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 
-from weightline.policy.fanout.members import Edge, Member, Tier
+from weightline.policy.fanout.members import NO_TIER, Edge, Member, Tier
 
 
 def successors(parent: Member) -> dict[Edge, Member | None]:
@@ -72,6 +72,17 @@ class Repair:
         for stripe in range(self._stripes):
             self._loose.pop((member, stripe), None)
 
+    def unplace(self, members: Collection[Member]) -> None:
+        """Takes these members out of their trees, to be built anew."""
+        for member in members:
+            # A reader of the origin wins ties, since a new one would read the same bytes again.
+            for stripe, parent in enumerate(member.parents if member.is_placed else ()):
+                member.lacking[stripe] -= 0.5 * (parent is None and member.lacking[stripe] > 1)
+            self.forget(member)
+            member.tier = NO_TIER
+        for member in members:
+            self.cut(member.children)
+
     def cut(self, edges: Iterable[Edge]) -> None:
         for child, stripe in tuple(edges):
             self.touched = True
@@ -105,7 +116,9 @@ class Repair:
         while self._loose:
             for edge in sorted(self._loose, key=lambda edge: (edge[0].tier, -edge[0].subtree_size(edge[1]))):
                 child, stripe = edge
-                parent = self._choose(edge, (racks[child.peer.rack], self._free, members), slack_bytes)
+                parent = self._choose(
+                    edge, (racks.get(child.peer.rack, ()), self._free, members), slack_bytes
+                )
                 if parent is None and readers[stripe]:
                     # Every free slot is in this child's own subtree, so it displaces another child, which may
                     # be able to use one.
