@@ -29,7 +29,7 @@ def run(machines: int, load: float, hold: bool, seed: int) -> tuple[float, float
     turns = missing = 0
     while turns < MOST_LIFETIMES * wanted and not isinstance(bench.place(LARGE, "large"), Start):
         if hold:
-            bench.planner.hold_back("large", LARGE)
+            bench.wait_for_room("large", LARGE)
         bench.stop(live.pop(rng.randrange(len(live))))
         while len(live) < wanted and isinstance(start := bench.place(SMALL), Start):
             live.append(start)

@@ -106,15 +106,15 @@ def test_a_machine_with_a_slow_disk_is_used_last_and_its_queued_starts_move():
 def test_a_machine_that_is_held_back_empties_for_the_deployment():
     bench = bench_with(2)
     small, large = bench.start("a:1", 14), StartSpec("a:1", 8)
-    assert bench.planner.hold_back("big", large) == "m1"
-    assert bench.planner.hold_back("later", large) is None
+    assert bench.wait_for_room("big", large) == ["m1"]
+    assert bench.wait_for_room("later", large) == []
     for start in small[8:]:
         (refusal,) = bench.start("a:1")
         assert (refusal.code, refusal.cause) == (Code.NO_CAPACITY, "held_back") and "big" in refusal.message
         bench.stop(start)
     assert bench.place(large, "big").machine == "m1"
-    assert bench.planner.hold_back("big", large) == "m0"
-    bench.planner.hold_back("big", None)
+    assert bench.wait_for_room("big", large) == ["m0"]
+    bench.wait_for_room("big", None)
     bench.stop(small[0])
     assert bench.start("a:1")[0].machine == "m0"
 
@@ -127,7 +127,7 @@ def test_holding_back_prefers_plain_starts_to_replicas_and_gives_up_a_machine_th
     held = []
     for _ in range(3):
         bench.step(400)
-        held.append(bench.planner.hold_back("big", StartSpec("a:1", 8)))
+        held += bench.wait_for_room("big", StartSpec("a:1", 8))
     assert held == ["m1", "m1", "m2"]
 
 

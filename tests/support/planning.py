@@ -8,6 +8,7 @@ from weightline.lab.baseline import chooser_for, settings_of
 from weightline.policy.planner import Assignment, Planner
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change, Deletion
+from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.guidance import Wants
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
@@ -94,6 +95,13 @@ class Bench:
         )
         self.apply(start)
         return start
+
+    def wait_for_room(self, deployment: str, spec: StartSpec | None) -> list[str]:
+        """The machines on which that deployment then reserves GPUs."""
+        if deployment not in self.state.deployments:
+            self.apply(Deployment(deployment, spec, 1, RollLimits(), self.now))
+        self.planner.wait_for_room(deployment, spec)
+        return list(self.planner.queue.entries[deployment].awaited)
 
     def occupy(self, machine, version, gpus) -> Start:
         self._serial += 1

@@ -118,6 +118,27 @@ class CatalogState:
         """A member's replica, for as long as that is live. Any other start stands for itself."""
         return self.starts.get(start.member.group, start) if start.member else start
 
+    def fellows(self, start: Start) -> Sequence[Start]:
+        """The bookings of the replica that it is, or belongs to."""
+        return self.bookings(self.replica_of(start))
+
+    def holders_of_awaited(self, start: Start) -> list[Start]:
+        """The other starts that hold or await any GPU that this one awaits."""
+        gpus = set(start.awaited_gpus)
+        beside = self.starts_on.get(start.machine or "", {}).values() if gpus else ()
+        return [each for each in beside if each.name != start.name and not gpus.isdisjoint(each.booked_gpus)]
+
+    def winners_over(self, start: Start) -> list[Start]:
+        """The starts that await GPUs of its replica, and to which it must give way."""
+        return [
+            other
+            for booking in self.fellows(start)
+            for other in self.starts_on.get(booking.machine or "", {}).values()
+            if other.awaited_gpus
+            and booking.spec.gives_way_to(other.spec)
+            and not set(other.awaited_gpus).isdisjoint(booking.booked_gpus)
+        ]
+
     def apply(self, change: Change) -> Transition:
         """Records that are not mirrored change nothing and give (None, None)."""
         if type(change) is Deletion:

@@ -12,7 +12,7 @@ from weightline.records.base import Data
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Holding, Phase, Presence, Report
-from weightline.records.starts import Start, State
+from weightline.records.starts import PREEMPTING, Start, State
 
 RECONNECT_S = 1.5
 """How long an agent whose connection closed has to show up at another controller."""
@@ -224,7 +224,12 @@ class Telemetry:
             reason = trouble_of(start, silent, self.holding(start))
             return Progress(Phase.STARTING, total_bytes, total_bytes), reason
         reason = trouble_of(start, silent, None) if silent else None
-        if start.owner and (held := self.holding(start)) and held.phase is Phase.PINNED:
+        if (
+            (start.owner or start.awaited_gpus)
+            and (held := self.holding(start))
+            and held.phase is Phase.PINNED
+        ):
+            reason = reason or (PREEMPTING if start.awaited_gpus else None)
             return Progress(Phase.PINNED, total_bytes, total_bytes, 0.0), reason
         works = work_for(self.reports.get(start.machine), start)
         advanced_at = max((self._advanced_at[start.machine][each.version] for each in works), default=0.0)
@@ -329,7 +334,7 @@ def trouble_of(start: Start, silent: bool, held: Holding | None) -> Reason | Non
         return start.reason
     if start.state is State.RUNNING and held.phase in (Phase.STOPPING, Phase.EXITED):
         return held.reason or Reason(Code.SERVER_EXITED, f"the server on {start.machine} is ending")
-    return held.reason
+    return held.reason or start.preemption
 
 
 def runs_outdated_runtime(machine: Machine, held: Holding | None) -> bool:

@@ -96,6 +96,10 @@ class Deployment(Desired, tag="deployment"):
     """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
     room_due: dict[str, int] = {}
     """By machine, how many free GPUs it keeps for itself."""
+    turn: int | None = None
+    """Its place in the queue for GPUs, while it lacks room."""
+    room_awaited: dict[str, int] = {}
+    """By machine, how many GPUs it has reserved for that turn."""
 
     failures: int = 0
     """Servers that ended before they had served, since the count was last served in full."""
@@ -211,6 +215,8 @@ class DeploymentChanges(Data):
     with_versions: dict[str, str | None] | UnsetType | None = UNSET
     min_ready_s: float | UnsetType | None = UNSET
     canary: int | UnsetType | None = UNSET
+    priority: int | UnsetType | None = UNSET
+    preemptible: bool | UnsetType | None = UNSET
 
     def as_new(self, name: str) -> Desired:
         if self.version is UNSET or self.replicas is UNSET:
@@ -232,6 +238,8 @@ class DeploymentChanges(Data):
             version=version,
             gpus=_changed(gpus, self.gpus, None),
             runtime=runtime,
+            priority=_changed(old.priority, self.priority, 0),
+            preemptible=_changed(old.preemptible, self.preemptible, False),
             params=_edited(params, self.params),
             labels=_edited(old.labels, self.labels),
             with_versions=_edited(old.with_versions, self.with_versions),
@@ -245,7 +253,7 @@ class DeploymentChanges(Data):
         spec.check()
         limits.check()
         # A canary belongs to its release, so another release goes to all replicas unless it says otherwise.
-        is_same = replace(spec, gpus=default_gpus if spec.gpus is None else spec.gpus) == old
+        is_same = replace(spec, gpus=default_gpus if spec.gpus is None else spec.gpus).ranked_as(old) == old
         canary = _changed(before.canary if is_same else None, self.canary, None)
         replicas = _changed(before.replicas, self.replicas, 0)
         return replace(before, spec=spec, replicas=replicas, limits=limits, canary=canary)

@@ -31,6 +31,8 @@ The second is for one that reads past the page cache.
 UNKILLABLE, DAEMON_NOT_STOPPED = "unkillable", "daemon_not_stopped"
 LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
 """The causes in a start's reason while its server has ended, and what is left of it holds the GPUs."""
+PREEMPTED = "preempted"
+PREEMPTING = Reason(Code.NO_CAPACITY, "preemptible starts have yet to leave its GPUs", "preempting")
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
 _WITH_NAME = re.compile("[A-Za-z0-9_-]{1,64}")
 _KEPT_CHARACTERS = 400
@@ -76,6 +78,12 @@ class StartSpec(Data):
     def level(self) -> int:
         """What the controllers and the machine's agent need in order to understand all of it."""
         return 3 if (self.machines or 1) > 1 or self.priority or self.preemptible else 1
+
+    def gives_way_to(self, other: "StartSpec") -> bool:
+        return self.preemptible and self.priority < other.priority
+
+    def ranked_as(self, other: "StartSpec") -> "StartSpec":
+        return replace(self, priority=other.priority, preemptible=other.preemptible)
 
     def check(self) -> None:
         size = len(json.encode([self.params, self.labels, *self.with_versions.items()]))
@@ -201,6 +209,20 @@ class Start(Data, tag="start"):
     team: str = ""
     site: str = ""
     """The site that runs it, if this one was only asked."""
+    awaited_gpus: tuple[int, ...] = ()
+    """The GPUs that it gets once preemptible starts have left them. Until then it is queued, with none."""
+    yields_to: str | None = None
+    """The start for which it is being preempted. While it is `running`, that can still be called off."""
+
+    @property
+    def booked_gpus(self) -> tuple[int, ...]:
+        return self.gpus or self.awaited_gpus
+
+    @property
+    def preemption(self) -> Reason | None:
+        if self.yields_to is None:
+            return None
+        return Reason(Code.NO_CAPACITY, f"it gives way to {self.yields_to}, of a higher priority", PREEMPTED)
 
     @property
     def claimed(self) -> bool:

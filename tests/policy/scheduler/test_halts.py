@@ -122,7 +122,7 @@ def test_a_release_that_has_left_bad_machines_is_the_one_to_go_back_to():
     end_servers(fleet, dict.fromkeys(machines[:2], 6))
     fleet.run(120)
     assert (len(fleet.running("a:2")), chat(fleet).reason) == (2, None)
-    assert set(fleet.scheduler._deployments.shunned_by(fleet.running()[0])) == set(machines[:2])
+    assert set(fleet.scheduler._faulty.shunned_by(fleet.running()[0])) == set(machines[:2])
     fleet.breaks = lambda start: start.spec.version == "a:3"
     change(fleet, version="a:3")
     fleet.run(60)

@@ -2,7 +2,9 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from functools import reduce
+from operator import and_
 from random import Random
 
 from weightline.policy.planner.advice import Advisor
@@ -22,14 +24,18 @@ from weightline.policy.planner.index.masks import assign, members, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
-from weightline.policy.planner.placement.holding_back import HoldingBack
-from weightline.policy.planner.placement.placer import Assignment, Moves, Placer, assignment
+from weightline.policy.planner.placement.grouping import Grouping
+from weightline.policy.planner.placement.placer import Assignment, Moves, Placer
+from weightline.policy.planner.placement.queue import Queue
+from weightline.policy.planner.placement.reserving import Reserving
 from weightline.policy.planner.placement.soonest import ChooserFactory, SoonestReady
+from weightline.policy.planner.placement.yielding import Yielding
 from weightline.policy.planner.settings import Feature, PlannerSettings
 from weightline.policy.state import CatalogState
 from weightline.records import leases
 from weightline.records.catalog import MirroredRecord
 from weightline.records.demand import Demand
+from weightline.records.deployments import Deployment
 from weightline.records.guidance import Wants
 from weightline.records.leases import Lease
 from weightline.records.limits import MAX_REPLICAS
@@ -69,8 +75,11 @@ class Planner:
         self._bursts = BurstPrefetcher(warmer, settings.without)
         self._background = BackgroundWarmer(warmer, settings)
         self._requests = Requests(warmer, Salvage(warmer, state.inventories), working_s)
-        self._placer = Placer(index, chooser(index, values))
-        self._holding_back = HoldingBack(state, fleet, working_s)
+        self._yielding = Yielding(state, fleet)
+        self._placer = Placer(index, chooser(index, values), self._yielding)
+        self._grouping = Grouping(fleet, self._placer)
+        self.queue = Queue(fleet)
+        self._reserving = Reserving(state, fleet, self.queue, working_s)
         self._advisor = Advisor(index, values)
         self._state = state
         self._last_need: Need | None = None
@@ -90,6 +99,8 @@ class Planner:
         elif isinstance(record, Machine):
             self._fleet.describe(host := self._fleet.host(record.name), record if new else None)
             index.review_warm(host)
+            self._yielding.machine_changed(host)
+            self.queue.forget_masks()
             self._placer.spreading.review(host, self._state.starts_on.get(host.name, {}).values())
             index.dirty_versions |= self._requests.in_force
             self._forget_if_gone(host, now)
@@ -108,6 +119,11 @@ class Planner:
             if known := (self._fleet.host if new else self._fleet.by_name.get)(record.machine):
                 version = index.version(record.version)
                 version.leased = assign(version.leased, known.bit, new is not None)
+        elif isinstance(new, Deployment):
+            self.queue.follow(new, index.leading)
+        elif isinstance(old, Deployment):
+            self.queue.remove(old.name)
+            self._reserving.forget(old.name)
         elif isinstance(record, PodGroup):
             self._fleet.set_group(record.name, record.machines if new else ())
         elif isinstance(new, Demand) and not index.leading:
@@ -117,14 +133,25 @@ class Planner:
         if host.record is None and not (host.held or host.live):
             self._advisor.sent.pop(host, None)
             self._requests.forget(host.bit)
-            self._fleet.held_back = {name: h for name, h in self._fleet.held_back.items() if h is not host}
+            self.queue.forget_masks()
             self._index.forget(host, now)
 
     def start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
         index, spreading = self._index, self._placer.spreading
-        if new and old is None and not index.leading and now - new.created_at < _NEWS_S:
+        if (new and new.group) or (old and old.group):
+            return  # Its members hold the GPUs and copies.
+        if new and old is None and not (index.leading or new.rank) and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
-        stays = old and new and old.machine == new.machine and old.gpus == new.gpus and old.spec == new.spec
+        stays = (
+            old
+            and new
+            and (old.machine, old.booked_gpus, old.spec) == (new.machine, new.booked_gpus, new.spec)
+        )
+        for start in old, new:
+            if start and (start.spec.preemptible or start.awaited_gpus):
+                self._yielding.start_changed(start)
+        if old and old.machine and old.gpus and not stays:
+            self._reserving.gpus_freed(self._fleet.host(old.machine))
         if not stays or (
             old and new and (State.STOPPING in (old.state, new.state) or old.reason != new.reason)
         ):
@@ -161,6 +188,9 @@ class Planner:
             self._placer.spreading.review(host, self._state.starts_on.get(machine, {}).values())
             self._index.dirty_versions |= self._requests.in_force
 
+    def set_crowded(self, machine: str, crowded: bool) -> None:
+        self._fleet.crowded = assign(self._fleet.crowded, self._fleet.mask([machine]), crowded)
+
     def set_slow(self, name: str, machines: Collection[str]) -> None:
         version = self._index.version(name)
         # One that was slow and has been relieved of its fetch must not be given it again.
@@ -184,37 +214,99 @@ class Planner:
             version.gpus = max(1, need.gpus)
             if spec.machine is None:
                 self._warmer.latest_spec[version.model] = spec
-            self._histories.record(version, count, now)
-            self._bursts.record(version, count, now)
+            self._histories.record(version, count * (spec.machines or 1), now)
+            self._bursts.record(version, count * (spec.machines or 1), now)
             self._index.dirty_versions[version] = self._fleet.thinned[version] = None
 
     def place(
+        self, spec: StartSpec, now: float, avoid: Collection[str] = (), deployment: str | None = None
+    ) -> Assignment | Reason:
+        """Where a replica's first rank would go."""
+        spots = self.place_replica(spec, now, avoid, deployment)
+        return spots if isinstance(spots, Reason) else spots[0]
+
+    def place_replica(
         self,
         spec: StartSpec,
         now: float,
         avoid: Collection[str] = (),
         deployment: str | None = None,
-        freed: Collection[str] = (),
-    ) -> Assignment | Reason:
-        """Books nothing: the caller applies the start, and so calls `changed`, before the next.
+        suspects: Collection[str] = (),
+        survivors: Mapping[int, str] = {},
+    ) -> list[Assignment] | Reason:
+        """A machine for every rank, or for none. It books nothing: the caller applies the starts.
 
-        The deployment has `freed` room on some machines, which it may use even if they are held back.
+        `suspects` are tried last. `survivors` has the machines of the group that this one replaces, by rank.
         """
-        need = self._need(spec, deployment, avoid)
-        if isinstance(need, Reason):
-            return need
-        if freed:
-            need = need._replace(freed=self._fleet.mask(freed))
-        if choice := self._placer.choose(need, self._fleet.registered, now):
-            return assignment(need, choice)
+        wish, fleet, size = self._need(spec, deployment, avoid), self._fleet, spec.machines or 1
+        if isinstance(wish, Reason):
+            return wish
+        for need in self._ways_to_meet(wish, suspects):
+            if size > 1:
+                needs = [self._for_rank(need, rank) for rank in range(size)]
+                bits = {rank: fleet.mask([machine]) for rank, machine in survivors.items()}
+                if choices := self._grouping.choose(needs, bits, now):
+                    return list(map(self._placer.assignment, needs, choices))
+            elif choice := self._placer.choose(need, fleet.registered, now):
+                return [self._placer.assignment(need, choice)]
+        if reason := filters.refusal(fleet, need, size=size):
+            return reason
+        if size > 1:
+            return Reason(Code.NO_DISK_SPACE, f"too few machines with free GPUs have room for {need.names}")
+        raise RuntimeError(f"no machine was chosen for {spec.version}, although one passes every rule")
+
+    def place_again(
+        self, start: Start, now: float, avoid: Collection[str], suspects: Collection[str]
+    ) -> Assignment | Reason:
+        """Another machine for a queued start. The rest of its group stays where it is."""
+        wish = self._need_to_move(start, avoid, keeps_rack=bool(start.spec.same))
+        if isinstance(wish, Reason):
+            return wish
+        for need in self._ways_to_meet(wish, suspects):
+            if choice := self._placer.choose(need, self._fleet.registered, now):
+                return self._placer.assignment(need, choice)
         if reason := filters.refusal(self._fleet, need):
             return reason
-        raise RuntimeError(f"no machine was chosen for {spec.version}, although one passes every rule")
+        raise RuntimeError(f"no machine was chosen for {start.name}, although one passes every rule")
+
+    def place_beside_copies(self, start: Start, now: float, avoid: Collection[str]) -> Assignment | None:
+        """Free GPUs at which a queued start would fetch nothing, so that it need not preempt."""
+        if isinstance(need := self._need_to_move(start, avoid), Reason):
+            return None
+        holders = reduce(and_, [version.holders for version in need.versions], need.possible)
+        choice = self._placer.choose(need._replace(possible=holders), holders, now)
+        return self._placer.assignment(need, choice) if choice else None
+
+    def _ways_to_meet(self, need: Need, suspects: Collection[str]) -> Iterator[Need]:
+        """Free GPUs go before preemption, and in each case sound machines before suspects."""
+        cautious = need.avoided | self._fleet.mask(suspects) if suspects else 0
+        if cautious:
+            yield need._replace(avoided=cautious)
+        yield need
+        if (need := self._preempting(need)).gains:
+            if cautious:
+                yield need._replace(avoided=cautious)
+            yield need
+
+    def _preempting(self, need: Need) -> Need:
+        return need._replace(gains=self._yielding.gains(need.spec.priority)) if need.gpus else need
+
+    def _for_rank(self, need: Need, rank: int) -> Need:
+        return need
+
+    def _need_to_move(self, start: Start, avoid: Collection[str], keeps_rack: bool = True) -> Need | Reason:
+        need, fleet = self._need(start.spec, start.deployment, avoid), self._fleet
+        if start.member is None or isinstance(need, Reason):
+            return need
+        others = [m.machine for m in self._state.fellows(start) if m.machine and m.name != start.name]
+        near = sum(fleet.having("rack", rack) for rack in {fleet.host(name).spec.rack for name in others})
+        far = without(fleet.registered, near) if keeps_rack else 0
+        return need._replace(avoided=need.avoided | fleet.mask(others) | far, near=near)
 
     def could_ever_place(self, spec: StartSpec) -> Reason | None:
         """None if it could be placed once machines were ready and empty. Otherwise, why not."""
-        need = self._need(spec)
-        return need if isinstance(need, Reason) else filters.refusal(self._fleet, need, filters.LASTING)
+        need, size = self._need(spec), spec.machines or 1
+        return need if isinstance(need, Reason) else filters.refusal(self._fleet, need, filters.LASTING, size)
 
     def suits(self, spec: StartSpec, machine: str) -> bool:
         """Whether the machine passes the rules that no waiting changes."""
@@ -226,8 +318,13 @@ class Planner:
         need = self._fleet.registered and self._need(StartSpec(version))
         return filters.refusal(self._fleet, need, (filters.DISK_SIZE,)) if isinstance(need, Need) else None
 
-    def slots(self, spec: StartSpec, machine: str, leaving: Collection[Start] = ()) -> int:
-        """How many starts of this spec the machine could take, once these of its starts had ended."""
+    def slots(
+        self, spec: StartSpec, machine: str, leaving: Collection[Start] = (), deployment: str | None = None
+    ) -> int:
+        """How many starts of this spec the machine could take, once these of its starts had ended.
+
+        With a deployment, it leaves out what others have reserved against that.
+        """
         need, host, fleet = self._need(spec), self._fleet.by_name.get(machine), self._fleet
         if isinstance(need, Reason) or host is None:
             return 0
@@ -236,12 +333,14 @@ class Planner:
         roomy = fleet.has_room(host, need.versions) or host.has_room(need.versions, pinned)
         if not (roomy and need.possible & fleet.usable & host.bit):
             return 0
-        return ((host.level or 0) + sum(map(gpus_of, leaving))) // need.gpus if need.gpus else MAX_REPLICAS
-
-    def free_gpu_count(self, machine: str) -> int:
-        """None are free on a machine that takes no starts."""
-        host = self._fleet.by_name.get(machine)
-        return (host.level or 0) if host else 0
+        if not need.gpus:
+            return MAX_REPLICAS
+        free = host.level or 0
+        if deployment:
+            kept = min(free, self.queue.entries[deployment].kept.get(machine, 0))
+            free = max(kept, free - self.queue.reserved_on(machine, spec, deployment))
+        awaited = sum(host.gpu_users.get(gpu, 0) > 1 for start in leaving for gpu in start.booked_gpus)
+        return (free + sum(map(gpus_of, leaving)) - awaited) // need.gpus
 
     def has_disk_room(self, spec: StartSpec, machine: str) -> bool:
         need, host = self._need(spec), self._fleet.by_name.get(machine)
@@ -253,19 +352,18 @@ class Planner:
         free = free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus)
         return pick_soundest(free, count, failures)
 
-    def hold_back(self, deployment: str, spec: StartSpec | None) -> str | None:
-        """Keeps others off one machine until a replica of `spec` fits there. None releases it.
+    def wait_for_room(self, deployment: str, spec: StartSpec | None) -> None:
+        """Reserves GPUs for one replica of `spec` as they come free. None gives them up.
 
-        Call it again for as long as the replica waits. Returns the machine, if there is one.
+        Call it again for as long as the replica waits.
         """
-        if not isinstance(need := spec and self._need(spec, deployment), Need):
-            self._fleet.held_back.pop(deployment, None)
-            return None
-        host = self._holding_back.hold(deployment, need)
-        return host.name if host else None
-
-    def held_back_for(self, machine: str) -> str | None:
-        return next((name for name, host in self._fleet.held_back.items() if host.name == machine), None)
+        entry = self.queue.entries[deployment]
+        if isinstance(need := spec and self._need(spec, deployment), Need):
+            self.queue.join(deployment)
+            self._reserving.reserve(entry, self._preempting(need))
+        else:
+            self.queue.set_awaited(entry, {})
+            self._reserving.forget(deployment)
 
     @property
     def openings(self) -> int:
@@ -300,16 +398,22 @@ class Planner:
             versions = tuple(map(self._index.version, spec.versions))
             need = Need(versions, spec, gpus, self._fleet.registered)
             self._last_need = need._replace(possible=filters.passing(self._fleet, need, filters.LASTING))
-        if deployment or avoid:
-            return self._last_need._replace(deployment=deployment, avoided=self._fleet.mask(avoid))
+        if deployment or avoid or self.queue.reserving:
+            avoided, reserved = self._fleet.mask(avoid), self.queue.against(spec, deployment)
+            return self._last_need._replace(deployment=deployment, avoided=avoided, reserved=reserved)
         return self._last_need
 
     def moves(self, now: float, avoid: Callable[[Start], Collection[str]] = lambda start: ()) -> Moves:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
         versions = [version for version in self._movable | self._index.dirty_versions if version.fetches]
         self._movable = {}
+
+        def need_of(start: Start) -> Need | Reason:
+            need = self._need_to_move(start, avoid(start))
+            return self._preempting(need) if start.awaited_gpus and isinstance(need, Need) else need
+
         for version in versions if self._by_seconds else ():
-            yield from self._placer.moves(version, lambda s: self._need(s.spec, s.deployment, avoid(s)), now)
+            yield from self._placer.moves(version, need_of, now)
 
     def wants(self, now: float) -> dict[str, Wants]:
         """What has changed since the last call."""
@@ -360,6 +464,7 @@ class Planner:
         index = self._index
         # No machine may be told anything before its protected copies are known.
         self._requests.protect_on_standby()
+        self._follow_queue()
         index.leading = True
         kept = (each for each in self._state.leases.values() if each.purpose is leases.Purpose.KEEP)
         index.kept_changes = {(lease.machine, lease.version): None for lease in kept}
@@ -377,9 +482,15 @@ class Planner:
         """Another controller leads now, so what was being warmed is known only from reports."""
         self._index.leading = False
         self._requests.asked_on.clear()
-        self._fleet.held_back.clear()
+        self._follow_queue()
         for fetch in [fetch for version in self._index.in_flight for fetch in version.fetches.values()]:
             fetch.purpose = Purpose.ADOPTED
+
+    def _follow_queue(self) -> None:
+        """Drops what was reserved and never committed."""
+        for deployment in self._state.deployments.values():
+            self.queue.follow(deployment, leading=False)
+            self._reserving.forget(deployment.name)
 
     def demand(self, now: float) -> Demand:
         """Called about once a minute, so it also does what needs doing now and then."""

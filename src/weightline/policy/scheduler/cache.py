@@ -64,6 +64,8 @@ class SchedulerCache:
         self.observe(change)
 
     def end(self, start: Start, state: State, reason: Reason | None) -> Start:
+        if state is State.STOPPED:
+            reason = reason or start.preemption
         ended = replace(start, state=state, reason=reason, endpoint=None, stop_at=None, ended_at=self.now)
         if start.name in self.state.starts:
             self.write(Deletion(Start, start.name))

@@ -1,4 +1,4 @@
-"""Telling a machine that breaks servers from a release that breaks everywhere."""
+"""Where starts have failed, and telling a machine that breaks servers from a release that breaks anywhere."""
 
 from collections import Counter
 from collections.abc import Collection
@@ -39,9 +39,25 @@ class FaultyMachines:
         """Since when, in working seconds, so that no step of a clock changes how long it lasts."""
         self._failed_gpus: dict[str, tuple[float, Counter[int]]] = {}
         """By machine: when a server last failed there, and how many have failed on each GPU."""
+        self._rejections: dict[str, dict[str, Code]] = {}
+        """By queued start: the machines that have turned it away, and what each answered."""
         cache.end_listeners.append(self._ended)
         cache.listen(Start, self._start_changed)
         cache.listen(Machine, self._machine_changed)
+
+    def shunned_by(self, start: Start) -> list[str]:
+        """Where it, its release or its deployment has failed. It does not move there just to gain time."""
+        known = self._cache.state.deployments.get(start.deployment or "")
+        of_roll = (*known.failed_on, *known.unsound) if known and start.spec == known.spec else ()
+        return [*self.rejected_by(start), *self.suspects(start.spec), *of_roll]
+
+    def rejections(self, start: Start) -> dict[str, Code]:
+        return self._rejections.setdefault(start.name, {})
+
+    def rejected_by(self, start: Start) -> list[str]:
+        """The machines that have turned away any member of its replica."""
+        members = self._cache.state.fellows(start) if self._rejections else ()
+        return [machine for member in members for machine in self._rejections.get(member.name, ())]
 
     def suspects(self, spec: StartSpec) -> Collection[str]:
         """Machines to try last. A faulty one has a warm copy and free GPUs, so it would draw every start."""
@@ -111,6 +127,8 @@ class FaultyMachines:
             self._failed_gpus[start.machine] = self._cache.working_s, failures
 
     def _start_changed(self, old: Start | None, new: Start | None) -> None:
+        if self._rejections and old and not (new and new.state is State.QUEUED):
+            self._rejections.pop(old.name, None)
         if new and new.state is State.RUNNING and new.machine:
             record = self._record(new.spec)
             record.worked_on = new.machine

@@ -207,7 +207,7 @@ def _busy_gpus(holdings: tuple[Holding, ...]) -> set[int]:
 
 def _has_its_gpus(start: Start, busy_gpus: set[int]) -> bool:
     """After a restore, they may be in use by a server that the catalog has yet to learn of."""
-    return busy_gpus.isdisjoint(start.gpus)
+    return not start.awaited_gpus and busy_gpus.isdisjoint(start.gpus)
 
 
 def _is_released(holding: Holding, start: Start) -> bool:

@@ -21,6 +21,7 @@ from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.pods import Pods, as_planned
+from weightline.policy.scheduler.preemption import Preemptions
 from weightline.policy.scheduler.registration import Registrations
 from weightline.policy.scheduler.settings import SchedulerSettings
 from weightline.policy.scheduler.starts import Starts
@@ -88,6 +89,7 @@ class Scheduler:
         self._lifecycle = Lifecycle(cache, self._starts, self._waiting, self._faulty)
         self._pods = Pods(cache, self.planner, self._starts)
         self._drains = Drains(cache)
+        self._preemptions = Preemptions(cache, self.planner, self._starts, self._drains, self.liveness)
         self._health = Health(cache, self.liveness)
         self._groups = Groups(cache, self._lifecycle, self.liveness, self._health, settings.dead_after_s)
         self._deployments = Deployments(
@@ -195,7 +197,7 @@ class Scheduler:
         if abs(now - self._swept_at) >= SWEEP_S:
             self._sweep()
         self._reconcile_machines()
-        for start, spot in self.planner.moves(now, self._shunned_by):
+        for start, spot in self.planner.moves(now, self._faulty.shunned_by):
             self._starts.attempt(start, spot)
         self._health.publish()
         self._groups.settle()
@@ -210,16 +212,6 @@ class Scheduler:
         """What an operator should know. A standby gives the same as the leader."""
         of_machines = self._registrations.notices() + self.liveness.notices() + self._faulty.notices()
         return of_machines + self.planner.notices(now)
-
-    def _shunned_by(self, start: Start) -> list[str]:
-        reserved = self._starts.claims.against(start.deployment, start.spec.gpus or 0)
-        return [
-            *self._waiting.rejected_by(start),
-            *self._faulty.suspects(start.spec),
-            *reserved,
-            *self._deployments.shunned_by(start),
-            *self._starts.load.crowded,
-        ]
 
     def _apply(self, command: Command) -> list[Start] | None:
         cache = self._cache
@@ -286,7 +278,7 @@ class Scheduler:
     def _create(self, command: commands.CreateStarts) -> list[Start]:
         spec = self._starts.resolve(command.spec)
         refuse_unused(self.state, spec)
-        self._check_queue(command.replicas)
+        self._check_queue(command.replicas * (spec.machines or 1))
         self._deployments.offer_room()
         self.planner.requested(spec, command.replicas, self._cache.now)
         starts, reason = self._starts.admit(spec, command.replicas)
@@ -310,8 +302,8 @@ class Scheduler:
 
     def _reconcile_machines(self) -> None:
         cache, known = self._cache, self.state.machines
-        while self._due:
-            due, self._due = self._due, {}
+        while due := self._due | self._preemptions.settle():
+            self._due = {}
             # Every new copy is known before any start looks for a better place.
             for name in due:
                 inventory = self._inventories.get(name)
@@ -328,6 +320,7 @@ class Scheduler:
                 if name in known:
                     self._lifecycle.reconcile(known[name])
                     self._health.review(known[name])
+                    self._preemptions.review(name)
                 self._custodies.review(name)
                 if self._guide:
                     self._guide.review(name)
@@ -338,6 +331,7 @@ class Scheduler:
         self._swept_at = cache.now
         for machine in self.liveness.overdue():
             self.liveness.declare_dead(machine, "stopped answering and was declared dead")
+        self._preemptions.sweep()
         self._reconcile_machines()
         self._waiting.sweep()
         self._drains.sweep()

@@ -1,13 +1,12 @@
 """Creating, moving and stopping starts."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.scheduler.claims import Claims
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.load import Load
 from weightline.policy.scheduler.wait_record import farthest_source
@@ -26,74 +25,101 @@ class Starts:
     def __init__(self, cache: SchedulerCache, planner: Planner, faulty: FaultyMachines) -> None:
         self._cache = cache
         self._planner = planner
-        self._faulty = faulty
-        self.load = Load(cache)
+        self.faulty = faulty
+        self.load = Load(cache, planner)
         self._created = 0
-        self.claims = Claims(planner)
 
     def resolve(self, spec: StartSpec) -> StartSpec:
-        require_format(self._cache.format, spec.level, "groups and priorities")
+        """With the version's defaults. A replica of one machine has no `machines`, as before groups."""
         if spec.runtime == POD_RUNTIME:
             raise WeightlineError(Code.BAD_REQUEST, f"the runtime {POD_RUNTIME} is only for Kubernetes Pods")
         version, *_ = map(self._cache.version, spec.versions)
-        return replace(spec, gpus=version.gpus) if spec.gpus is None else spec
+        size = spec.machines or version.terms.machines
+        if spec.machine and size > 1:
+            raise WeightlineError(Code.BAD_REQUEST, f"a replica of {size} machines cannot name one `machine`")
+        spec = replace(
+            spec,
+            gpus=version.gpus if spec.gpus is None else spec.gpus,
+            machines=None if size == version.terms.machines == 1 else size,
+            same=spec.same if size > 1 else None,
+        )
+        require_format(self._cache.format, spec.level, "groups and priorities")
+        return spec
 
     def admit(
-        self, spec: StartSpec, count: int, deployment: str | None = None, avoid: Collection[str] = ()
+        self,
+        spec: StartSpec,
+        count: int,
+        deployment: str | None = None,
+        avoid: Collection[str] = (),
+        prefer: Sequence[Mapping[int, str]] = (),
     ) -> tuple[list[Start], Reason | None]:
-        """As many queued starts as there is room for, and why not more."""
+        """Books as many whole replicas as there is room for. Returns their first ranks, and why not more.
+
+        `prefer` gives, for each of the first replicas, the machines of a group that it replaces, by rank.
+        """
         if retired := self._cache.retirement(spec):
             return [], retired
         admitted: list[Start] = []
         while len(admitted) < count:
-            spot = self.load.refusal(1) or self.find_spot(spec, avoid, deployment)
-            if isinstance(spot, Reason):
-                return admitted, spot if deployment else self._naming_claims(spec, spot)
-            admitted.append(self.attempt(self.new(spec, deployment), spot))
+            survivors = prefer[len(admitted)] if len(admitted) < len(prefer) else {}
+            spots = self.load.refusal(spec.machines or 1) or self.find_spots(
+                spec, avoid, deployment, survivors
+            )
+            if isinstance(spots, Reason):
+                return admitted, spots
+            admitted.append(self._book(self.new(spec, deployment), spots))
         return admitted, None
 
-    def _naming_claims(self, spec: StartSpec, refusal: Reason) -> Reason:
-        """The caller may see free GPUs that are claimed."""
-        if refusal.code is Code.NO_CAPACITY and (claimed := self.claims.against(None, spec.gpus or 0)):
-            return replace(refusal, message=f"{refusal.message}; a roll keeps room on {min(claimed)} for now")
-        return refusal
+    def _book(self, replica: Start, spots: Sequence[Assignment]) -> Start:
+        if len(spots) == 1:
+            return self.attempt(replica, spots[0])
+        for member, spot in zip(replica.new_members(), spots, strict=True):
+            self.attempt(member, spot)
+        return self.form(replica)
 
-    def refuse(self, spec: StartSpec, reason: Reason, owner: Owner | None = None) -> Start:
-        return self._cache.end(self.new(spec, owner=owner), State.REFUSED, reason)
+    def find_spots(
+        self,
+        spec: StartSpec,
+        avoid: Collection[str] = (),
+        deployment: str | None = None,
+        survivors: Mapping[int, str] = {},
+    ) -> list[Assignment] | Reason:
+        """Where each rank of one replica would go. It books nothing."""
+        suspects = self.faulty.suspects(spec)
+        return self._planner.place_replica(spec, self._cache.now, avoid, deployment, suspects, survivors)
 
     def find_spot(
         self, spec: StartSpec, avoid: Collection[str] = (), deployment: str | None = None
     ) -> Assignment | Reason:
-        if not self.load.crowded:
-            return self._find_spot(spec, avoid, deployment)
-        spot = self._find_spot(spec, {*avoid, *self.load.crowded}, deployment)
-        if isinstance(spot, Reason) and isinstance(
-            any_spot := self._find_spot(spec, avoid, deployment), Assignment
-        ):
-            return self.load.crowding(any_spot.machine)
-        return spot
+        spots = self.find_spots(spec, avoid, deployment)
+        return spots if isinstance(spots, Reason) else spots[0]
 
-    def _find_spot(
-        self, spec: StartSpec, avoid: Collection[str], deployment: str | None
-    ) -> Assignment | Reason:
-        now, due = (
-            self._cache.now,
-            [name for name, gpus in self.claims.of(deployment).items() if gpus >= (spec.gpus or 0)],
-        )
-        if claimed := self.claims.against(deployment, spec.gpus or 0):
-            avoid = {*avoid, *claimed}
-        if suspects := self._faulty.suspects(spec):
-            spot = self._planner.place(spec, now, {*avoid, *suspects}, deployment, due)
-            if isinstance(spot, Assignment):
+    def move(self, start: Start, cause: str) -> Reason | None:
+        """Gives a queued start another machine, or says why not. A group that has none is booked anew."""
+        avoid = self.faulty.rejected_by(start)
+        if start.machine:
+            suspects = self.faulty.suspects(start.spec)
+            spot = self._planner.place_again(start, self._cache.now, [*avoid, start.machine], suspects)
+            if isinstance(spot, Reason):
                 return spot
-        return self._planner.place(spec, now, avoid, deployment, due)
+            self.attempt(start, spot, cause)
+        elif isinstance(spots := self.find_spots(start.spec, avoid, start.deployment), Reason):
+            return spots
+        else:
+            for member in self._cache.state.fellows(start):
+                self.attempt(member, spots[member.rank], cause)
+        return None
+
+    def refuse(self, spec: StartSpec, reason: Reason, owner: Owner | None = None) -> Start:
+        return self._cache.end(self.new(spec, owner=owner), State.REFUSED, reason)
 
     def still_suits(self, start: Start, machine: Machine) -> bool:
         """Whether the machine has what the start was sent there for. Its agent may have been set up anew."""
         if start.owner:
             # Kubernetes decides where a Pod runs.
             return True
-        return max(start.gpus, default=-1) < machine.spec.gpus and self._planner.suits(
+        return max(start.booked_gpus, default=-1) < machine.spec.gpus and self._planner.suits(
             start.spec, machine.name
         )
 
@@ -105,26 +131,29 @@ class Starts:
         moved = replace(
             start,
             machine=spot.machine,
-            gpus=() if start.owner else self._gpus_at(spot),
+            gpus=() if start.owner or spot.preempts else self._gpus_at(spot),
+            awaited_gpus=spot.gpus if spot.preempts else (),
             attempt=start.attempt + 1,
             reason=None,
             fetched=start.fetched or spot.fetch,
             source=farthest_source(self._cache, start, spot.machine),
             decisions=(*start.decisions[1 - MAX_DECISIONS :], decision),
         )
-        self.claims.take(start.deployment, spot.machine, len(moved.gpus))
+        self._planner.queue.booked(start.deployment, spot.machine, len(spot.gpus))
         self._cache.write(moved)
         return moved
 
     def _gpus_at(self, spot: Assignment) -> tuple[int, ...]:
-        failures = self._faulty.failed_gpus(spot.machine)
+        failures = self.faulty.failed_gpus(spot.machine)
         if failures.keys().isdisjoint(spot.gpus):
             return spot.gpus
         return self._planner.soundest_gpus(spot.machine, len(spot.gpus), failures)
 
     def unassign(self, start: Start, reason: Reason) -> None:
-        if start.machine is not None or start.reason != reason:
-            self._cache.write(replace(start, machine=None, gpus=(), reason=reason))
+        """Undoes a queued replica's booking, all of it, so that no part of a group holds GPUs in vain."""
+        for member in self._cache.state.fellows(start):
+            if member.machine is not None or member.reason != reason:
+                self._cache.write(replace(member, machine=None, gpus=(), awaited_gpus=(), reason=reason))
 
     def form(self, replica: Start) -> Start:
         """Writes a new replica of several machines, once each of its `new_members` has had its attempt."""

@@ -1,22 +1,22 @@
 """Starts that wait: moving them off machines that will not deliver, and failing them in the end."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import islice
 
 from msgspec.structs import replace
 
-from weightline.policy.planner import Assignment
 from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.custody import Custodies
 from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.preemption import longest_drain_s
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import note_delay
 from weightline.policy.telemetry import holding_of, in_line, work_for
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
-from weightline.records.starts import Start, State
+from weightline.records.starts import PREEMPTING, Start, State
 
 NOTE_STALLED_AFTER_S = 3.0
 NOTE_IN_LINE_AFTER_S = 10.0
@@ -35,8 +35,6 @@ class _Wait:
     mark: list[tuple[Phase, int]] | None = None
     attempt_in_line: int | None = None
     rejections: int = 0
-    rejected_by: dict[str, Code] = field(default_factory=dict)
-    """The machines to avoid, and what each answered."""
 
 
 class Waiting:
@@ -63,9 +61,6 @@ class Waiting:
         for wait in self._queued.values():
             wait.advanced_s = self._cache.working_s
 
-    def rejected_by(self, start: Start) -> list[str]:
-        return list(self._queued[start.name].rejected_by)
-
     def rejected(self, start: Start, machine: str, reason: Reason) -> None:
         wait = self._queued[start.name]
         origin_changed = reason.code is Code.ORIGIN_CHANGED
@@ -78,21 +73,21 @@ class Waiting:
             self._starts.unassign(start, silence)
             return
         wait.rejections += 1
-        wait.rejected_by[machine] = reason.code
-        spot = self._starts.find_spot(start.spec, self.rejected_by(start), start.deployment)
-        exhausted = wait.rejections >= MAX_REJECTIONS
-        if isinstance(spot, Reason) and not exhausted and self._forgive_unfed(start, wait):
-            # It gives its GPUs back first, since it may need those very ones.
-            self._starts.unassign(start, reason)
-            unassigned = self._cache.state.starts[start.name]
-            self._move(unassigned, f"{machine} answered {reason.code}", give_up_machine=True)
-            return
-        is_held = all(self._cache.state.holders[version] for version in start.spec.versions)
-        hopeless = isinstance(spot, Assignment) and origin_changed and spot.fetch and not is_held
-        if isinstance(spot, Reason) or hopeless or exhausted:
+        self._starts.faulty.rejections(start)[machine] = reason.code
+        state, cause = self._cache.state, f"{machine} answered {reason.code}"
+        hopeless = origin_changed and not all(state.holders[name] for name in self._maybe_lost(start))
+        if hopeless or wait.rejections >= MAX_REJECTIONS:
             self._cache.end(start, State.FAILED, reason)
+        elif self._starts.move(start, cause) is None:
+            pass
+        elif (is_forgiven := self._forgive_unfed(start)) or start.spec.same:
+            # It gives its GPUs back first, since it may need those very ones. A group may fit another rack.
+            self._starts.unassign(start, reason)
+            self._move(state.starts[start.name], cause, give_up_machine=True)
+            if not (is_forgiven or state.starts[start.name].machine):
+                self._cache.end(state.starts[start.name], State.FAILED, reason)
         else:
-            self._starts.attempt(start, spot, f"{machine} answered {reason.code}")
+            self._cache.end(start, State.FAILED, reason)
 
     def _retry_in_place(self, start: Start, machine: str, reason: Reason) -> None:
         """A Pod's start cannot move. It tries again if a holder may feed it, or once one is back."""
@@ -102,23 +97,27 @@ class Waiting:
                 self._cache.write(replace(start, reason=silence))
             return
         wait.rejections += 1
-        wait.rejected_by[machine] = reason.code
-        if wait.rejections < MAX_REJECTIONS and self._forgive_unfed(start, wait):
+        self._starts.faulty.rejections(start)[machine] = reason.code
+        if wait.rejections < MAX_REJECTIONS and self._forgive_unfed(start):
             self._cache.write(replace(start, attempt=start.attempt + 1, reason=None))
         else:
             self._cache.end(start, State.FAILED, reason)
 
-    def _forgive_unfed(self, start: Start, wait: _Wait) -> bool:
+    def _forgive_unfed(self, start: Start) -> bool:
         """Lets machines that found no source try again if there is a holder, which may have been away."""
-        state = self._cache.state
-        known = [name for name in start.spec.versions if name in state.versions]
-        lost = [name for name in known if state.versions[name].origin_broken]
-        unfed = [machine for machine, code in wait.rejected_by.items() if code is Code.ORIGIN_CHANGED]
-        if not (unfed and all(map(state.live_holders, lost or known))):
+        rejections = self._starts.faulty.rejections(start)
+        unfed = [machine for machine, code in rejections.items() if code is Code.ORIGIN_CHANGED]
+        if not (unfed and all(map(self._cache.state.live_holders, self._maybe_lost(start)))):
             return False
         for machine in unfed:
-            del wait.rejected_by[machine]
+            del rejections[machine]
         return True
+
+    def _maybe_lost(self, start: Start) -> list[str]:
+        """Those of its versions that the origin has lost, or all if nobody knows which."""
+        saved = self._cache.state.versions
+        known = [name for name in start.spec.versions if name in saved]
+        return [name for name in known if saved[name].origin_broken] or known
 
     def _silent_holder(self, start: Start) -> Reason | None:
         """Says so if the origin has lost a version, and all its holders are away. They may yet return."""
@@ -138,6 +137,8 @@ class Waiting:
                 self._cache.end(start, State.FAILED, reason)
             elif start.reason and start.reason.cause == "last_copy" and not self._silent_holder(start):
                 self._cache.write(replace(start, attempt=start.attempt + 1, reason=None))
+        elif machine is None and start.rank:
+            pass  # Its first rank books the whole group.
         elif machine is None and (silence := self._silent_holder(start)):
             self._starts.unassign(start, silence)
         elif machine is None:
@@ -155,7 +156,9 @@ class Waiting:
     def sweep(self) -> None:
         cache = self._cache
         live = cache.state.starts
-        for name in list(islice(self._queued, SWEEP_STARTS)):
+        for name in sorted(islice(self._queued, SWEEP_STARTS), key=lambda name: -live[name].spec.priority):
+            if name not in self._queued:
+                continue  # Its group has ended.
             # To the back of the queue, so that the next sweep goes on with the others.
             self._queued[name] = self._queued.pop(name)
             self.move_if_stranded(live[name])
@@ -181,6 +184,12 @@ class Waiting:
         known_cause = start.reason or next((work.reason for work in works if work.reason), None)
         if start.owner and (held := holding_of(report, start)) and held.phase is Phase.PINNED:
             known_cause = known_cause or Reason(Code.STALLED, "its Pod never reached a node", "unclaimed")
+        if (start.awaited_gpus or start.member) and self._is_pinned(start):
+            members = cache.state.fellows(start)
+            if not all(map(self._is_pinned, members)):
+                wait.advanced_s = cache.working_s
+            elif any(member.awaited_gpus for member in members):
+                known_cause = known_cause or PREEMPTING
         stalled_s = cache.working_s - wait.advanced_s
         if stalled_s < min(NOTE_STALLED_AFTER_S, self._stall_timeout_s):
             return
@@ -191,7 +200,7 @@ class Waiting:
         if reason is not turn or stalled_s >= NOTE_IN_LINE_AFTER_S:
             note_delay(cache, start, reason, cache.now - stalled_s)
         start = cache.state.starts[start.name]
-        if stalled_s >= self._stall_timeout_s:
+        if 0 <= stalled_s - self._stall_timeout_s >= longest_drain_s(cache.state, start):
             cache.end(start, State.FAILED, reason)
         elif (
             not (known_cause or start.claimed)
@@ -199,16 +208,16 @@ class Waiting:
         ):
             self._move(start, f"{start.machine} made no progress", give_up_machine=False)
 
+    def _is_pinned(self, start: Start) -> bool:
+        held = holding_of(self._cache.reports.get(start.machine or ""), start)
+        return held is not None and held.phase is Phase.PINNED
+
     def _move(self, start: Start, cause: str, give_up_machine: bool) -> None:
-        avoid = self.rejected_by(start) + ([start.machine] if start.machine else [])
-        spot = self._starts.find_spot(start.spec, avoid, start.deployment)
-        if isinstance(spot, Assignment):
-            self._starts.attempt(start, spot, cause)
-        elif give_up_machine:
-            self._starts.unassign(start, spot)
+        if (refusal := self._starts.move(start, cause)) and give_up_machine:
+            self._starts.unassign(start, refusal)
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
-        if new and new.state is State.QUEUED:
+        if new and new.state is State.QUEUED and not new.group:
             now = self._cache.working_s
             wait = self._queued.setdefault(new.name, _Wait(now, now))
             if old and old.attempt != new.attempt:

@@ -134,7 +134,7 @@ class CopyIndex:
                     self.dirty_versions[fetch.version] = None
 
     def _count_start(self, host: MachineEntry, start: Start, change: int) -> None:
-        for gpu in start.gpus:
+        for gpu in start.booked_gpus:
             users = host.gpu_users[gpu] = host.gpu_users.get(gpu, 0) + change
             host.busy_gpus = assign(host.busy_gpus, 1 << gpu, users > 0)
         if start.owner:

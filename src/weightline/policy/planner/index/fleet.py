@@ -59,8 +59,8 @@ class Fleet:
         self.slow_disks: Mask = 0
         self.awaited: Mask = 0
         """Machines on which a start waits for a fetch."""
-        self.held_back: dict[str, MachineEntry] = {}
-        """By deployment: the machine that is left to empty for its waiting replica."""
+        self.crowded: Mask = 0
+        """Machines with as many starts as one message of orders can carry."""
         self.by_free_gpus: list[Mask] = [0]
         """The usable machines, by their number of free GPUs."""
         self.idle: Mask = 0
@@ -199,6 +199,13 @@ class Fleet:
     def having(self, *trait: str | int | None) -> Mask:
         """The machines with one of the traits that `_traits` lists."""
         return self._traits.get(trait, 0)
+
+    def racks(self, machines: Mask) -> Iterator[Mask]:
+        """Registered machines, divided by rack."""
+        while machines:
+            rack = machines & self.having("rack", self.hosts[machines.bit_length() - 1].spec.rack)
+            machines ^= rack
+            yield rack
 
     def labelled(self, spec: StartSpec) -> Mask:
         """With its labels, and with its machine's name if it gives one."""

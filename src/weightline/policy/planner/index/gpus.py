@@ -17,7 +17,7 @@ FreeGpus = tuple[tuple[int, int], ...]
 
 def gpus_of(start: Start) -> int:
     """How many GPUs a start takes on its machine. A Pod's has no indexes, since Kubernetes picks them."""
-    return (start.spec.gpus or 0) if start.owner else len(start.gpus)
+    return (start.spec.gpus or 0) if start.owner else len(start.booked_gpus)
 
 
 @lru_cache(REMEMBERED)

@@ -1,12 +1,13 @@
 """The rules that a machine must pass to take a start. One table decides, refuses and explains."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import reduce
 from typing import NamedTuple
 
 from weightline.policy.planner.index.entities import MachineEntry, VersionState, room_for
 from weightline.policy.planner.index.fleet import Fleet, Versions
 from weightline.policy.planner.index.masks import Mask, without
+from weightline.policy.planner.placement.queue import NOTHING_RESERVED, Reserved
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import StartSpec
@@ -24,8 +25,15 @@ class Need(NamedTuple):
     """The machines that pass the `LASTING` rules."""
     deployment: str | None = None
     avoided: Mask = 0
-    freed: Mask = 0
-    """The machines on which its own deployment has freed room for it."""
+    reserved: Reserved = NOTHING_RESERVED
+    gains: Mapping[int, Mask] = {}
+    """If it is to preempt: the machines, by how many GPUs it could take there."""
+    near: Mask = 0
+    """The racks of its group's other members."""
+
+    def room_on(self, host: MachineEntry) -> int:
+        """The GPUs there that are free, or that it could take."""
+        return (host.level or 0) + sum(gpus for gpus, machines in self.gains.items() if machines & host.bit)
 
     @property
     def version(self) -> VersionState:
@@ -87,18 +95,40 @@ def _why_unusable(host: MachineEntry, need: Need) -> str:
     return "is set aside" if machine.set_aside_until else "is silent or still reconciling"
 
 
-def _not_held_back(fleet: Fleet, need: Need) -> Mask:
-    others = [host.bit for deployment, host in fleet.held_back.items() if deployment != need.deployment]
-    return without(fleet.registered, sum(others)) | need.freed if others and need.gpus else fleet.registered
+def with_gpus(fleet: Fleet, need: Need, gpus: int) -> Mask:
+    """The usable machines on which that many GPUs are free, or could be taken."""
+    machines = fleet.with_free_gpus(gpus)
+    for gain, gaining in need.gains.items():
+        machines |= gaining & fleet.with_free_gpus(max(0, gpus - gain))
+    return machines
 
 
-def _held_back_refusal(fleet: Fleet, need: Need) -> str:
-    open_to_it = passing(fleet, need, (USABLE, FREE_GPUS))
-    deployment, host = next(each for each in fleet.held_back.items() if each[1].bit & open_to_it)
-    return (
-        f"{host.name} has {_free_gpus(need.gpus)}, but is held back for deployment {deployment}, whose "
-        "larger replica has waited longer; stop some starts or add machines"
-    )
+def _not_reserved(fleet: Fleet, need: Need) -> Mask:
+    machines = fleet.registered
+    for gpus, reserved in need.reserved.by_gpus.items():
+        machines = without(machines, without(reserved, with_gpus(fleet, need, need.gpus + gpus)))
+    return machines
+
+
+def _reserved_objection(host: MachineEntry, need: Need) -> str:
+    entry = need.reserved.holders[host.name]
+    if host.name not in entry.kept and host.name not in entry.disks:
+        return f"has its GPUs held back for deployment {entry.name}, which is ahead in the queue"
+    return f"has no room to spare: a roll keeps room on {host.name} for deployment {entry.name}"
+
+
+def _reserved_refusal(fleet: Fleet, need: Need) -> str:
+    host = _one_of(fleet, passing(fleet, need, (USABLE, FREE_GPUS)))
+    return f"{host.name} {_reserved_objection(host, need)}; stop some starts or add machines"
+
+
+def _crowded_refusal(fleet: Fleet, need: Need) -> str:
+    host = _one_of(fleet, passing(fleet, need, CHANGING[:-1]))
+    return f"{host.name} {NOT_CROWDED.objection(host, need)}; stop some or add machines"
+
+
+def _one_of(fleet: Fleet, machines: Mask) -> MachineEntry:
+    return fleet.hosts[machines.bit_length() - 1]
 
 
 DISK_SIZE = Rule(
@@ -171,20 +201,14 @@ USABLE = Rule(
 )
 FREE_GPUS = Rule(
     Code.NO_CAPACITY,
-    lambda fleet, need: without(fleet.with_free_gpus(need.gpus), need.avoided),
+    lambda fleet, need: without(with_gpus(fleet, need, need.gpus), need.avoided),
     lambda fleet, need: (
         f"no {'other ' if need.avoided else ''}ready {_suited_machine(fleet, need)} has "
         f"{_free_gpus(need.gpus)}; stop some starts or add machines"
     ),
     lambda host, need: f"has {_free_gpus(host.level or 0)}, and a replica needs {need.gpus}",
 )
-NOT_HELD_BACK = Rule(
-    Code.NO_CAPACITY,
-    _not_held_back,
-    _held_back_refusal,
-    lambda host, need: "is held back for a deployment that has waited longer",
-    "held_back",
-)
+NOT_RESERVED = Rule(Code.NO_CAPACITY, _not_reserved, _reserved_refusal, _reserved_objection, "held_back")
 DISK_ROOM = Rule(
     Code.NO_DISK_SPACE,
     lambda fleet, need: fleet.not_known_cramped(need.versions),
@@ -195,7 +219,14 @@ DISK_ROOM = Rule(
     lambda host, need: "has no disk room beside its pinned and kept copies",
 )
 """Too costly to index, so a machine passes until `Fleet.has_room` has looked at it."""
-CHANGING = (USABLE, FREE_GPUS, NOT_HELD_BACK, DISK_ROOM)
+NOT_CROWDED = Rule(
+    Code.NO_CAPACITY,
+    lambda fleet, need: without(fleet.registered, fleet.crowded) if fleet.crowded else fleet.registered,
+    _crowded_refusal,
+    lambda host, need: "has as many starts as one machine can be told of",
+    "too_many_starts",
+)
+CHANGING = (USABLE, FREE_GPUS, NOT_RESERVED, DISK_ROOM, NOT_CROWDED)
 ALL = (*LASTING, *CHANGING)
 
 
@@ -206,14 +237,27 @@ def passing(fleet: Fleet, need: Need, rules: Sequence[Rule] = CHANGING) -> Mask:
     return machines
 
 
-def refusal(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL) -> Reason | None:
-    """The reason that the first rule to leave no machine gives."""
+def refusal(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL, size: int = 1) -> Reason | None:
+    """The reason that the first rule gives to leave too few machines for a replica of that size."""
     machines = fleet.registered
     for rule in rules:
-        machines &= rule.passing(fleet, need)
-        if not machines:
+        before, machines = machines, machines & rule.passing(fleet, need)
+        if not machines and (size == 1 or rule is not FREE_GPUS):
             return Reason(rule.code, rule.refusal(fleet, need), rule.cause)
+        if size > 1 and (found := _most_together(fleet, need, machines)) < size:
+            where = " in one rack" if need.spec.same else ""
+            message = f"a replica needs {size} machines{where}, and only {found} could take it"
+            if before != machines:
+                host = _one_of(fleet, before ^ machines)
+                message += f"; for example, {host.name} {rule.objection(host, need)}"
+            return Reason(rule.code, message, rule.cause)
     return None
+
+
+def _most_together(fleet: Fleet, need: Need, machines: Mask) -> int:
+    return (
+        max(map(int.bit_count, fleet.racks(machines)), default=0) if need.spec.same else machines.bit_count()
+    )
 
 
 def explain(fleet: Fleet, need: Need, hosts: Sequence[MachineEntry]) -> dict[str, str]:

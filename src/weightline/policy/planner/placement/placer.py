@@ -6,12 +6,13 @@ from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, VersionState
 from weightline.policy.planner.index.fleet import RoomKind
 from weightline.policy.planner.index.gpus import free_gpus, pick
-from weightline.policy.planner.index.masks import Mask, shun, without
+from weightline.policy.planner.index.masks import Mask, prefer, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.soonest import Choice, Chooser
 from weightline.policy.planner.placement.spreading import Spreading
+from weightline.policy.planner.placement.yielding import Yielding
 from weightline.records.base import Data
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec
@@ -27,6 +28,8 @@ class Assignment(Data):
     gpus: tuple[int, ...]
     fetch: bool
     why: str
+    preempts: bool = False
+    """Preemptible starts have yet to leave some of `gpus`."""
 
 
 Moves = Iterator[tuple[Start, Assignment]]
@@ -35,10 +38,11 @@ Moves = Iterator[tuple[Start, Assignment]]
 class Placer:
     """Applies the rules, then the preferences that spread starts, and lets the chooser pick from the rest."""
 
-    def __init__(self, index: CopyIndex, chooser: Chooser) -> None:
+    def __init__(self, index: CopyIndex, chooser: Chooser, yielding: Yielding) -> None:
         self._index = index
         self._fleet = index.fleet
         self._chooser = chooser
+        self._yielding = yielding
         self.spreading = Spreading(index.fleet)
         self._left_at: dict[tuple[VersionState, MachineEntry], float] = {}
 
@@ -46,14 +50,35 @@ class Placer:
         """The best of the machines that the start prefers and that are `within`."""
         fleet = self._fleet
         while candidates := filters.passing(fleet, need):
-            candidates = self.spreading.preferred(need, shun(candidates, fleet.slow_disks)) & within
+            candidates = self.preferred(need, candidates) & within
             if not candidates:
                 break
-            choice = self._soonest(need, candidates, now)
+            if need.gains and not candidates & fleet.with_free_gpus(need.gpus):
+                choice = self._soonest(need._replace(gpus=0), self._yielding.cheapest(need, candidates), now)
+            else:
+                free = candidates & fleet.with_free_gpus(need.gpus) if need.gains else candidates
+                choice = self._soonest(need, free, now)
             if fleet.has_room(choice.host, need.versions):
                 return choice
             fleet.rule_out_cramped(need.versions, candidates)
         return None
+
+    def preferred(self, need: Need, candidates: Mask) -> Mask:
+        """Some of the candidates, and at least one. These preferences outrank a copy."""
+        if need.gains:
+            candidates = prefer(candidates, self._fleet.with_free_gpus(need.gpus))
+        candidates = shun(candidates, self._fleet.slow_disks)
+        return self.spreading.preferred(need, prefer(candidates, need.near))
+
+    def assignment(self, need: Need, choice: Choice) -> Assignment:
+        host, seconds = choice.host, choice.seconds
+        why = f"{host.name} {choice.why}" + (f" (about {seconds:.1f} s)" if seconds >= 0.05 else "")
+        fetch = any(version not in host.held for version in need.versions)
+        if need.gains and (free := max(0, (host.level or 0) - need.reserved.on(host.bit))) < need.gpus:
+            gpus = self._yielding.gpus_to_take(host, need, free)
+            return Assignment(host.name, gpus, fetch, f"{why}; preemptible starts give way there", True)
+        gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
+        return Assignment(host.name, gpus, fetch, why)
 
     def _soonest(self, need: Need, candidates: Mask, now: float) -> Choice:
         """Chooses the machine that would be ready soonest.
@@ -105,7 +130,7 @@ class Placer:
                 # Both estimates are noisy, so one must be far ahead of the other.
                 if choice and choice.seconds * (1 if slow else 2) + margin_s < remaining_s:
                     why = f"{choice.why}, so it should be ready before {fetch.host.name}"
-                    yield start, assignment(need, choice._replace(why=why))
+                    yield start, self.assignment(need, choice._replace(why=why))
                 elif not need.avoided:
                     settled_here.append((start.spec, start.deployment))
 
@@ -137,16 +162,9 @@ class Placer:
                     if choice:
                         why = f"{choice.why} (moved because {fetch.host.name} cannot make room yet)"
                         self._left_at[version, fetch.host] = now
-                        yield start, assignment(need, choice._replace(why=why))
+                        yield start, self.assignment(need, choice._replace(why=why))
 
 
 def _begun(version: VersionState) -> Mask:
     """The machines whose fetch has its room. Being told to fetch is no proof of that."""
     return sum([each.host.bit for each in version.fetches.values() if each.first_done_bytes is not None])
-
-
-def assignment(need: Need, choice: Choice) -> Assignment:
-    host = choice.host
-    why = f"{host.name} {choice.why}" + (f" (about {choice.seconds:.1f} s)" if choice.seconds >= 0.05 else "")
-    gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
-    return Assignment(host.name, gpus, any(version not in host.held for version in need.versions), why)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.deployments import desired, restoring
+from weightline.policy.scheduler.deployments import desired, ranking, restoring
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.census import REPLACE_AFTER_S
 from weightline.policy.scheduler.deployments.context import Context
@@ -28,8 +28,7 @@ class Deployments:
         self._cache = context.cache
         self._rollouts: dict[str, Rollout] = {}
         self._due: dict[str, None] = {}
-        self._waiting: dict[str, None] = {}
-        """Those that wait for room, in the order of their turns."""
+        self._queue = context.planner.queue
         self._start_ended = False
         self._openings = (0, 0)
         self._led_since_s = 0.0
@@ -49,10 +48,8 @@ class Deployments:
         self._led_since_s = self._cache.working_s
         deployments = self._cache.state.deployments
         self._due = dict.fromkeys(deployments)
-        self._waiting = {name: None for name, d in deployments.items() if lacks_room(d)}
-        self._context.starts.claims.clear()
-        for deployment in deployments.values():
-            self._context.starts.claims.set(deployment.name, deployment.room_due)
+        for name in [name for name, deployment in deployments.items() if lacks_room(deployment)]:
+            self._queue.join(name)  # A leader of 0.6.0 records no turns.
 
     def set(self, command: SetDeployment) -> None:
         name, canary = command.name, command.canary
@@ -60,7 +57,8 @@ class Deployments:
         desired.check_etag(known, name, command.if_match)
         # A program that knows nothing of canaries promotes none by sending back what it has read.
         if known and known.canary and not (canary or known.restored):
-            canary = known.canary if self._context.starts.resolve(command.spec) == known.spec else None
+            spec = self._context.starts.resolve(command.spec).ranked_as(known.spec)
+            canary = known.canary if spec == known.spec else None
         self._set(Desired(name, command.spec, command.replicas, command.limits, self._cache.now, canary))
 
     def change(self, command: ChangeDeployment) -> None:
@@ -76,13 +74,7 @@ class Deployments:
         self._cache.write(Deletion(Deployment, command.name))
         desired.note_deletion(self._cache, command.name)
         self._drop(command.name)
-        self._context.starts.claims.set(command.name, {})
         return stopped
-
-    def shunned_by(self, start: Start) -> list[str]:
-        """A queued replica does not move to a machine where its release has failed."""
-        known = self._cache.state.deployments.get(start.deployment or "")
-        return [*known.failed_on, *known.unsound] if known and start.spec == known.spec else []
 
     def touch_machine(self, machine: str) -> None:
         for start in self._cache.state.starts_on[machine].values():
@@ -94,26 +86,21 @@ class Deployments:
 
     @property
     def _room_was_freed(self) -> bool:
-        context = self._context
-        return self._start_ended or self._openings != (
-            context.planner.openings,
-            context.starts.claims.releases,
-        )
+        return self._start_ended or self._openings != (self._context.planner.openings, self._queue.releases)
 
     def offer_room(self) -> None:
         """Gives freed GPUs to the deployments that lack replicas, before a later request can take them."""
-        if self._room_was_freed and (self._waiting or self._due):
+        if self._room_was_freed and (self._queue.waiting or self._due):
             self.reconcile()
 
     def reconcile(self) -> None:
         state = self._cache.state
-        due = (self._waiting if self._room_was_freed else {}) | self._due
+        due = dict.fromkeys(self._queue.waiting if self._room_was_freed else ()) | self._due
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
         is_early = self._cache.working_s - self._led_since_s < REPLACE_AFTER_S
         unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
-        releases = self._context.starts.claims.releases
-        # A deployment that has lost a replica has the first claim on that replica's GPUs.
-        for name in sorted(due, key=lambda name: name in self._waiting):
+        releases = self._queue.releases
+        for name in self._queue.in_order(due):
             if len(state.starts) >= most_starts or name in unknown:
                 deferred.append(name)
             elif known := state.deployments.get(name):
@@ -135,14 +122,11 @@ class Deployments:
         started = [each for each in replicas if each not in before]
         if deployment.restored:
             deployment = replace(deployment, guessed=(*deployment.guessed, *started))
+        deployment = Room(self._context, deployment).recorded(rollout.waits_for_room, bool(started))
         if deployment != known:
             self._cache.write(deployment)
         for version in rollout.spec.versions:
             self._warm(name, version, rollout.to_warm)
-        if started or not rollout.waits_for_room:
-            self._waiting.pop(name, None)
-        if rollout.waits_for_room:
-            self._waiting[name] = None
 
     def _find(self, name: str) -> Deployment:
         if name not in self._cache.state.deployments:
@@ -155,7 +139,8 @@ class Deployments:
         if known is None or known.spec != spec:
             spec = starts.resolve(spec)
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
-        deployment = desired.updated(cache, replace(asked, spec=spec))
+        spec = spec.ranked_as(known.spec) if known else spec
+        deployment = ranking.rank_as(cache, desired.updated(cache, replace(asked, spec=spec)), asked.spec)
         cache.write(deployment)
         if deployment.unknown_since:
             return  # A replica that the backup shows as loading may be serving by now.
@@ -163,6 +148,7 @@ class Deployments:
             cache.write(deployment := self._stop_unready(deployment))
         if known and known.spec != spec:
             self._begin(deployment)
+            self._context.planner.wait_for_room(name, None)
 
     def _stop_unready(self, deployment: Deployment) -> Deployment:
         """Stops replicas that do not serve yet, since the new release may as well load in their place.
@@ -229,11 +215,9 @@ class Deployments:
         return rollout
 
     def _drop(self, name: str) -> None:
-        self._waiting.pop(name, None)
         if rollout := self._rollouts.pop(name, None):
             for version in rollout.spec.versions:
                 self._warm(name, version, [])
-            self._context.planner.hold_back(name, None)
 
     def _warm(self, deployment: str, version: str, machines: list[str]) -> None:
         wishes = self._warming.pop(version, {})

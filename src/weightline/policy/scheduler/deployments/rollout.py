@@ -376,7 +376,7 @@ class Rollout:
             pause = _PAUSED if self._paused and census.missing > 0 else None
             failure = self.failures.of_new.reason or failure or pause
         reason = reason_for(self._context, deployment, census, refusal, failure)
-        return replace(deployment, reason=reason, room_due=self._room.claimed)
+        return replace(deployment, reason=reason)
 
     def _next_look_s(self, deployment: Deployment, settled: bool) -> float:
         census, plan, now_s = self._census, self._plan, self._cache.working_s

@@ -1,12 +1,14 @@
 """How a deployment books room. The rest of the roll only says what it lacks.
 
 The GPUs that a deployment's replicas free are its own until its next pass, which keeps as many as it has
-a use for, and any idle ones beside them that a wider replica needs. The claims are in the deployment's
-record, so a new leader honours them.
+a use for, and any idle ones beside them that a wider replica needs. Its entry in the queue is committed in
+its record, so a new leader honours that.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
 
 from weightline.policy.planner.index.gpus import gpus_of
 from weightline.policy.scheduler.deployments.context import Context
@@ -32,38 +34,52 @@ class Room:
 
     def __init__(self, context: Context, deployment: Deployment) -> None:
         self._context, self._deployment, self._name = context, deployment, deployment.name
-        self._claims = context.starts.claims
+        self._queue = context.planner.queue
+        self._entry = self._queue.entries[deployment.name]
 
     @property
-    def claimed(self) -> dict[str, int]:
-        return dict(self._claims.of(self._name))
+    def claimed(self) -> Mapping[str, int]:
+        return self._entry.kept
+
+    def recorded(self, waits: bool, has_had_turn: bool) -> Deployment:
+        """Its record with its entry. One that has just started replicas goes to the back of its priority."""
+        if has_had_turn or not waits:
+            self._queue.step_out(self._name)
+        if waits:
+            self._queue.join(self._name)
+        entry = self._entry
+        return replace(
+            self._deployment, turn=entry.turn, room_due={**entry.kept}, room_awaited={**entry.awaited}
+        )
 
     def gain(self, spec: StartSpec, machine: str, leaving: Sequence[Start], more: Sequence[Start]) -> int:
         """How many more replicas the machine could take if `more` ended too."""
         return self._slots(spec, machine, [*leaving, *more]) - self._slots(spec, machine, leaving)
 
     def note_freed(self, start: Start) -> None:
-        self._claims.add(self._name, start.machine or "", gpus_of(start))
+        if start.machine and not start.yields_to and not start.awaited_gpus:
+            self._queue.keep_more(self._name, start.machine, gpus_of(start))
 
     def claim_a_spot(self, spec: StartSpec) -> None:
         """Claims free room, for the sake of which a replica was stopped."""
-        spot = self._context.starts.find_spot(spec, deployment=self._name)
-        if not isinstance(spot, Reason):
-            self._claims.add(self._name, spot.machine, len(spot.gpus))
+        spots = self._context.starts.find_spots(spec, deployment=self._name)
+        for spot in () if isinstance(spots, Reason) else spots:
+            self._queue.keep_more(self._name, spot.machine, 0 if spot.preempts else len(spot.gpus))
 
     def keep(self, needs: Iterable[tuple[StartSpec, int]], awaited: StartSpec | None) -> None:
         """Keeps room for so many replicas of any one of these releases, and gives up the rest.
 
         `awaited` is a release for which no room is in sight, so that a machine may have to empty for it.
         """
-        context, claimed = self._context, self._claims.of(self._name)
+        context, claimed = self._context, self.claimed
         replicas = context.cache.state.starts_of_deployment[self._name].values()
         stuck, failed_on = self._deployment.stuck, self._deployment.failed_on
         stopping = by_machine(s for s in replicas if s.state is State.STOPPING and s.name not in stuck)
         machines = sorted(dict.fromkeys([*claimed, *stopping]), key=lambda name: failed_on.get(name, 0))
         gpus: dict[str, int] = {}
         disks = set()
-        for spec, count in needs:
+        for spec, lacking in needs:
+            count = lacking * (spec.machines or 1)
             for machine in machines:
                 if count > 0:
                     kept, replicas_kept = self._kept_on(machine, spec, count, stopping[machine])
@@ -71,12 +87,12 @@ class Room:
                     count -= replicas_kept
                     if replicas_kept and not context.planner.has_disk_room(spec, machine):
                         disks.add(machine)
-        self._claims.set(self._name, {machine: count for machine, count in gpus.items() if count}, disks)
-        context.planner.hold_back(self._name, awaited)
+        self._queue.keep(self._name, gpus, disks)
+        context.planner.wait_for_room(self._name, awaited)
 
     def _kept_on(self, machine: str, spec: StartSpec, most: int, stopping: list[Start]) -> tuple[int, int]:
         """How many of the machine's free GPUs to keep, and for how many replicas that is."""
-        free, width = self._claims.of(self._name).get(machine, 0), spec.gpus or 0
+        free, width = self.claimed.get(machine, 0), spec.gpus or 0
         if machine not in self._context.liveness.usable:
             # It may take starts again soon, as when it has yet to report to a new leader.
             record = self._context.cache.state.machines.get(machine)
@@ -87,11 +103,4 @@ class Room:
         return max(min(free, replicas * width), replicas * width - coming), replicas
 
     def _slots(self, spec: StartSpec, machine: str, leaving: Sequence[Start]) -> int:
-        planner = self._context.planner
-        slots = planner.slots(spec, machine, leaving)
-        if not (spec.gpus and slots):
-            return slots
-        free = self._claims.open_gpus(self._name, machine)
-        if planner.held_back_for(machine) not in (None, self._name):
-            free = min(free, self._claims.of(self._name).get(machine, 0))
-        return min(slots, (free + sum(map(gpus_of, leaving))) // spec.gpus)
+        return self._context.planner.slots(spec, machine, leaving, self._name)

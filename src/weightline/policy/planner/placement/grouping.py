@@ -1,0 +1,113 @@
+"""Chooses all the machines of a group at once: one for each rank, and within a rack where it fits."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from functools import reduce
+from itertools import chain
+from operator import or_
+
+from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.masks import Mask, members, without
+from weightline.policy.planner.placement import filters
+from weightline.policy.planner.placement.filters import Need
+from weightline.policy.planner.placement.placer import Placer
+from weightline.policy.planner.placement.soonest import Choice
+
+
+class Grouping:
+    """Nothing is booked until every rank has a machine. Each has its own, so no choice affects another."""
+
+    def __init__(self, fleet: Fleet, placer: Placer) -> None:
+        self._fleet, self._placer = fleet, placer
+
+    def choose(self, needs: Sequence[Need], survivors: Mapping[int, Mask], now: float) -> list[Choice] | None:
+        """Takes each rank's need, and the machines that ranks had in the group that this one replaces."""
+        passing = [filters.passing(self._fleet, need) for need in needs]
+        survivors = {
+            rank: bit for rank, bit in survivors.items() if rank < len(needs) and bit & passing[rank]
+        }
+        for scope in self._scopes(needs, reduce(or_, passing), sum(survivors.values())):
+            if choices := self._fill(needs, [scope & each for each in passing], survivors, now):
+                return choices
+        return None
+
+    def _scopes(self, needs: Sequence[Need], candidates: Mask, survivors: Mask) -> Iterator[Mask]:
+        """The sets of machines to try in turn."""
+        fleet, size = self._fleet, len(needs)
+        if candidates.bit_count() < size:
+            return
+        liked = self._placer.preferred(needs[0], candidates)
+        free = fleet.with_free_gpus(needs[0].gpus)
+
+        def merit(rack: Mask) -> tuple[int, ...]:
+            is_liked = (rack & liked).bit_count() >= size
+            unforced = min(size, (rack & free).bit_count())
+            # The tightest fit leaves the emptier racks to larger groups.
+            return (rack & survivors).bit_count(), unforced, is_liked, _held(needs, rack), -rack.bit_count()
+
+        fitting = [rack for rack in fleet.racks(candidates) if rack.bit_count() >= size]
+        fitting.sort(key=merit, reverse=True)
+        if needs[0].spec.same:
+            yield from fitting
+            return
+        best = fitting[0] if fitting else candidates
+        has_most_parts = _has_parts(needs) and _held(needs, candidates) > max(
+            (size - 1) // 2, _held(needs, best)
+        )
+        if without(survivors, best) or has_most_parts:
+            yield candidates
+        yield from fitting
+        yield candidates
+
+    def _fill(
+        self, needs: Sequence[Need], passing: Sequence[Mask], survivors: Mapping[int, Mask], now: float
+    ) -> list[Choice] | None:
+        fleet = self._fleet
+        wished = {rank: bit for rank, bit in survivors.items() if bit & passing[rank]}
+        if _has_parts(needs):
+            spoken_for = sum(wished.values())
+            others = (rank for rank in range(len(needs)) if rank not in wished)
+            wished |= _match({rank: (needs[rank], without(passing[rank], spoken_for)) for rank in others})
+        chosen: dict[int, Choice] = {}
+        taken = near = 0
+        for rank, among in (*wished.items(), *enumerate(passing)):
+            if rank in chosen:
+                continue
+            need = needs[rank]._replace(possible=without(among, taken), near=near)
+            if choice := self._placer.choose(need, fleet.registered, now):
+                chosen[rank], taken = choice, taken | choice.host.bit
+                near |= fleet.having("rack", choice.host.spec.rack)
+        return [chosen[rank] for rank in range(len(needs))] if len(chosen) == len(needs) else None
+
+
+def _has_parts(needs: Sequence[Need]) -> bool:
+    return needs[0].version is not needs[-1].version
+
+
+def _holders(need: Need) -> Mask:
+    return need.version.holders | need.version.incoming
+
+
+def _held(needs: Sequence[Need], machines: Mask) -> int:
+    """About how many ranks would begin no fetch there."""
+    holders = [found for need in needs if (found := _holders(need) & machines)]
+    return min(len(holders), reduce(or_, holders, 0).bit_count())
+
+
+def _match(ranks: Mapping[int, tuple[Need, Mask]]) -> dict[int, Mask]:
+    """Gives as many ranks as possible a machine that has their part, by augmenting paths."""
+    rank_on: dict[int, int] = {}
+
+    def seat(rank: int, tried: set[int]) -> bool:
+        need, among = ranks[rank]
+        ready = among & need.version.holders & need.version.verified
+        for machine in chain(members(ready), members(without(among & _holders(need), ready))):
+            if machine not in tried:
+                tried.add(machine)
+                if machine not in rank_on or seat(rank_on[machine], tried):
+                    rank_on[machine] = rank
+                    return True
+        return False
+
+    for rank in ranks:
+        seat(rank, set())
+    return {rank: 1 << machine for machine, rank in rank_on.items()}

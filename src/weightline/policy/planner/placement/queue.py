@@ -1,0 +1,193 @@
+"""The one queue for GPUs: which deployments lack room, in what order, and what each has reserved.
+
+A plain start never waits here, since it is booked or refused at once. It stands behind every entry of its own
+priority. A reservation is a number of GPUs on one machine, whose other GPUs stay open to all.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.masks import Mask
+from weightline.records.deployments import Deployment
+from weightline.records.starts import StartSpec
+
+WHOLE_MACHINE = 1 << 20
+"""More GPUs than any machine has. It also keeps off starts that need none."""
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    """One deployment's place in the queue, and its reservations by machine."""
+
+    name: str
+    spec: StartSpec
+    turn: int | None = None
+    """Set while it waits for room. Within a priority, the lowest goes first."""
+    kept: Mapping[str, int] = field(default_factory=dict)
+    """GPUs that its own replicas have freed. They are still its own, wherever it stands."""
+    disks: frozenset[str] = frozenset()
+    """The machines on which it frees disk room too."""
+    awaited: Mapping[str, int] = field(default_factory=dict)
+    """GPUs that nobody behind it may take as they come free."""
+
+    @property
+    def place(self) -> tuple[int, float]:
+        return -self.spec.priority, math.inf if self.turn is None else self.turn
+
+    @property
+    def machines(self) -> set[str]:
+        return {*self.kept, *self.disks, *self.awaited}
+
+
+class Reserved(NamedTuple):
+    """What others have reserved, as one start sees it."""
+
+    by_gpus: Mapping[int, Mask] = {}
+    """The machines, by how many of their free GPUs it must leave."""
+    holders: Mapping[str, Entry] = {}
+    """By machine: the first in its way."""
+
+    def on(self, machine: Mask) -> int:
+        return next((gpus for gpus, machines in self.by_gpus.items() if machines & machine), 0)
+
+
+NOTHING_RESERVED = Reserved()
+
+
+class Queue:
+    """A leader changes it and commits each entry in its deployment's record. A standby follows those."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
+        self.entries: dict[str, Entry] = {}
+        self.waiting: dict[str, Entry] = {}
+        self.reserving: dict[str, Entry] = {}
+        self.releases = 0
+        """Rises whenever a reservation is given up, so that others may have room."""
+        self._turns = 0
+        self._seen_by: dict[tuple[object, ...], Reserved] = {}
+
+    def follow(self, deployment: Deployment, leading: bool) -> None:
+        """Takes in a deployment's record. A leader's own entries are newer than that."""
+        entry = self.entries.setdefault(deployment.name, Entry(deployment.name, deployment.spec))
+        if entry.spec != deployment.spec:
+            entry.spec = deployment.spec
+            self._seen_by.clear()
+        if not leading:
+            self._set_turn(entry, deployment.turn)
+            self._reserve(entry, deployment.room_due, (), deployment.room_awaited)
+
+    def remove(self, name: str) -> None:
+        self._reserve(entry := self.entries.pop(name), {}, (), {})
+        self._set_turn(entry, None)
+
+    def in_order(self, names: Iterable[str]) -> list[str]:
+        """One that does not wait yet has just lost a replica, and is first in its priority for its GPUs."""
+        entries = filter(None, map(self.entries.get, names))
+        return [entry.name for entry in sorted(entries, key=lambda e: (-e.spec.priority, e.turn or 0))]
+
+    def join(self, name: str) -> None:
+        """Puts it behind the others of its priority, unless it waits already."""
+        if name not in self.waiting:
+            self._set_turn(self.entries[name], self._turns + 1)
+
+    def step_out(self, name: str) -> None:
+        self._set_turn(self.entries[name], None)
+
+    def keep(self, name: str, gpus: Mapping[str, int], disks: Collection[str]) -> None:
+        entry = self.entries[name]
+        self._reserve(entry, gpus, disks, entry.awaited)
+
+    def keep_more(self, name: str, machine: str, gpus: int) -> None:
+        entry = self.entries[name]
+        self.keep(name, {**entry.kept, machine: entry.kept.get(machine, 0) + gpus}, entry.disks)
+
+    def booked(self, name: str | None, machine: str, gpus: int) -> None:
+        """A booking takes the place of what was kept for it, which frees nothing for others."""
+        if (entry := self.reserving.get(name or "")) and machine in entry.kept:
+            releases = self.releases
+            self.keep_more(entry.name, machine, -gpus)
+            self.releases = releases
+
+    def set_awaited(self, entry: Entry, gpus: Mapping[str, int]) -> None:
+        self._reserve(entry, entry.kept, entry.disks, gpus)
+
+    def against(self, spec: StartSpec, deployment: str | None) -> Reserved:
+        if not self.reserving:
+            return NOTHING_RESERVED
+        own = self.waiting.get(deployment or "") or self.reserving.get(deployment or "")
+        key = own, spec.priority, spec.preemptible, spec.gpus
+        if (reserved := self._seen_by.get(key)) is None:
+            reserved = self._seen_by[key] = self._look(spec, own or Entry("", spec))
+        return reserved
+
+    def reserved_on(self, machine: str, spec: StartSpec, deployment: str) -> int:
+        own = self.entries[deployment]
+        return sum(_in_the_way(entry, machine, own, spec) for entry in self.reserving.values())
+
+    def forget_masks(self) -> None:
+        """After machines have come or gone."""
+        self._seen_by.clear()
+
+    def _look(self, spec: StartSpec, own: Entry) -> Reserved:
+        gpus: defaultdict[str, int] = defaultdict(int)
+        holders: dict[str, Entry] = {}
+        for entry in self.reserving.values():
+            for machine in entry.machines if entry is not own else ():
+                count = _in_the_way(entry, machine, own, spec)
+                if count and own.kept.get(machine, 0) < (spec.gpus or 1):
+                    gpus[machine] += count
+                    holders.setdefault(machine, entry)
+        by_gpus: defaultdict[int, Mask] = defaultdict(int)
+        for machine, count in gpus.items():
+            if (host := self._fleet.by_name.get(machine)) and (spec.gpus != 0 or count >= WHOLE_MACHINE):
+                by_gpus[min(count, WHOLE_MACHINE)] |= host.bit
+        return Reserved(by_gpus, holders)
+
+    def _set_turn(self, entry: Entry, turn: int | None) -> None:
+        if turn != entry.turn:
+            entry.turn, self._turns = turn, max(self._turns, turn or 0)
+            _list(self.waiting, entry, turn is not None)
+            self._seen_by.clear()
+
+    def _reserve(
+        self, entry: Entry, kept: Mapping[str, int], disks: Collection[str], awaited: Mapping[str, int]
+    ) -> None:
+        kept, disks = {machine: gpus for machine, gpus in kept.items() if gpus > 0}, frozenset(disks)
+        if (kept, disks, awaited) == (entry.kept, entry.disks, entry.awaited):
+            return
+        self.releases += _shrinks(entry.kept, kept) or _shrinks(entry.awaited, awaited)
+        self.releases += not disks.issuperset(entry.disks)
+        entry.kept, entry.disks, entry.awaited = kept, disks, awaited
+        _list(self.reserving, entry, bool(kept or disks or awaited))
+        self._seen_by.clear()
+
+
+def _in_the_way(entry: Entry, machine: str, own: Entry, spec: StartSpec) -> int:
+    """How many of a machine's GPUs one entry keeps from a start.
+
+    A start may use awaited GPUs if it is ahead, or would give way. It may take kept ones if it could preempt.
+    """
+    if entry is own:
+        return 0
+    kept = WHOLE_MACHINE if machine in entry.disks else entry.kept.get(machine, 0)
+    awaited = entry.awaited.get(machine, 0)
+    return max(
+        kept if kept and not entry.spec.gives_way_to(spec) else 0,
+        awaited if awaited and entry.place < own.place and not spec.gives_way_to(entry.spec) else 0,
+    )
+
+
+def _shrinks(before: Mapping[str, int], after: Mapping[str, int]) -> bool:
+    return any(after.get(machine, 0) < gpus for machine, gpus in before.items())
+
+
+def _list(entries: dict[str, Entry], entry: Entry, listed: bool) -> None:
+    if listed:
+        entries[entry.name] = entry
+    else:
+        entries.pop(entry.name, None)

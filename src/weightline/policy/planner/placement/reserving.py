@@ -1,0 +1,159 @@
+"""Where a waiting replica reserves GPUs, so that smaller starts do not take each one as it comes free.
+
+A replica reserves on all the machines that it needs or on none, and never where an entry ahead of it has. So
+the first in the queue waits only for running starts, and no two wait for each other.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import islice
+
+from weightline.policy.planner.index.entities import MachineEntry
+from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.gpus import gpus_of
+from weightline.policy.planner.index.masks import Mask, members, without
+from weightline.policy.planner.index.rates import SAMPLED_MACHINES
+from weightline.policy.planner.placement import filters
+from weightline.policy.planner.placement.filters import Need
+from weightline.policy.planner.placement.queue import Entry, Queue
+from weightline.policy.state import CatalogState
+
+MOST_RESERVED_SHARE = 0.1
+"""Of the ready machines. The first entry that reserves may exceed it, or a large group could never."""
+PATIENCE_S = 600.0
+"""A machine on which no GPU has come free for this long is given up for another."""
+
+
+@dataclass(slots=True)
+class _Search:
+    still: Mask
+    """The machines that show no sign of emptying."""
+    patience_s: float = PATIENCE_S
+    progress: dict[MachineEntry, tuple[int, float]] = field(default_factory=dict)
+    """The most GPUs that it could have had on each of its machines, and since when."""
+
+
+class Reserving:
+    """Sets each entry's `awaited`.
+
+    A group leaves whole machines idle while it waits. So it counts only on those that have room, or on which
+    a start has ended while it waited, and reserves nothing until there are enough of them.
+    """
+
+    def __init__(
+        self, state: CatalogState, fleet: Fleet, queue: Queue, working_s: Callable[[], float]
+    ) -> None:
+        self._state, self._fleet, self._queue, self._working_s = state, fleet, queue, working_s
+        self._searches: dict[str, _Search] = {}
+        self._stirred: Mask = 0
+
+    def gpus_freed(self, host: MachineEntry) -> None:
+        if self._searches:
+            self._stirred |= host.bit
+
+    def forget(self, name: str) -> None:
+        self._searches.pop(name, None)
+
+    def reserve(self, entry: Entry, need: Need) -> None:
+        fleet, size = self._fleet, need.spec.machines or 1
+        search = self._search(entry, size)
+        others = (each for each in self._queue.reserving.values() if each.place < entry.place)
+        ahead = [machine for each in others for machine in each.awaited]
+        hosts: list[MachineEntry] = []
+        # A start of one GPU takes the next that comes free, so nothing can pass it.
+        if size * need.gpus > 1 and not (
+            ahead and len(ahead) + size > MOST_RESERVED_SHARE * fleet.usable.bit_count()
+        ):
+            possible = without(filters.passing(fleet, need, (filters.USABLE,)), fleet.mask(ahead))
+            held = self._still_worth_it(entry, search, need, possible)
+            choose = self._for_group if size > 1 else self._for_one
+            hosts = choose(search, need, possible, held)
+        now = self._working_s()
+        search.progress = {host: search.progress.get(host, (need.room_on(host), now)) for host in hosts}
+        # Others' copies would keep its disk full, so there it waits for the whole machine.
+        roomy = [host for host in hosts if fleet.has_room(host, need.versions)]
+        self._queue.set_awaited(entry, {h.name: need.gpus if h in roomy else h.spec.gpus for h in hosts})
+
+    def _search(self, entry: Entry, size: int) -> _Search:
+        for search in self._searches.values() if self._stirred else ():
+            search.still = without(search.still, self._stirred)
+        self._stirred = 0
+        if entry.name not in self._searches:
+            unproven = without(self._fleet.registered, self._fleet.mask(entry.awaited))
+            self._searches[entry.name] = _Search(unproven if size > 1 else 0)
+        return self._searches[entry.name]
+
+    def _still_worth_it(
+        self, entry: Entry, search: _Search, need: Need, possible: Mask
+    ) -> list[MachineEntry]:
+        now, held = self._working_s(), []
+        for host in filter(None, map(self._fleet.by_name.get, entry.awaited)):
+            most, since = search.progress.get(host, (-1, now))
+            if (room := need.room_on(host)) > most:
+                since, search.progress[host] = now, (room, now)
+            is_ready = room >= need.gpus and self._fleet.has_room(host, need.versions)
+            if not is_ready and now - since >= search.patience_s:
+                search.still |= host.bit
+            elif possible & host.bit and self._can_empty(host, need):
+                held.append(host)
+        return held
+
+    def _for_one(
+        self, search: _Search, need: Need, possible: Mask, held: list[MachineEntry]
+    ) -> list[MachineEntry]:
+        if hosts := held or self._nearest(without(possible, search.still), need, [], 1):
+            return hosts
+        search.still = 0
+        return self._nearest(possible, need, [], 1)
+
+    def _for_group(
+        self, search: _Search, need: Need, possible: Mask, held: list[MachineEntry]
+    ) -> list[MachineEntry]:
+        fleet, size = self._fleet, need.spec.machines or 1
+        hopeful = without(possible, without(search.still, filters.with_gpus(fleet, need, need.gpus)))
+        scopes = (
+            [each for each in fleet.racks(hopeful) if each.bit_count() >= size]
+            if need.spec.same
+            else [hopeful]
+        )
+        own = sum(host.bit for host in held)
+        scopes.sort(key=lambda scope: (self._lacking_gpus(scope, need, size), not scope & own))
+        for scope in scopes:
+            if hosts := self._nearest(scope, need, [host for host in held if scope & host.bit], size):
+                return hosts
+        if search.still & sum(host.bit for host in search.progress):
+            # It ran out of patience and has lost what it had. With more, it outlasts any start that ends.
+            search.patience_s *= 2
+        return []
+
+    def _lacking_gpus(self, machines: Mask, need: Need, size: int) -> int:
+        having = (filters.with_gpus(self._fleet, need, gpus) & machines for gpus in range(1, need.gpus + 1))
+        return sum(max(0, size - each.bit_count()) for each in having)
+
+    def _nearest(self, machines: Mask, need: Need, held: list[MachineEntry], size: int) -> list[MachineEntry]:
+        """The emptiest, but first those that need no replica to leave, since replicas seldom do."""
+        fleet, machines = self._fleet, without(machines, sum(host.bit for host in held))
+        if machines.bit_count() + len(held) < size:
+            return []
+        hosts = (fleet.hosts[i] for level in reversed(fleet.by_free_gpus) for i in members(level & machines))
+        able = [*held, *islice((h for h in hosts if self._can_empty(h, need)), SAMPLED_MACHINES + size - 1)]
+        able.sort(
+            key=lambda h: (self._gpus_beside(h, need, None) < need.gpus, -min(need.gpus, need.room_on(h)))
+        )
+        return able[:size] if len(able) >= size else []
+
+    def _can_empty(self, host: MachineEntry, need: Need) -> bool:
+        """Whether the replica would fit once all but its own deployment's had left."""
+        if self._gpus_beside(host, need, need.deployment) < need.gpus:
+            return False
+        starts = self._state.starts_on[host.name].values()
+        own = {name for s in starts if s.deployment == need.deployment for name in s.spec.versions}
+        return host.has_room(need.versions, [version for version in host.live if version.name in own])
+
+    def _gpus_beside(self, host: MachineEntry, need: Need, deployment: str | None) -> int:
+        """Its GPUs, less those of one deployment's replicas, or of any that would not give way."""
+        starts = self._state.starts_on[host.name].values()
+        replicas = (each for each in starts if each.deployment and not each.spec.gives_way_to(need.spec))
+        return host.spec.gpus - sum(
+            gpus_of(each) for each in replicas if deployment in (None, each.deployment)
+        )

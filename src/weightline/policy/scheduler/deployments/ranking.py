@@ -1,0 +1,29 @@
+"""A deployment's `priority` and `preemptible`. They make no release, so a change restarts nothing."""
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.deployments import Deployment
+from weightline.records.starts import StartSpec
+
+
+def rank_as(cache: SchedulerCache, deployment: Deployment, model: StartSpec) -> Deployment:
+    """Gives its live replicas those of `model`, and returns its record with them in every release."""
+    for replica in list(cache.state.starts_of_deployment[deployment.name].values()):
+        if _differs(replica.spec, model):
+            for start in (*cache.state.bookings(replica), replica) if replica.group else (replica,):
+                cache.write(replace(start, spec=start.spec.ranked_as(model)))
+    if not _differs(deployment.spec, model):
+        return deployment
+    return replace(
+        deployment,
+        spec=deployment.spec.ranked_as(model),
+        last_good=deployment.last_good and deployment.last_good.ranked_as(model),
+        previous=deployment.previous and deployment.previous.ranked_as(model),
+        earlier=tuple(replace(each, spec=each.spec.ranked_as(model)) for each in deployment.earlier),
+        updated_at=cache.now,
+    )
+
+
+def _differs(spec: StartSpec, model: StartSpec) -> bool:
+    return (spec.priority, spec.preemptible) != (model.priority, model.preemptible)
