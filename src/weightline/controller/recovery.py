@@ -27,6 +27,7 @@ from weightline.records import commands
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import MOST_RULINGS
 from weightline.records.versions import Version
 
 RETRY_S = 0.5
@@ -371,6 +372,9 @@ def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Itera
 
     Commit each before taking the next, which depends on `state`.
     """
+    rulings = [r for name, r in facts.rulings.items() if r.merged(own := state.rulings.get(name)) != own]
+    for first in range(0, len(rulings), MOST_RULINGS):
+        yield commands.HearRulings(tuple(rulings[first : first + MOST_RULINGS]))
     for name in sorted(facts.retired & state.versions.keys()):
         if not state.versions[name].retired:
             yield commands.RetireVersion(name, force=True)

@@ -21,6 +21,7 @@ from weightline.common.files import write_secret
 from weightline.records.base import Data
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
+from weightline.records.rulings import Ruling
 from weightline.records.versions import Damage, Version
 
 _DRILL = "drill-"
@@ -116,6 +117,7 @@ class Lasting(Data):
     """The clusters that an operator has told it to go on from, and those that they went on from."""
     claimants: frozenset[str] = frozenset()
     """Ids whose versions are its own, but not their facts: its interim ones, and 0.6.0's predecessors."""
+    rulings: dict[str, Ruling] = {}
 
     @property
     def keys(self) -> set[tuple[str, str]]:
@@ -146,6 +148,7 @@ class Lasting(Data):
             released=(self.released | newer.released) - revoked,
             predecessors=self.predecessors | newer.predecessors,
             claimants=self.claimants | newer.claimants,
+            rulings=self.rulings | {n: each.merged(self.rulings.get(n)) for n, each in newer.rulings.items()},
         )
 
     def without_keys(self) -> "Lasting":
@@ -160,6 +163,7 @@ def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Da
 def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     enrolled: dict[str, Enrolled] = {}
     kept: dict[str, Kept] = {}
+    rulings: dict[str, Ruling] = {}
     retired, purged = set[str](), set[str]()
     revoked, released = set[tuple[str, str]](), set[tuple[str, str]]()
     for record in records:
@@ -169,6 +173,8 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
                 purged.add(record.name)
         elif type(record) is Version and (request := Kept.of(record)):
             kept[record.name] = request
+        elif type(record) is Ruling:
+            rulings[record.name] = record
         elif type(record) is Enrolment:
             revoked.update((record.name, credential) for credential in record.revoked)
             if record.credential:
@@ -183,6 +189,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
         enrolled,
         kept,
         released=frozenset(released),
+        rulings=rulings,
     )
 
 

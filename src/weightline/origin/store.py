@@ -1,5 +1,6 @@
 """The origin: it keeps every version's bytes, and ties each name to the same bytes for ever."""
 
+import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
@@ -16,7 +17,7 @@ from weightline.origin.copies import Copies
 from weightline.origin.layout import Claim, Kind, StoredCopy
 from weightline.origin.listing import exists, read_listed, whole_pages, whole_sizes
 from weightline.origin.purge import Purge
-from weightline.origin.tasks import SharedCalls, in_parallel
+from weightline.origin.tasks import SharedCalls, in_parallel, together
 from weightline.records.base import Data
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
 from weightline.records.names import shown
@@ -192,8 +193,22 @@ class Origin:
 
         Without the note, a restore would lose the version, and the other cluster's purge its files.
         """
-        await self._put_empty(layout.saver_key(version, cluster))
+        await self._put(layout.saver_key(version, cluster))
         return not await self._is_given_up(version)
+
+    async def adopt(self, claim: Claim, cluster: str) -> bool:
+        """As `note_saved`. It also holds the files, if their publisher's hold has gone."""
+        name, folder = claim.manifest.version, layout.holds_folder(claim.manifest.version)
+        holds = await self.bucket.sizes(folder)
+        if any(not layout.is_mark(key) and layout.hold_mark_key(key) not in holds for key in holds):
+            return await self.note_saved(name, cluster)
+        if await self._is_given_up(name):
+            return False
+        hold, hashes = f"{folder}/{layout.new_id()}", sorted({file.sha256 for file in claim.manifest.files})
+        await self._put(hold, msgspec.json.encode(hashes))
+        if not (is_whole := await self.note_saved(name, cluster)):
+            await self.bucket.delete(hold)
+        return is_whole
 
     async def _is_given_up(self, version: str) -> bool:
         # In this order, since a purge replaces the first with the second.
@@ -201,24 +216,28 @@ class Origin:
         return any([await exists(self.bucket, key) for key in keys])
 
     async def announce_purge(self, version: str) -> None:
-        await self._put_empty(layout.purging_key(version))
+        await self._put(layout.purging_key(version))
 
-    async def savers_of(self, version: str) -> set[str]:
-        """As `Saved.clusters`."""
-        key, listed = layout.version_key(version), dict[str, int]()
-        stem = key.removesuffix(".json")
+    async def _objects_of(self, version: str) -> dict[str, int]:
+        """The sizes of its claim and of the notes beside that."""
+        stem, listed = layout.version_key(version).removesuffix(".json"), dict[str, int]()
         async with aclosing(whole_pages(self.bucket, layout.VERSIONS, after=stem)) as pages:
             async for page in pages:
                 listed |= {one["path"]: one["size"] for one in page if one["path"].startswith(stem)}
                 if page and page[-1]["path"] not in listed:
                     break
+        return listed
+
+    async def savers_of(self, version: str) -> set[str]:
+        """As `Saved.clusters`."""
+        key, listed = layout.version_key(version), await self._objects_of(version)
         content = await read_listed(self.bucket, key, listed[key]) if key in listed else None
         claim = Claim.read(key, content or b"")
         return {claim.cluster if claim else "", *layout.savers_in(listed).get(key, ())}
 
-    async def _put_empty(self, key: str) -> None:
+    async def _put(self, key: str, content: bytes = b"") -> None:
         try:
-            await self.bucket.put(key, b"")
+            await self.bucket.put(key, content)
         except Gone:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
@@ -253,7 +272,7 @@ class Origin:
                 await self.bucket.delete(key)
         note = layout.saver_key(name, cluster)
         if cluster and (owner or saved).cluster not in ("", cluster) and not await exists(self.bucket, note):
-            await self._put_empty(note)
+            await self._put(note)
         try:
             if owner is None and await self.bucket.create(key, saved.encoded()):
                 log.warning("wrote the origin's record of %s again, since it was lost or damaged", name)
@@ -266,9 +285,13 @@ class Origin:
 
     async def record_of(self, version: str) -> tuple[Claim, bool] | None:
         """With whether it was purged. None only if a listing bears out that the name was never saved here."""
-        if claim := await self.claim_of(version):
-            return claim, await exists(self.bucket, layout.purged_key(version))
-        if (key := layout.version_key(version)) in await whole_sizes(self.bucket, layout.VERSIONS):
+        reading = asyncio.ensure_future(self.claim_of(version))
+        purged = asyncio.ensure_future(exists(self.bucket, layout.purged_key(version)))
+        await together(reading, purged)
+        if claim := reading.result():
+            # A gateway that answers with its own page seems to have every key.
+            return claim, purged.result() and layout.purged_key(version) in await self._objects_of(version)
+        if (key := layout.version_key(version)) in await self._objects_of(version):
             message = f"cannot read the origin's record of {version}, at {key}"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
         return None

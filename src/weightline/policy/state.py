@@ -11,6 +11,7 @@ from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.leases import Lease
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
+from weightline.records.rulings import Consent, Ruling
 from weightline.records.sites import Site
 from weightline.records.starts import Start
 from weightline.records.teams import NamedToken, Team
@@ -54,6 +55,8 @@ class CatalogState:
         self.demand: dict[str, Demand] = {}
         self._pod_access: dict[str, PodAccess] = {}
         self.pod_groups: dict[str, PodGroup] = {}
+        self.rulings: dict[str, Ruling] = {}
+        self.consents: dict[str, Consent] = {}
         self.leases: dict[str, Lease] = {}
         self.custody: dict[str, Custody] = {}
         self.sites: dict[str, Site] = {}
@@ -70,6 +73,8 @@ class CatalogState:
             Demand: self.demand,
             PodAccess: self._pod_access,
             PodGroup: self.pod_groups,
+            Ruling: self.rulings,
+            Consent: self.consents,
             Lease: self.leases,
             Custody: self.custody,
             Site: self.sites,

@@ -9,6 +9,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.reasons import Code, Reason
+from weightline.records.rulings import Consent, Ruling
 from weightline.records.sites import Site
 from weightline.records.starts import EndedStart, Request, Start
 from weightline.records.teams import NamedToken, Team
@@ -56,6 +57,8 @@ MirroredRecord = (
     | PodGroup
     | Lease
     | Custody
+    | Ruling
+    | Consent
     | Site
     | Team
     | NamedToken

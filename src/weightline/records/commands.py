@@ -9,6 +9,7 @@ from weightline.records.manifests import Manifest
 from weightline.records.pods import PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
+from weightline.records.rulings import Ruling
 from weightline.records.starts import Start, StartSpec
 from weightline.records.versions import Claimant, Damage, Terms
 
@@ -51,12 +52,32 @@ class RetireVersion(Data, tag=True):
     version: str
     force: bool = False
     """Even if a deployment needs it."""
+    everywhere: bool = False
+    """It is a ruling for all sites, which have consented unless it is forced."""
 
 
 class PurgeVersion(Data, tag=True):
     """Marks a retired version with no live starts as purged. The caller then deletes its bytes."""
 
     version: str
+    everywhere: bool = False
+    force: bool = False
+    """As for `RetireVersion`, but it overrules only other sites."""
+
+
+class GiveConsent(Data, tag=True):
+    """To retiring a version, or with `purge` to purging it. It is refused if the version is needed here."""
+
+    version: str
+    motion: str
+    """Names this try."""
+    purge: bool = False
+
+
+class HearRulings(Data, tag=True):
+    rulings: tuple[Ruling, ...]
+    motion: str = ""
+    """The try that has ended, with these rulings or without any."""
 
 
 class RecordDamage(Data, tag=True):
@@ -188,6 +209,8 @@ Command = (
     | WarmVersion
     | RetireVersion
     | PurgeVersion
+    | GiveConsent
+    | HearRulings
     | RecordDamage
     | SetDeployment
     | ChangeDeployment

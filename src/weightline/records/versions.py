@@ -96,6 +96,8 @@ class Version(Data, tag="version"):
     """Set once its manifest has moved to a `PurgedManifest`. `manifest` then lists no files."""
     terms: Terms = Terms()
     claimant: Claimant = Claimant()
+    barred: bool = False
+    """Its terms do not admit this site, which therefore only knows of it."""
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)

@@ -15,6 +15,7 @@ from weightline.controller.api.routes import Role
 from weightline.controller.api.shared_results import SharedResults
 from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
+from weightline.policy.sites.places import own_site, unknown_version
 from weightline.policy.state import Transition, machines_in
 from weightline.records.catalog import STILL_RECOVERING, Record
 from weightline.records.levels import LEVEL, require_format
@@ -93,7 +94,7 @@ class Api:
             return version
         check_could_exist(name)
         self.require_all_versions()
-        raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
+        raise WeightlineError.of(unknown_version(name, own_site(self.state.sites)))
 
     async def whole_version(self, name: str) -> Version:
         """A version with its manifest, even if that has been moved out of the mirror."""

@@ -5,11 +5,13 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from weightline.policy.sites.places import not_allowed, own_site, unknown_version
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, MirroredRecord
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Report
+from weightline.records.sites import Site
 from weightline.records.starts import EndedStart, Start, StartSpec, State
 from weightline.records.versions import Version
 
@@ -97,9 +99,17 @@ class SchedulerCache:
             return report
         return None
 
+    @property
+    def site(self) -> Site | None:
+        return own_site(self.state.sites)
+
+    @property
+    def is_guest(self) -> bool:
+        return bool((site := self.site) and site.guest)
+
     def version(self, name: str) -> Version:
         if name not in self.state.versions:
-            raise WeightlineError(Code.UNKNOWN_VERSION, f"unknown version {name}; publish it first")
+            raise WeightlineError.of(unknown_version(name, self.site))
         return self.state.versions[name]
 
     def retirement(self, spec: StartSpec) -> Reason | None:
@@ -111,6 +121,8 @@ class SchedulerCache:
                 return Reason(Code.UNKNOWN_VERSION, message)
             if version.retired:
                 return Reason(Code.VERSION_RETIRED, f"version {name} is retired")
+            if version.barred:
+                return not_allowed(name, version.terms)
         return None
 
     def machines(self, names: tuple[str, ...]) -> list[Machine]:

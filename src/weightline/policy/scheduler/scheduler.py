@@ -23,6 +23,7 @@ from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.pods import Pods, as_planned
 from weightline.policy.scheduler.preemption import Preemptions
 from weightline.policy.scheduler.registration import Registrations
+from weightline.policy.scheduler.rulings import Rulings
 from weightline.policy.scheduler.settings import SchedulerSettings
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.waiting import Waiting
@@ -88,6 +89,7 @@ class Scheduler:
         self._waiting = Waiting(cache, self._starts, self.liveness, self._custodies, settings.stall_timeout_s)
         self._lifecycle = Lifecycle(cache, self._starts, self._waiting, self._faulty)
         self._pods = Pods(cache, self.planner, self._starts)
+        self._rulings = Rulings(cache)
         self._drains = Drains(cache)
         self._preemptions = Preemptions(cache, self.planner, self._starts, self._drains, self.liveness)
         self._health = Health(cache, self.liveness)
@@ -230,6 +232,10 @@ class Scheduler:
                 versions.record_damage(cache, command)
             case commands.PurgeVersion():
                 versions.purge(cache, command)
+            case commands.GiveConsent():
+                self._rulings.consent(command)
+            case commands.HearRulings():
+                self._rulings.hear(command)
             case commands.SetDeployment():
                 self._deployments.set(command)
             case commands.ChangeDeployment():
@@ -276,6 +282,8 @@ class Scheduler:
             machines.stop_awaiting(self._cache, name)
 
     def _create(self, command: commands.CreateStarts) -> list[Start]:
+        if unadmitted := versions.unadmitted(self._cache, command.spec):
+            return [self._starts.refuse(command.spec, unadmitted) for _ in range(command.replicas)]
         spec = self._starts.resolve(command.spec)
         refuse_unused(self.state, spec)
         self._check_queue(command.replicas * (spec.machines or 1))
@@ -338,6 +346,7 @@ class Scheduler:
         self._groups.sweep()
         self._faulty.sweep(self.liveness.alive)
         self._registrations.sweep()
+        self._rulings.sweep()
         self.liveness.remove_long_dead()
         self._deployments.sweep()
         if cache.working_s >= self._save_demand_s:

@@ -4,8 +4,11 @@ from msgspec.structs import replace
 
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.sites.places import may_hold, not_allowed, unknown_version
 from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.rulings import Ruling
+from weightline.records.starts import StartSpec
 from weightline.records.versions import MAX_DAMAGE, Archived, Damage, PurgedManifest, Version, named_in
 
 MAX_FILES_ARCHIVED_AT_ONCE = 50_000
@@ -17,13 +20,22 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
     if saved is None:
         at = command.claimant.at if command.claimant.site else cache.now
         version = Version(manifest.version, manifest, command.gpus, at, command.warm, at)
-        version = replace(version, terms=command.terms, claimant=command.claimant)
-        cache.write(replace(version, retired=command.retired or command.purged, purged=command.purged))
+        barred = not may_hold(cache.site, command.terms)
+        version = replace(version, terms=command.terms, claimant=command.claimant, barred=barred)
+        ruling = cache.state.rulings.get(version.name) or Ruling(version.name)
+        purged = command.purged or ruling.purged
+        cache.write(replace(version, retired=command.retired or ruling.binding or purged, purged=purged))
         _archive(cache, cache.version(version.name))
     elif not saved.has_bytes_of(manifest):
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
         )
+
+
+def unadmitted(cache: SchedulerCache, spec: StartSpec) -> Reason | None:
+    """A guest has no record of a version that it may not hold, but refuses a start as any other site does."""
+    missing = next((name for name in spec.versions if name not in cache.state.versions), None)
+    return unknown_version(missing, cache.site) if missing and cache.is_guest else None
 
 
 def suspect_among(cache: SchedulerCache, names: tuple[str, ...], reason: Reason) -> None:
@@ -65,6 +77,8 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
     version = cache.version(command.version)
     if version.retired:
         raise WeightlineError(Code.VERSION_RETIRED, f"version {version.name} is retired")
+    if version.barred and command.copies:
+        raise WeightlineError.of(not_allowed(version.name, version.terms))
     if command.copies and not command.was_accepted and (reason := planner.too_large(version.name)):
         raise WeightlineError.of(reason)
     version = replace(version, warm=command.copies, warm_requested_at=cache.now)
@@ -75,35 +89,50 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
 
 
 def retire(cache: SchedulerCache, command: RetireVersion) -> None:
+    version = cache.version(command.version)
     if not command.force:
-        _refuse_to_retire(cache, command.version)
-    cache.write(replace(cache.version(command.version), retired=True, warm=0, keep=0))
+        refuse_to_retire(cache, version.name)
+    cache.write(replace(version, retired=True, warm=0, keep=0))
+    if command.everywhere:
+        rule(cache, Ruling(version.name, True, command.force, guests=version.terms.guests))
 
 
 def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
     version = cache.version(command.version)
-    if not version.retired:
-        raise WeightlineError(Code.CONFLICT, f"version {version.name} is not retired; retire it first")
-    _refuse_to_purge(cache, version.name)
-    if live := [start.name for start in cache.state.starts.values() if version.name in start.spec.versions]:
-        message = f"version {version.name} has {len(live)} live starts, such as {live[0]}; stop them first"
-        raise WeightlineError(Code.CONFLICT, message)
+    refuse_to_purge(cache, version.name)
     cache.write(replace(version, purged=True, origin_broken=False, damage=()))
     _archive(cache, cache.version(version.name))
+    if command.everywhere:
+        rule(cache, Ruling(version.name, True, command.force, True, version.terms.guests))
 
 
-def _refuse_to_retire(cache: SchedulerCache, version: str) -> None:
+def rule(cache: SchedulerCache, ruling: Ruling) -> None:
+    known = cache.state.rulings.get(ruling.name)
+    if (merged := ruling.merged(known)) != known:
+        cache.write(merged)
+
+
+def refuse_to_retire(cache: SchedulerCache, version: str) -> None:
     """Refuses if some deployment would start a replica of the version, now or when it next has a count."""
     if not cache.version(version).retired:
         users = [each.name for each in cache.state.deployments.values() if version in each.needed_versions]
         _refuse_for(users, version, "finish a roll to another version, delete it, or retire with force")
 
 
-def _refuse_to_purge(cache: SchedulerCache, version: str) -> None:
-    """Refuses if some deployment has nothing else to run, although the version was retired by force."""
+def refuse_to_purge(cache: SchedulerCache, version: str) -> None:
+    """A deployment may have nothing else to run, although the version was retired by force."""
+    require_retired(cache.version(version))
     if not cache.version(version).purged:
         users = [each.name for each in cache.state.deployments.values() if version in each.target.versions]
         _refuse_for(users, version, "give it another version, or delete it")
+    if live := [start.name for start in cache.state.starts.values() if version in start.spec.versions]:
+        message = f"version {version} has {len(live)} live starts, such as {live[0]}; stop them first"
+        raise WeightlineError(Code.CONFLICT, message, "version_in_use")
+
+
+def require_retired(version: Version) -> None:
+    if not version.retired:
+        raise WeightlineError(Code.CONFLICT, f"version {version.name} is not retired; retire it first")
 
 
 def _refuse_for(users: list[str], version: str, remedy: str) -> None:

@@ -33,6 +33,14 @@ def not_allowed(version: str, terms: Terms) -> Reason:
     return Reason(Code.FORBIDDEN, f"version {version} may be held only in {places}", NOT_ALLOWED_HERE)
 
 
+def unknown_version(version: str, site: Site | None) -> Reason:
+    """A guest is not told whether such a version exists."""
+    if site is None or not site.guest:
+        return Reason(Code.UNKNOWN_VERSION, f"unknown version {version}; publish it first")
+    message = f"this site is a guest, and no version {version} admits it; publish one with --allow-guest"
+    return Reason(Code.UNKNOWN_VERSION, message, NOT_ALLOWED_HERE)
+
+
 def check_places(terms: Terms, sites: Mapping[str, Site]) -> None:
     """Refuses what must be a slip, since terms never change. A guest may be named before it is rented."""
     trusted = [site for site in sites.values() if not site.guest and (site.own or not site.removed)]
@@ -49,6 +57,9 @@ def check_places(terms: Terms, sites: Mapping[str, Site]) -> None:
         else:
             problem = "this cluster is not a site, so it could not hold a version with --only-in"
         raise WeightlineError(Code.BAD_REQUEST, problem, "unknown_site")
+    if terms.only_in and known.isdisjoint(terms.only_in):
+        problem = "--only-in must name a trusted site or a region too, since guests are fed by those"
+        raise WeightlineError(Code.BAD_REQUEST, problem)
     if named := known.intersection(terms.guests):
         problem = f"{min(named)} is a trusted site or a region, and --allow-guest takes a guest's name"
         raise WeightlineError(Code.BAD_REQUEST, problem)

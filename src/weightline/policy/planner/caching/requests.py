@@ -112,7 +112,7 @@ class Requests:
     def _counts(self, version: VersionState) -> tuple[int, int, int]:
         """How many copies are to be kept, are asked for, and are kept because the origin has lost it."""
         record, ask = version.record, self._asks.get(version)
-        if record is None or record.purged:
+        if record is None or record.purged or record.barred:
             return 0, 0, 0
         asked = record.warm or 0 if ask and self._working_s() < ask.lapses_s else 0
         last = _LAST_COPIES * record.origin_broken

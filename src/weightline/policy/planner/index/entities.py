@@ -197,7 +197,7 @@ class VersionState:
 
     @property
     def startable(self) -> bool:
-        return self.record is not None and not self.record.retired
+        return self.record is not None and not (self.record.retired or self.record.barred)
 
     @property
     def room_bytes(self) -> int:

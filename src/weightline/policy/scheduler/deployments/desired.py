@@ -147,3 +147,7 @@ def _standing(cache: SchedulerCache, known: Deployment) -> int:
 def _refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:
     if reason := cache.retirement(spec):
         raise WeightlineError.of(reason)
+    for consent in cache.state.consents.values():
+        if consent.version in spec.versions:
+            message = f"the sites are deciding whether to retire {consent.version}; retry in a moment"
+            raise WeightlineError(Code.OVERLOADED, message, "being_retired")

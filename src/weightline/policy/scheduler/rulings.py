@@ -1,0 +1,87 @@
+"""Applies to this site's versions what the fleet has ruled, and where their terms let them be."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler import versions
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.sites.places import may_hold
+from weightline.records.catalog import Deletion
+from weightline.records.commands import GiveConsent, HearRulings, PurgeVersion, RetireVersion
+from weightline.records.reasons import WeightlineError
+from weightline.records.rulings import Consent, Ruling
+from weightline.records.sites import Site
+from weightline.records.versions import Version
+
+CONSENT_S = 15.0
+"""A consent lapses after this long, so that a site which dies while it asks leaves nothing blocked."""
+
+
+class Rulings:
+    """A ruling takes effect once the same command would be accepted here, so a late one harms nobody."""
+
+    def __init__(self, cache: SchedulerCache) -> None:
+        self._cache = cache
+        self._unmet: dict[str, None] = {}
+        self._lapses_s: dict[str, float] = {}
+        self._has_moved = False
+        cache.listen(Ruling, self._review)
+        cache.listen(Version, self._review)
+        cache.listen(Consent, self._consent_changed)
+        cache.listen(Site, self._site_changed)
+
+    def consent(self, command: GiveConsent) -> None:
+        """Consent to a purge needs no record, since nothing can begin to use a retired version."""
+        cache, name = self._cache, command.version
+        if name in cache.state.versions:
+            (versions.refuse_to_purge if command.purge else versions.refuse_to_retire)(cache, name)
+        if not command.purge:
+            cache.write(Consent(command.motion, name))
+
+    def hear(self, command: HearRulings) -> None:
+        cache = self._cache
+        for ruling in command.rulings:
+            versions.rule(cache, ruling)
+            if ruling.name in self._unmet:
+                self._obey(ruling.name)
+        if command.motion in cache.state.consents:
+            cache.write(Deletion(Consent, command.motion))
+
+    def sweep(self) -> None:
+        cache = self._cache
+        for motion in [motion for motion, at_s in self._lapses_s.items() if at_s <= cache.working_s]:
+            cache.write(Deletion(Consent, motion))
+        for name in list(self._unmet):
+            self._obey(name)
+        if self._has_moved:
+            self._has_moved, site = False, cache.site
+            for version in list(cache.state.versions.values()):
+                if version.barred == may_hold(site, version.terms):
+                    cache.write(replace(version, barred=not version.barred))
+
+    def _obey(self, name: str) -> None:
+        cache, ruling = self._cache, self._cache.state.rulings[name]
+        with suppress(WeightlineError):
+            if not cache.version(name).retired:
+                versions.retire(cache, RetireVersion(name, ruling.forced or cache.is_guest))
+            if ruling.purged:
+                versions.purge(cache, PurgeVersion(name))
+
+    def _review(self, old: Ruling | Version | None, new: Ruling | Version | None) -> None:
+        if record := new or old:
+            state = self._cache.state
+            ruling, version = state.rulings.get(record.name), state.versions.get(record.name)
+            if ruling and version and (ruling.binding > version.retired or ruling.purged > version.purged):
+                self._unmet[record.name] = None
+            else:
+                self._unmet.pop(record.name, None)
+
+    def _consent_changed(self, old: Consent | None, new: Consent | None) -> None:
+        if new:
+            self._lapses_s[new.name] = self._cache.working_s + CONSENT_S
+        elif old:
+            del self._lapses_s[old.name]
+
+    def _site_changed(self, old: Site | None, new: Site | None) -> None:
+        self._has_moved |= any(site and site.own for site in (old, new))

@@ -1,0 +1,29 @@
+"""What sites tell each other so that one read of the origin counts for all."""
+
+from weightline.records.base import Data
+
+
+class Attempt(Data):
+    """Somebody needs to know that the origin has some files. It asks for a turn, or says how that went."""
+
+    files: str
+    """A hash of their SHA-256s."""
+    waited_s: float = 0.0
+    """Since it first asked. A read that has ended meanwhile counts for it."""
+    read_bytes: int = 0
+    counts_s: float | None = None
+    """It has read them right, which counts for so long."""
+    failed: bool = False
+    """It has found damage or given up, so no earlier read counts any more."""
+
+
+class Turn(Data):
+    """With no field set, the asker is to read the files itself."""
+
+    wait: bool = False
+    read_bytes: int = 0
+    """How far the reader has got, for one that is to wait."""
+    counts_s: float | None = None
+    """Another's read counts for it, and for so much longer."""
+    lost: tuple[str, ...] = ()
+    """For a guest: the SHA-256s that the origin lacks."""
