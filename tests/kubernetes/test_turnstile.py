@@ -73,14 +73,17 @@ class Agent:
         return await self.answers.get()
 
 
-async def test_one_check_serves_the_readers_of_one_container(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(checks, "SAME_CONTAINER_S", 600)
+async def test_one_check_serves_the_readers_that_wait_for_it_and_no_later_one() -> None:
     async with asyncio.TaskGroup() as tasks:
         checking = Checks((agent := Agent()).check, tasks)
-        agent.answers.put_nowait(time.monotonic())
-        await asyncio.gather(checking.admit(POD), checking.admit(POD))
-        await checking.admit(POD)
-    assert agent.asked == 1
+        readers = asyncio.gather(checking.admit(POD), checking.admit(POD))
+        await asyncio.sleep(0)
+        for answer in (time.monotonic(), None):
+            agent.answers.put_nowait(answer)
+        await readers
+        assert agent.asked == 1
+        with pytest.raises(OSError, match="cannot be used"):
+            await checking.admit(POD)
 
 
 async def test_a_verdict_from_before_the_question_does_not_count() -> None:

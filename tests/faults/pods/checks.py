@@ -17,8 +17,6 @@ from tests.faults.record import Entry
 EVENT_EVERY_S = 5
 API_SERVER_AWAY = {"crash_api_server", "pause_api_server"}
 TAKEOVER_S = 7
-SAME_CONTAINER_S = 0.2
-"""A check that is no older than this may serve for a container."""
 
 
 class PodHistory(History):
@@ -71,7 +69,7 @@ def wrong_bytes(history: PodHistory) -> Iterator[Violation]:
         for read in reads:
             mount = [one for one in mounts[target] if one["at"] <= read["began"]][-1]
             right, last = history.saved.get(mount["version"], {}), before.get(mount["at"])
-            asked_at = max(history.asked_from(mount), read["asked_at"] - SAME_CONTAINER_S)
+            asked_at = max(history.asked_from(mount), read["asked_at"])
             wrong = {
                 path: digest
                 for path in right.keys() | read["files"].keys()

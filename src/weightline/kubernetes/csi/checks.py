@@ -10,11 +10,6 @@ from weightline.records.starts import Owner
 
 HOLD_S = 30.0
 """Well within the kubelet's two minutes for a call to the runtime. It tries again about every 10 s."""
-SAME_CONTAINER_S = 0.0
-"""How long a verdict serves further readings of a link, of which the runtime makes several for a container.
-
-Above 0 it saves checks, but a quick restart passes for the same container (journal/container-starts.md).
-"""
 
 
 class Checks:
@@ -24,7 +19,6 @@ class Checks:
         self._check = check
         self._tasks = tasks
         self._running: dict[Owner, asyncio.Task[float | None]] = {}
-        self._verified_at: dict[Owner, float] = {}
 
     def begin(self, pod: Owner) -> asyncio.Task[float | None]:
         if pod not in self._running:
@@ -33,8 +27,9 @@ class Checks:
 
     async def admit(self, pod: Owner) -> None:
         """Raises OSError. A slow check goes on, so that the kubelet's next try can join it or rely on it."""
-        now, verified_at = time.monotonic(), self._verified_at.get(pod, -inf)
-        while verified_at < now - SAME_CONTAINER_S:
+        now, verified_at = time.monotonic(), -inf
+        # No earlier verdict counts, since a quick restart cannot be told from the same container.
+        while verified_at < now:
             checking = self.begin(pod)
             await asyncio.wait([checking], timeout=now + HOLD_S - time.monotonic())
             if not checking.done():
@@ -46,8 +41,4 @@ class Checks:
     async def _run(self, pod: Owner) -> float | None:
         verified_at = await self._check(pod)
         del self._running[pod]
-        stale = time.monotonic() - SAME_CONTAINER_S
-        self._verified_at = {p: at for p, at in self._verified_at.items() if at > stale and p != pod}
-        if verified_at is not None:
-            self._verified_at[pod] = verified_at
         return verified_at
