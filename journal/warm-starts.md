@@ -46,7 +46,7 @@ On a real cluster with rot beneath the cache, no offered server read wrong bytes
 - A ready server that was held missed its health checks, and could be stopped for that. One that was not yet ready was said to be `loading`.
 - If the second mapping could not be locked, it was kept, and later locks trusted it. And the thread that looks for holes ended for good if it found no free descriptor.
 
-**The locks still end with the mapper.** A client saw the start leave 11 ms after a kill, in one run, but the agent may be down or slow, and the kernel kills for memory just when it also reclaims. We built none of these ways out:
+**The locks ended with the mapper.** A client saw the start leave 11 ms after a kill, in one run, but the agent may be down or slow, and the kernel kills for memory just when it also reclaims. We weighed these ways out:
 
 | Option | Trouble |
 |---|---|
@@ -54,6 +54,13 @@ On a real cluster with rot beneath the cache, no offered server read wrong bytes
 | The agent, or a second mapper, locks too | It needs its own search for holes, and is the kernel's next victim |
 | A process that shares the mapper's address space | It costs no mapping, but the kernel kills all sharers for memory, and it would keep the leases |
 | The keeper freezes the server when the mapper dies | It is only a shorter race |
+
+We built the second mapper, the *twin*. Its troubles were smaller than we had thought: it is the same program, so it has the search for holes already, and `OOMScoreAdjust` in the unit puts
+both behind every server, whose keeper sets the score back. It also serves `pin` and containers, which a keeper's lock would not. The test that kills either process under a paused agent now reads right bytes, and the fault test's allowance of 1 s has gone.
+
+Two more changes concern the kernel's own unmapping. A locked mapping now declines huge pages, so khugepaged has no reason to visit it, and the installation forbids compaction to move locked pages.
+That setting is the whole host's, so we have not tried it, and go by the kernel's manual. And a page that was only moved between the launch's check and the lock used to make the start wait for the disk. A test met that once, on a busy host.
+Such blocks are now hashed again under the lock.
 
 ## Smaller decisions
 

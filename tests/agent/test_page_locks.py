@@ -69,6 +69,9 @@ class Subject:
     def mapper_has_ended(self) -> bool:
         return not self.mapper.is_running()
 
+    def lockers_have_ended(self) -> bool:
+        return not any(each.alive for each in self.residency._mappers.values())
+
 
 @pytest.fixture(params=["ext4", "xfs"])
 def subject(request, tmp_path):
@@ -79,7 +82,7 @@ def subject(request, tmp_path):
         yield made
         made.residency.close()
         made.path.unlink(missing_ok=True)
-        eventually(made.mapper_has_ended)
+        eventually(made.lockers_have_ended)
 
 
 def test_pages_stay_until_their_last_lock_ends_also_once_the_proof_has(subject):
@@ -100,6 +103,15 @@ def test_a_file_of_which_a_page_left_before_the_lock_does_not_count_as_locked(su
     assert not subject.is_right_under_pressure()
     assert not (is_hashed_again and subject.check().sound)
     assert PageLock(1, {1: subject.mapped}).take() == ()
+
+
+def test_a_page_that_was_only_moved_before_the_lock_is_proved_again(subject):
+    subject.check()
+    assert subject.is_right_under_pressure()
+    assert subject.mapped.refresh() and subject.mapped.lost_bytes
+    assert PageLock(1, {1: subject.mapped}).take() == (1,)
+    subject.rot()
+    assert subject.is_right_under_pressure()
 
 
 def test_a_lock_that_has_been_released_takes_nothing(subject):
@@ -158,18 +170,21 @@ def test_a_mapper_with_no_descriptor_left_to_watch_its_locks_gives_them_up(subje
         subject.mapper.rlimit(psutil.RLIMIT_NOFILE, limits)
 
 
-def test_the_death_of_the_mapper_is_told(subject):
+@pytest.mark.parametrize("name", [mapper.PROCESS_NAME, mapper.TWIN_NAME])
+def test_the_death_of_one_locker_is_told_and_unlocks_nothing(subject, name):
     lock, told = subject.lock(), []
-    subject.residency.new_place()[0]._on_loss = lambda: told.append(lock.is_lost)
+    victim = subject.residency.new_place(name)[0]
+    victim._on_loss = lambda: told.append(lock.is_lost)
     assert not lock.is_lost
-    subject.mapper.kill()
-    assert eventually(lambda: told) == [True]
+    subject.rot()
+    victim.kill()
+    assert eventually(lambda: told) == [True] and subject.is_right_under_pressure()
 
 
 def test_a_mapper_outlives_its_agent_only_until_it_has_found_the_disk_right(subject):
     subject.lock()
     subject.residency.close()
-    eventually(subject.mapper_has_ended)
+    eventually(subject.lockers_have_ended)
 
 
 @pytest.mark.parametrize("end", ["repair", "deletion"])
@@ -186,7 +201,7 @@ def test_over_a_rotten_disk_it_stays_until_the_file_is_repaired_or_deleted(subje
     else:
         files.uncache(str(subject.path))
         assert subject.path.read_bytes() != CONTENT, "the repair must see what is on the disk"
-    eventually(subject.mapper_has_ended)
+    eventually(subject.lockers_have_ended)
 
 
 def test_what_a_check_found_absent_is_not_read_again_and_what_was_cached_is(subject):

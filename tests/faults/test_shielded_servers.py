@@ -5,6 +5,7 @@ import pytest
 from tests.support.clusters import eventually, run_replicas
 from tests.support.loop_disk import can_mount
 from tests.support.rotting import rotting_machine
+from weightline.agent.store.mapper import PROCESS_NAME, TWIN_NAME
 from weightline.client import State
 from weightline.records.pods import COPY_DAMAGED
 
@@ -42,19 +43,20 @@ def test_a_server_that_is_held_as_it_stops_is_let_go_once_the_disk_has_been_read
     assert f"left after reading {right}" in machine.client.logs(start.id).text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the locks end with the mapper")
-def test_a_server_that_is_offered_meets_no_rot_after_the_mapper_is_killed(machine):
+@pytest.mark.parametrize("name", [PROCESS_NAME, TWIN_NAME])
+def test_a_server_meets_no_rot_after_a_process_that_locks_its_pages_is_killed(machine, name):
     right = machine.make_resident("m:1")
     machine.rot("m:1")
     (start,) = run_replicas(machine.cluster, "m:1", runtime="reader")
     # This draws out the moment before the agent hears of it.
-    mapper = machine.mapper()
+    mapper = machine.mapper(name)
     agent = mapper.parent()
     agent.suspend()
     try:
         mapper.kill()
         eventually(lambda: mapper.status() == "zombie" and mapper.num_threads() == 1)
         machine.press(mapper, "m:1")
-        assert machine.ask(start) == right or not machine.is_offered(start)
+        assert machine.ask(start) == right
     finally:
         agent.resume()
+    eventually(lambda: not machine.is_offered(start))

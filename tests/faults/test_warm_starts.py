@@ -31,8 +31,6 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.wfile.write(hashlib.sha256(open(sys.argv[1] + "/weights", "rb").read()).hexdigest().encode())
 http.server.HTTPServer((sys.argv[2], int(sys.argv[3])), Handler).serve_forever()
 """
-NOTICE_S = 1.0
-"""A killed mapper's pages are unlocked at once, and clients hear of that a moment later."""
 
 
 @pytest.mark.skipif(not can_mount(), reason="it needs root and loop devices")
@@ -59,7 +57,7 @@ def test_no_server_that_is_offered_answers_from_rot_that_was_there_before_its_st
         agent = psutil.Process(cluster.processes().own("m0").pid)
         (mapper,) = [child for child in agent.children() if child.name() == PROCESS_NAME]
         disk.rot((source / "weights").read_bytes()[SIZE // 4096 * 4096 :][:64])
-        record, over, lost_at = [], threading.Event(), []
+        record, over = [], threading.Event()
 
         def is_offered(start_id: str) -> bool:
             return (start := client.get_start(start_id)).state is State.RUNNING and not start.reason
@@ -90,14 +88,12 @@ def test_no_server_that_is_offered_answers_from_rot_that_was_there_before_its_st
                     restart_agent(cluster)
                 elif fault == "kill_mapper":
                     mapper.kill()
-                    lost_at.append(time.monotonic())
                 eventually(lambda: press() or "withdrew the copy" in cluster.layout.log("m0").read_text())
             finally:
                 over.set()
             start_ids = list(users)
 
-        wrong = [at for at, is_right, was_offered in record if was_offered and not is_right]
-        assert [at for at in wrong if not any(at < each + NOTICE_S for each in lost_at)] == []
+        assert [at for at, is_right, was_offered in record if was_offered and not is_right] == []
         assert record[0][1]
         eventually(lambda: not any(map(is_offered, start_ids)))
         client.stop(start_ids)

@@ -72,9 +72,9 @@ class RottingMachine:
         """The last block, which a read of the disk comes to last."""
         self.disk.rot((self._sources / version / "weights").read_bytes()[SIZE // 4096 * 4096 :][:64])
 
-    def mapper(self) -> psutil.Process:
+    def mapper(self, name: str = PROCESS_NAME) -> psutil.Process:
         agent = psutil.Process(self.cluster.processes().own("m0").pid)
-        return next(child for child in agent.children() if child.name() == PROCESS_NAME)
+        return next(child for child in agent.children() if child.name() == name)
 
     def press(self, mapper: psutil.Process, version: str) -> None:
         with suppress(OSError):

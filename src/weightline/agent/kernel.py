@@ -74,10 +74,13 @@ def unmap(address: int, size: int) -> None:
 def lock_mapping(address: int, size: int) -> None:
     """Locks the pages that are mapped, now or later, and maps none itself."""
     check("mlock", libc.mlock2(address, size, _MLOCK_ONFAULT))
+    # To join small pages into a huge one, the kernel would unmap them, and so unlock them.
+    libc.madvise(address, size, _MADV_NOHUGEPAGE)
 
 
 def unlock_mapping(address: int, size: int) -> None:
     libc.munlock(address, size)
+    libc.madvise(address, size, _MADV_HUGEPAGE)
 
 
 def fill_mapping(address: int, size: int) -> None:

@@ -299,6 +299,10 @@ def _become_server(
     try:
         signal.set_wakeup_fd(-1)
         os.setpgid(0, 0)
+        # The agent's unit spares its own processes when memory runs out, but servers must not share in that.
+        with open("/proc/self/oom_score_adj", "r+b", buffering=0) as score:
+            if int(score.read()) < 0:
+                score.write(b"0")
         stdin = kernel.memfd_create("stdin")
         os.pwrite(stdin, launch_spec.stdin, 0)
         for number, descriptor in enumerate((stdin, stdout, stderr)):

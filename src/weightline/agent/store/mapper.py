@@ -3,6 +3,7 @@
 `residency.py` says what these prove. It is a process of its own so that the mapped pages do not count as the
 agent's, and so that a busy agent keeps no writer waiting. It imports little.
 It ends with the agent, except that it keeps locked pages until it has found the same bytes on the disk.
+Its *twin* is a second such process, which maps only locked files, so that no one death unlocks a page.
 """
 
 import _socket
@@ -26,7 +27,7 @@ if TYPE_CHECKING:
 else:
     import _signal as signal
 
-PROCESS_NAME = "weightline-map"
+PROCESS_NAME, TWIN_NAME = "weightline-map", "weightline-lock"
 _REQUEST_BYTES = 8192
 _MOST_IDLE_THREADS = 16
 _GUARD_EVERY_S, _SEARCH_EVERY_S = 0.02, 1.0
@@ -73,6 +74,10 @@ class _MappedFile:
     @property
     def leased(self) -> bool:
         return kernel.has_lease(self._descriptor, self._lease)
+
+    @property
+    def path_for_others(self) -> str:
+        return f"/proc/{os.getpid()}/fd/{self._descriptor}" if self._address else ""
 
     def admit_writers(self) -> None:
         """Without an agent, the writer is a later one's repair, which must not find these pages locked."""
@@ -242,14 +247,28 @@ def _wait_for(closed: "_thread.LockType") -> None:
         pass
 
 
-def _lock(number: int, job: int) -> bool:
+def _borrow(number: int, path: str) -> bool:
+    """Maps a file that another process has open. Returns whether it has yet to be populated."""
+    status = os.stat(path)
+    with _locking:
+        for file in _locked_files():
+            if os.path.samestat(file.status, status) and file.leased:
+                _files[number], file.is_unlisted = file, False
+                return False
+    file = _files[number] = _MappedFile(os.open(path, os.O_RDONLY | os.O_NONBLOCK), kernel.READ_LEASE)
+    file.set_readable(True)
+    return True
+
+
+def _lock(number: int, job: int) -> str | None:
+    """Returns a path by which the twin can open the file, or "" if it has no disk. None if it has gone."""
     with _locking:
         if file := _files.get(number):
             file.lock(job)
             _locked.setdefault(job, []).append(file)
             if _guarding.acquire(blocking=False):
                 _thread.start_new_thread(_guard, ())
-    return file is not None
+    return file.path_for_others if file else None
 
 
 def _unlock(job: int) -> None:
@@ -317,7 +336,7 @@ def _outlive_agent() -> None:
 
 _CALLS: "dict[str, Callable[..., Any]]" = {
     call.__name__[1:]: call
-    for call in (_map, _adopt, _populate, _seal, _fill, _holes, _uncached, _unmap, _lock, _unlock)
+    for call in (_map, _adopt, _populate, _seal, _fill, _holes, _uncached, _unmap, _borrow, _lock, _unlock)
 }
 
 
@@ -386,7 +405,7 @@ def _drop_broken_leases() -> list[int]:
 
 
 def main() -> None:
-    kernel.name_process(PROCESS_NAME)
+    kernel.name_process(sys.argv[1] if sys.argv[1:] else PROCESS_NAME)
     for limit in (resource.RLIMIT_NOFILE, resource.RLIMIT_MEMLOCK):
         resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)
     # A signal to the agent's process group must not free locked pages. The agent's end is seen anyway.

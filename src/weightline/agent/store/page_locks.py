@@ -37,11 +37,7 @@ class PageLock:
             return False
         try:
             with self._mutex:
-                if self._released or not (mapper := file.lock_pages(self._job)):
-                    return False
-                self._mappers.add(mapper)
-            # A page that has left since the launch's check shows as a hole, whoever has read it in again.
-            return file.refresh() and file.proven.is_right
+                return not self._released and file.lock_pages(self._job, self._mappers)
         finally:
             file.lock.release()
 

@@ -29,8 +29,9 @@ from itertools import count
 from typing import IO, Any, NamedTuple, cast
 
 from weightline.agent.store.leases import Lease
+from weightline.agent.store.mapper import PROCESS_NAME, TWIN_NAME
 from weightline.common.cgroups import usable_cores
-from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES, digest_of
+from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES, digest_of, hash_chunks
 from weightline.common.light_python import light_python
 from weightline.common.threads import try_to_start
 from weightline.policy.agent.events import MemoryLost
@@ -52,6 +53,7 @@ POPULATE_BYTES, POPULATING_THREADS = 32 * 1024 * 1024, min(16, usable_cores())
 _NO_PROOF = "count on memory for {}, so it will be re-read"
 _NO_LOCK = "lock {} in memory, so starts wait for the disk"
 LOCK_WAIT_S = 1.0
+PROVING_ROUNDS = 5
 _MAPPER = light_python("weightline.agent.store.mapper")
 
 
@@ -88,14 +90,18 @@ class BlockHashes:
 class Mapper:
     """One mapper process. Any thread may call it."""
 
-    def __init__(self, on_loss: Callable[[], object]) -> None:
+    def __init__(self, on_loss: Callable[[], object], name: str = PROCESS_NAME) -> None:
         self.breached: set[int] = set()
         """The jobs of which a locked page has left memory."""
         self._on_loss = on_loss
         self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._process = subprocess.Popen(
-                _MAPPER, stdin=theirs.fileno(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, cwd="/"
+                [*_MAPPER, name],
+                stdin=theirs.fileno(),
+                stdout=subprocess.PIPE,
+                stderr=subprocess.DEVNULL,
+                cwd="/",
             )
         self._waiting: dict[int, Future[tuple[int, Any]]] = {}
         self._tickets = count()
@@ -236,14 +242,50 @@ class MappedFile:
         self.proven.forget(start, stop)
         self._call("fill", (start, stop))
 
-    def lock_pages(self, job: int) -> Mapper | None:
-        """A lock outlasts the proof, and ends only with the `unlock` of the mapper that is returned."""
+    def lock_pages(self, job: int, lockers: set[Mapper]) -> bool:
+        """Returns whether the mapper and its twin have now both locked every page, and all are proven.
+
+        A lock outlasts the proof, and ends only with an `unlock` of each mapper that is added to `lockers`.
+        """
+        if not (held := self._held):
+            return False
         try:
-            held = self._held
-            return held[0] if held and held[0].call(("lock", held[1], job)) == [True] else None
+            lockers.add(held[0])
+            (path,) = held[0].call(("lock", held[1], job))
+            if path:
+                twin, number = self._residency.new_place(TWIN_NAME)
+                lockers.add(twin)
+                self._lock_in_twin(twin, number, path, job)
+            return path is not None and self._prove_locked(path)
         except OSError as error:
             self._residency.explain(self.proven.entry.path, error, _NO_LOCK)
-            return None
+            return False
+
+    def _lock_in_twin(self, twin: Mapper, number: int, path: str, job: int) -> None:
+        try:
+            if twin.call(("borrow", number, path)) == [True]:
+                twin.call(*(("populate", *part) for part in _parts({number: self.proven.entry.bytes})))
+            twin.call(("lock", number, job))
+        finally:
+            self._unmap(twin, number, False)
+
+    def _prove_locked(self, path: str) -> bool:
+        """A page that has left since the launch's check shows as a hole, whoever has read it in again.
+
+        So does one that the kernel has only moved, which must not make a start wait for the disk.
+        """
+        entry = self.proven.entry
+        for _ in range(PROVING_ROUNDS):
+            if not self.refresh() or not self.lost_bytes:
+                return self.proven.is_right
+            if self.uncached_bytes():
+                break
+            with open(path, "rb", buffering=0) as file:
+                for start in [at * BLOCK_BYTES for at, known in enumerate(self.proven.known) if not known]:
+                    self.fill(start, stop := min(start + BLOCK_BYTES, entry.bytes))
+                    content = os.pread(file.fileno(), stop - start, start)
+                    self.proven.learn(start, stop, hash_chunks(content, entry.chunk_bytes))
+        return False
 
     def uncached_bytes(self) -> int:
         """How much has left memory. The kernel also unmaps pages that it only splits or moves."""
@@ -295,7 +337,7 @@ class Residency:
         """Only the event loop changes it."""
         self.on_lost_locks: Callable[[], object] = lambda: None
         """It is called from a thread."""
-        self._mapper: Mapper | None = None
+        self._mappers: dict[str, Mapper] = {}
         self._starting = threading.Lock()
         self._places = count()
         self._mapped_bytes = -1
@@ -337,17 +379,18 @@ class Residency:
         with suppress(OSError):
             self.new_place()
 
-    def new_place(self) -> tuple[Mapper, int]:
+    def new_place(self, name: str = PROCESS_NAME) -> tuple[Mapper, int]:
         """The mapper, which is started if need be, and a number that it has never seen. Raises OSError."""
         with self._starting:
-            if not (self._mapper and self._mapper.alive):
-                self._mapper = Mapper(self.on_lost_locks)
+            if not ((mapper := self._mappers.get(name)) and mapper.alive):
+                mapper = self._mappers[name] = Mapper(self.on_lost_locks, name)
             self._mapped_bytes = -1
-            return self._mapper, next(self._places)
+            return mapper, next(self._places)
 
     def may_have_lost(self) -> bool:
         """Whether `lost` is worth calling. It is cheap enough for an idle agent."""
-        now = self._mapper.mapped_bytes() if self._mapper and self.files else self._mapped_bytes
+        mapper = self._mappers.get(PROCESS_NAME)
+        now = mapper.mapped_bytes() if mapper and self.files else self._mapped_bytes
         changed, self._mapped_bytes = now != self._mapped_bytes, now
         return changed
 
@@ -381,12 +424,18 @@ class Residency:
             log.warning("cannot %s: %s", failure.format(path), error.strerror)
 
     def close(self) -> None:
-        if self._mapper:
-            self._mapper.leave()
+        for mapper in [*self._mappers.values()]:
+            mapper.leave()
 
 
 def _identity(status: os.stat_result) -> tuple[int, ...]:
     return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def _parts(sizes: dict[int, int]) -> list[tuple[int, int, int]]:
+    """Shares the populating of files out among threads: a file's number, a start and a stop for each."""
+    step = max(POPULATE_BYTES, -(-sum(sizes.values()) // (POPULATING_THREADS * BLOCK_BYTES)) * BLOCK_BYTES)
+    return [(n, at, min(at + step, size)) for n, size in sizes.items() for at in range(0, size, step)]
 
 
 def _map_cached(mapper: Mapper, numbers: list[int], fetched: Sequence[FetchedFile]) -> list[FetchedFile]:
@@ -395,11 +444,7 @@ def _map_cached(mapper: Mapper, numbers: list[int], fetched: Sequence[FetchedFil
     Each step covers all the files, since a change of protection waits for every thread that is mapping pages.
     """
     files = dict(zip(numbers, fetched, strict=True))
-    sizes = {number: file.mapped.proven.entry.bytes for number, file in files.items()}
-    step = max(POPULATE_BYTES, -(-sum(sizes.values()) // (POPULATING_THREADS * BLOCK_BYTES)) * BLOCK_BYTES)
-    parts = [
-        (n, start, min(start + step, size)) for n, size in sizes.items() for start in range(0, size, step)
-    ]
+    parts = _parts({number: file.mapped.proven.entry.bytes for number, file in files.items()})
     mapper.call(*(("adopt", number, file.lease) for number, file in files.items()))
     cached = mapper.call(*(("populate", *part) for part in parts))
     leased = mapper.call(*(("seal", number) for number in files))
