@@ -1,5 +1,6 @@
 """How fast each site of a burst receives and sends: what it has said, until its feeds show otherwise."""
 
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -15,52 +16,50 @@ SLOW_PACE = 0.7
 """A link is slow if it carries less than this share of what was planned for it."""
 PATIENCE_S = 1.0
 """The time that a slow link may cost before the plan gives way."""
+STEP = 1.3
+"""Measured rates are rounded to its powers, so that noise does not tell like sites apart."""
 _FULL = 1000
 
 
 class Paces:
-    """A site that gives no rate counts as fast as the fastest. Guests' reports are never used."""
+    """A site that gives no rate counts as the fastest at first, and then by the most that it has moved."""
 
     def __init__(self, needs: Mapping[str, Need], offers: Mapping[str, Offer], stripes: int) -> None:
         self._needs, self._offers, self._stripes = needs, offers, stripes
         self._best = 1.0
+        self._seen: dict[str, float] = {}
         self._found: dict[Link, float] = {}
+        """The rates of the links that were found slow."""
         self._lost_s: dict[Link, float] = {}
-        self._doubted: set[str] = set()
-        """Sites that fed one which was found slow. If their next is slow too, they are blamed instead."""
+        self._doubted: dict[str, set[str]] = {}
+        """By feeder, the sites that were found slow under it. If the next is too, it is blamed instead."""
         self._judged_at = 0.0
 
     def intake(self, site: str) -> float:
-        return self._found.get((Kind.RECEIVER, site)) or max(self._needs[site].bytes_per_s, 0) or self._best
+        return self._found.get((Kind.RECEIVER, site)) or self._believed(site, self._needs[site].bytes_per_s)
 
     def output(self, site: str) -> float:
-        slow_intake = self._found.get((Kind.RECEIVER, site))
-        return (
-            self._found.get((Kind.SENDER, site))
-            or slow_intake
-            or self._offers[site].bytes_per_s
-            or self._best
-        )
+        slow = self._found.get((Kind.SENDER, site)) or self._found.get((Kind.RECEIVER, site))
+        return slow or self._believed(site, self._offers[site].bytes_per_s)
 
     def relaying(self, site: str) -> float:
         return min(self.intake(site), self.output(site))
 
     def judge(self, settled: Sequence[Member], now: float) -> set[str]:
         """Takes in the receivers' reports. Returns the sites that are newly found to send slowly."""
-        trusted = {site: need for site, need in self._needs.items() if not need.guest}
-        self._raise_to_measured(trusted)
+        self._measure(settled)
         loads = Counter(
-            feed.source for need in trusted.values() for feed in need.stripes if feed.lacking_bytes
+            feed.source for need in self._needs.values() for feed in need.stripes if feed.lacking_bytes
         )
         feeds = {
             member.peer.name: [self._against_plan(member.peer.name, feed, loads) for feed in active]
             for member in settled
-            if member.peer.name in trusted and member.is_placed and now < member.reported_at + STALE_S
+            if now < member.reported_at + STALE_S
             if (active := [feed for feed in member.stripes if feed.lacking_bytes])
             and all(feed.measured_s >= MIN_MEASURED_S for feed in active)
         }
         traffic = Traffic(feeds, dict.fromkeys(("", *self._offers), ""), (), self._stripes)
-        blamed = traffic.slow_links(_FULL, SLOW_PACE, {site for site in loads if site} - self._doubted)
+        blamed = traffic.slow_links(_FULL, SLOW_PACE, {site for site in loads if site} - self._doubted.keys())
         span_s, self._judged_at = min(now - self._judged_at, STALE_S), now
         before, self._lost_s, slow_senders = self._lost_s, {}, set()
         for (kind, site), (pace, _) in blamed.items():
@@ -70,21 +69,30 @@ class Paces:
                     self._lost_s[kind, site] = lost_s
                 elif kind is Kind.RECEIVER:
                     self._found[kind, site] = max(pace * self.intake(site), 1.0)
-                    self._doubted |= {feed.source for feed in feeds[site] if feed.source}
+                    for feed in feeds[site]:
+                        self._doubted.setdefault(feed.source or "", set()).add(site)
                 else:
                     self._found[kind, site] = max(pace * self.output(site), 1.0)
                     slow_senders.add(site)
+                    for cleared in self._doubted.get(site, ()):
+                        self._found.pop((Kind.RECEIVER, cleared), None)
         return slow_senders
 
-    def _raise_to_measured(self, needs: Mapping[str, Need]) -> None:
+    def _believed(self, site: str, said: int) -> float:
+        seen = self._seen.get(site, 0.0)
+        return (said if seen < STEP * said else seen) or self._best
+
+    def _measure(self, settled: Sequence[Member]) -> None:
         measured = Counter[Link]()
-        for site, need in needs.items():
-            for feed in need.stripes:
-                if feed.measured_s >= 2 * MIN_MEASURED_S:
-                    measured[Kind.RECEIVER, site] += feed.bytes_per_s
+        for member in settled:
+            for feed in member.stripes:
+                if feed.lacking_bytes and feed.measured_s >= 2 * MIN_MEASURED_S:
+                    measured[Kind.RECEIVER, member.peer.name] += feed.bytes_per_s
                     measured[Kind.SENDER, feed.source or ""] += feed.bytes_per_s
-        said = [need.bytes_per_s or measured[Kind.RECEIVER, site] for site, need in needs.items()]
-        self._best = max([*said, 1.0])
+        for site in (member.peer.name for member in settled):
+            if rate := max(measured[Kind.RECEIVER, site], measured[Kind.SENDER, site]):
+                self._seen[site] = max(self._seen.get(site, 0.0), STEP ** round(math.log(rate, STEP)))
+        self._best = max([1.0, *self._seen.values(), *(need.bytes_per_s for need in self._needs.values())])
         self._found = {link: max(rate, measured[link]) for link, rate in self._found.items()}
 
     def _against_plan(self, site: str, feed: StripeState, loads: Counter[str | None]) -> StripeState:
