@@ -166,7 +166,7 @@ class Telemetry:
         if last and last.incarnation != news.incarnation:
             self._reachability.went_away(news.machine)
         self._reachability.hear(news, now)
-        self.flows.hear(last, news, now)
+        self.flows.hear(last, news)
         self.on_change(news.machine)
         times = self._advanced_at.pop(news.machine, {})
         if news.work:

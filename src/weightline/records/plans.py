@@ -4,6 +4,8 @@ A version is cut into a few stripes. Each flows down a tree of its own, so every
 as it receives.
 """
 
+from msgspec.structs import replace
+
 from weightline.records.base import Data
 
 MAX_STRIPES = 32
@@ -68,6 +70,10 @@ class FetchPlan(Data):
     """A start waits for what this machine forwards, here or further down."""
     stripes: int | None = None
 
+    @property
+    def reads_origin(self) -> bool:
+        return not all(route.peers for route in self.routes)
+
     def stripes_for(self, version_bytes: int) -> int:
         return min(max(self.stripes, 1), MAX_STRIPES) if self.stripes else stripe_count(version_bytes)
 
@@ -86,6 +92,10 @@ class StripeState(Data, array_like=True):
     measured_s: float = 0.0
     """The span that the rate and the share cover."""
     origin_fails: bool = False
+
+    def as_seen_inside(self) -> "StripeState":
+        """To the trees inside a site, every source outside it is the origin."""
+        return replace(self, source=None, origin_fails=False) if self.source and "/" in self.source else self
 
     @property
     def is_stranded(self) -> bool:

@@ -17,6 +17,7 @@ from weightline.controller.messages import Decided, Guide, Submit
 from weightline.policy.planner import PlannerSettings
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.scheduler.settings import Amendment
+from weightline.policy.sites.entrances import Entrances
 from weightline.policy.state import Transition
 from weightline.policy.telemetry import Telemetry
 from weightline.records.catalog import Deletion, Fence
@@ -74,7 +75,8 @@ class Leadership:
         if amend:
             self._settings = amend(self._settings)
         self._rng = rng
-        self.scheduler = Scheduler(self._settings, Random(self._rng.random()))
+        self.entrances = Entrances(config.link_bytes_per_s, config.wan_bytes_per_s)
+        self.scheduler = Scheduler(self._settings, Random(self._rng.random()), self.entrances)
         self._clock = clock
         self._catalog = catalog
         self._mesh = mesh
@@ -102,6 +104,10 @@ class Leadership:
                 with suppress(WeightlineError):
                     if fence := await self._campaign():
                         await self._lead(fence)
+
+    def wake(self) -> None:
+        if self._term:
+            self._term.wake()
 
     def submit(self, sender: str, submit: Submit) -> None:
         if self._term:
@@ -245,7 +251,10 @@ class Leadership:
 
     def _rebuild(self) -> None:
         catalog, now = self._catalog, self._clock.now()
-        earlier, self.scheduler = self.scheduler, Scheduler(self._settings, Random(self._rng.random()))
+        earlier, self.scheduler = (
+            self.scheduler,
+            Scheduler(self._settings, Random(self._rng.random()), self.entrances),
+        )
         self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
         self.scheduler.follow(catalog.state, now)
         self.scheduler.continue_drains_of(earlier)

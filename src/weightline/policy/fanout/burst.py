@@ -11,6 +11,8 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 from itertools import count
 
+from msgspec.structs import replace
+
 from weightline.policy.fanout.members import Member, Receiver, Tier
 from weightline.policy.fanout.repair import Repair
 from weightline.policy.fanout.routes import routes_for
@@ -90,6 +92,8 @@ class Burst:
             member = self.members.get(name) or self._add(receiver.peer)
             member.urgent = receiver.urgent
             detail = receiver.work and receiver.work.detail
+            if detail and "/" in "".join(detail.sources):
+                detail = replace(detail, stripes=tuple(each.as_seen_inside() for each in detail.stripes))
             if detail and detail.stripes != member.stripes and len(detail.stripes) == self.stripes:
                 member.stripes, member.reported_at = detail.stripes, now
                 member.lacking = [float(stripe.lacking_bytes) for stripe in detail.stripes]
@@ -137,6 +141,14 @@ class Burst:
                     member.placed_at = now
                 self._routes[member] = routes
                 self._unsent.add(member)
+
+    def tops(self) -> list[str | None]:
+        """By stripe, the reader of the origin that is furthest ahead."""
+        readers = [member for member in self._receivers if None in member.parents]
+        found = (
+            [(m.lacking[s], m.peer.name) for m in readers if not m.parents[s]] for s in range(self.stripes)
+        )
+        return [min(each)[1] if each else None for each in found]
 
     def spare_slots(self) -> Counter[str]:
         """By machine, the slots that the trees leave free. Only the fittest receivers and holders count."""

@@ -68,14 +68,20 @@ class Fanout:
         return plans or {}
 
     def plan_in_steps(
-        self, version: Version, receivers: Mapping[str, Receiver], holders: Mapping[str, Peer], now: float
+        self,
+        version: Version,
+        receivers: Mapping[str, Receiver],
+        holders: Mapping[str, Peer],
+        now: float,
+        stripes: int | None = None,
     ) -> Iterator[dict[str, FetchPlan] | None]:
         """Does the work of `plan` in steps.
 
-        It yields None after each part of a large fan-out, and then the plans.
+        It yields None after each part of a large fan-out, and then the plans. `stripes` fixes the number
+        for a new one.
         """
         burst = self._bursts.get(version.name)
-        stripes = self._stripes_of(version, burst, receivers)
+        stripes = stripes or self._stripes_of(version, burst, receivers)
         if burst is None:
             load_elsewhere = partial(self._load_apart_from, version.name)
             burst = self._bursts[version.name] = Burst(
@@ -96,6 +102,9 @@ class Fanout:
                 yield None
             burst.route(unrouted[first : first + at_once], now)
         yield burst.new_plans()
+
+    def burst(self, version_name: str) -> Burst:
+        return self._bursts[version_name]
 
     def end(self, version_name: str) -> None:
         self._bursts.pop(version_name, None)

@@ -10,6 +10,8 @@ from weightline.policy.fanout.planner import FEEDS_A_STEP
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.sites.entrances import Entrances
+from weightline.policy.sites.trees import stripes_among_sites
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.plans import FetchPlan, Peer
@@ -57,8 +59,16 @@ class Guide:
     """Works out each machine's guidance, and when to send it. It lives for one term of leadership."""
 
     def __init__(
-        self, cache: SchedulerCache, planner: Planner, liveness: Liveness, fanout: Fanout, rng: Random
+        self,
+        cache: SchedulerCache,
+        planner: Planner,
+        liveness: Liveness,
+        fanout: Fanout,
+        rng: Random,
+        entrances: Entrances,
     ) -> None:
+        entrances.begin_term()
+        self._entrances = entrances
         self._cache = cache
         self._planner = planner
         self._liveness = liveness
@@ -88,7 +98,10 @@ class Guide:
         if machine is None:
             self._wants.pop(name, None)
         versions: dict[str, None] = {}
+        self._entrances.gateways.pop(name, None)
         if machine and self._is_reachable(name):
+            if machine.spec.gateway:
+                self._entrances.gateways[name] = machine.spec.gateway
             report = cache.report_of(machine)
             under_way = (
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
@@ -124,6 +137,7 @@ class Guide:
             if not swarm.receivers:
                 del self._swarms[version]
                 self._fanout.end(version)
+                self._entrances.end(version, bool(cache.state.holders.get(version)), cache.now)
                 self._planner.set_slow(version, set())
             elif feeds_left > 0 and (swarm.owes_plans or max(swarm.replan_at, self._rested_at) <= cache.now):
                 feeds = len(swarm.receivers) * self._fanout.stripes(cache.state.versions[version])
@@ -138,6 +152,8 @@ class Guide:
                 swarm.replanning = swarm.replanning or self._replan(version, swarm)
                 if next(swarm.replanning):
                     swarm.replanning = None
+        for swarm in filter(None, map(self._swarms.get, self._entrances.step(cache.now))):
+            self._unsent |= dict.fromkeys(name for name, plan in swarm.plans.items() if plan.reads_origin)
         self._sequence += 1
         return self._take_unsent()
 
@@ -160,7 +176,9 @@ class Guide:
                 if pause_s > 0:
                     self._sent_at[name] = self._cache.now
                 plans = {
-                    version: swarm.plans[name] for version, swarm in swarms.items() if name in swarm.plans
+                    version: self._entrances.routed(version, swarm.plans[name])
+                    for version, swarm in swarms.items()
+                    if name in swarm.plans
                 }
                 wants = self._wants.get(name, _NO_WANTS)
                 guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans)
@@ -172,12 +190,22 @@ class Guide:
         size = cache.state.versions[version].manifest.bytes
         receivers = {name: self._receiver(name, version, size) for name in swarm.receivers}
         holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
-        steps = self._fanout.plan_in_steps(cache.state.versions[version], receivers, holders, cache.now)
+        enters = self._entrances.concerns(version, bool(holders))
+        stripes = stripes_among_sites(size) if enters else None
+        steps = self._fanout.plan_in_steps(
+            cache.state.versions[version], receivers, holders, cache.now, stripes
+        )
         while (changed := next(steps)) is None:
             yield False
         swarm.plans = {name: plan for name, plan in swarm.plans.items() if name in receivers} | changed
         self._unsent |= dict.fromkeys(changed)
         self._planner.set_slow(version, self._fanout.slow(version))
+        if enters:
+            burst = self._fanout.burst(version)
+            tops = [receivers[name] if name else None for name in burst.tops()]
+            self._entrances.observe(
+                cache.state.versions[version], tops, bool(holders), burst.spare_slots(), cache.now
+            )
         yield True
 
     def _receiver(self, name: str, version: str, size: int) -> Receiver:

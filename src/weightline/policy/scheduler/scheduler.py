@@ -27,6 +27,7 @@ from weightline.policy.scheduler.rulings import Rulings
 from weightline.policy.scheduler.settings import SchedulerSettings
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.waiting import Waiting
+from weightline.policy.sites.entrances import Entrances
 from weightline.policy.state import CatalogState
 from weightline.records import commands
 from weightline.records.catalog import CATALOG_FORMAT, Change, MirroredRecord
@@ -71,7 +72,8 @@ class Scheduler:
     so after a commit that fails, the caller must `follow` the committed state again.
     """
 
-    def __init__(self, settings: SchedulerSettings, rng: Random) -> None:
+    def __init__(self, settings: SchedulerSettings, rng: Random, entrances: Entrances | None = None) -> None:
+        self._entrances = entrances or Entrances()
         self._settings = settings
         self._rng = rng
         cache = self._cache = SchedulerCache()
@@ -126,7 +128,7 @@ class Scheduler:
         cache, settings = self._cache, self._settings
         cache.now, cache.epoch = now, epoch
         fanout = Fanout(settings.planner.link_bytes_per_s, settings.rack_bytes_per_s)
-        self._guide = guide or Guide(cache, self.planner, self.liveness, fanout, self._rng)
+        self._guide = guide or Guide(cache, self.planner, self.liveness, fanout, self._rng, self._entrances)
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_s = cache.working_s + SAVE_DEMAND_S
         self.planner.lead(now)

@@ -1,0 +1,253 @@
+"""Where a site's fan-outs meet the other sites. It lives in the leader's guide.
+
+The trees inside a site are planned as ever, and the top of each stripe's tree reads "the origin". Here that
+is replaced by the site's `Feed` for the stripe, so one copy enters, over as many machines as it has stripes.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from itertools import cycle, islice
+from typing import Protocol
+from zlib import crc32
+
+from msgspec.structs import replace
+
+from weightline.policy.fanout import Receiver
+from weightline.policy.fanout.stragglers import STARVED
+from weightline.policy.sites.leaves import outlet_for
+from weightline.policy.sites.places import may_hold
+from weightline.policy.sites.trees import SiteTrees, stripes_among_sites
+from weightline.records.crossings import Feed, Need, Offer, Outlet
+from weightline.records.plans import TINY_BYTES, Crossing, FetchPlan, Peer, Route, StripeState, site_of
+from weightline.records.sites import Site
+from weightline.records.versions import Version
+
+LANES = 32
+"""The connections with which a site begins a fetch. Each stripe adds more while that makes it faster."""
+LEAST_BYTES_A_LANE = 64 * 1024
+OFFERED_GATEWAYS = 8
+ORIGIN_RELAYS = 2
+"""A guest falls back on so many trusted sites, which read the origin for it if they have no copy."""
+FINISHED_S = 3.0
+"""For so long, the planner is told that the site has its copy."""
+STEADY_S = 3.0
+_NOBODY = Site("")
+
+
+class Neighbours(Protocol):
+    """The sites' records, and what the summaries say of those that answer."""
+
+    def own(self) -> Site | None:
+        """None in a lone cluster."""
+
+    def record_of(self, site: str) -> Site | None: ...
+
+    def offers(self) -> Mapping[str, Offer]: ...
+
+    def holders(self, version: str) -> Mapping[str, Offer]: ...
+
+
+class _Alone:
+    def own(self) -> Site | None:
+        return None
+
+    def record_of(self, site: str) -> Site | None:
+        return None
+
+    def offers(self) -> Mapping[str, Offer]:
+        return {}
+
+    def holders(self, version: str) -> Mapping[str, Offer]:
+        return {}
+
+
+@dataclass
+class _Entrance:
+    version: Version
+    need: Need
+    feeds: tuple[Feed, ...]
+    wan_bytes_per_s: float
+    began_at: float
+    relays: tuple[Offer, ...] = ()
+
+
+class Entrances:
+    def __init__(self, link_bytes_per_s: float | None = None, wan_bytes_per_s: float | None = None) -> None:
+        self.neighbours: Neighbours = _Alone()
+        self.on_need: Callable[[], None] = lambda: None
+        """Called when the site begins to fetch a version from outside."""
+        self.gateways: dict[str, str] = {}
+        """The addresses of those that answer."""
+        self._link_bytes_per_s = link_bytes_per_s or math.inf
+        self._wan_bytes_per_s = wan_bytes_per_s or 0
+        self._best_seen_bytes_per_s = 0
+        self._entrances: dict[str, _Entrance] = {}
+        self._finished: dict[str, tuple[Need, float]] = {}
+        self._changed: dict[str, None] = {}
+
+    @property
+    def own(self) -> Site:
+        return self.neighbours.own() or _NOBODY
+
+    def begin_term(self) -> None:
+        self.gateways, self._entrances, self._finished, self._changed = {}, {}, {}, {}
+
+    def needs(self) -> dict[str, Need]:
+        """A tiny version would be here before its plan."""
+        finished = {name: need for name, (need, _) in self._finished.items()}
+        needs = finished | {name: entrance.need for name, entrance in self._entrances.items()}
+        return {name: need for name, need in needs.items() if need.total_bytes > TINY_BYTES}
+
+    def offer(self) -> Offer:
+        """For any version that the site holds."""
+        gateways = sorted(self.gateways.items())[:OFFERED_GATEWAYS]
+        outlets = tuple(Outlet(self.own.name, *each) for each in gateways)
+        return self._offer(outlets, self._wan_bytes_per_s or self._best_seen_bytes_per_s)
+
+    def take(self, advice: Mapping[str, tuple[Feed, ...]]) -> bool:
+        """Takes a planner's feeds by version, and says whether any is new."""
+        for version, feeds in advice.items():
+            if (entrance := self._entrances.get(version)) and feeds and feeds != entrance.feeds:
+                entrance.feeds, self._changed[version] = feeds, None
+        return bool(self._changed)
+
+    def step(self, now: float) -> list[str]:
+        """Returns the versions whose feeds have changed since the last step."""
+        self._finished = {
+            name: each for name, each in self._finished.items() if abs(now - each[1]) < FINISHED_S
+        }
+        changed, self._changed = [*self._changed], {}
+        return changed
+
+    def concerns(self, version: str, is_held: bool) -> bool:
+        """Whether the version's fan-out is fed from outside, or began so."""
+        return version in self._entrances or (not is_held and self.neighbours.own() is not None)
+
+    def observe(
+        self, version: Version, tops: list[Receiver | None], is_held: bool, spare: Counter[str], now: float
+    ) -> None:
+        """`tops` has the first machine of each stripe's tree, and `spare` the slots that are left over."""
+        entrance, size = self._entrances.get(version.name), version.manifest.bytes
+        count = stripes_among_sites(size)
+        stripes = [StripeState(0) if is_held else _entering(tops, s, count, size) for s in range(count)]
+        outlets = self._outlets(entrance.need.offer.outlets if entrance else (), spare, count)
+        # What a burst shows counts from the next one on, since its planner measures for itself.
+        wan = entrance.wan_bytes_per_s if entrance else self._wan_bytes_per_s or self._best_seen_bytes_per_s
+        intake = int(min(wan, self._link_bytes_per_s))
+        need = Need(size, tuple(stripes), self._offer(outlets, wan), intake, self.own.guest)
+        if entrance is None:
+            feeds = self._plan_alone(version.name, need, now)
+            entrance = self._entrances[version.name] = _Entrance(version, need, feeds, wan, now)
+            self.on_need()
+        entrance.need = need
+        if now > entrance.began_at + STEADY_S and all(
+            each.bytes_per_s and each.starved < STARVED for each in stripes
+        ):
+            rate = sum(each.bytes_per_s for each in stripes)
+            self._best_seen_bytes_per_s = max(self._best_seen_bytes_per_s, rate)
+        if self.own.guest and (relays := self._origin_relays(version)) != entrance.relays:
+            entrance.relays, self._changed[version.name] = relays, None
+
+    def end(self, version: str, is_held: bool, now: float) -> None:
+        if (entrance := self._entrances.pop(version, None)) and is_held:
+            self._finished[version] = (
+                replace(entrance.need, stripes=(StripeState(0),) * len(entrance.need.stripes)),
+                now,
+            )
+
+    def routed(self, version: str, plan: FetchPlan) -> FetchPlan:
+        """A machine's plan, with the site's feeds in the origin's place."""
+        routes = plan.routes
+        if entrance := self._entrances.get(version):
+            routes = tuple(
+                route if route.peers else self._route(entrance, s, route) for s, route in enumerate(routes)
+            )
+        if self.own.guest:
+            routes = tuple(Route(route.peers + route.last_resort, math.inf) for route in routes)
+        return plan if routes is plan.routes else replace(plan, routes=routes)
+
+    def _plan_alone(self, version: str, need: Need, now: float) -> tuple[Feed, ...]:
+        """What the planner will say if no other site is fetching, so that a lone request does not wait."""
+        trees = SiteTrees(len(need.stripes))
+        trees.hear(self.own.name, need, now)
+        trees.plan(self.neighbours.holders(version), now)
+        feeds = trees.feeds.get(self.own.name, (Feed(),))
+        if need.total_bytes > TINY_BYTES or need.guest:
+            return feeds
+        # Connections to the origin stay open, so it answers sooner than a gateway would.
+        return tuple(Feed(last_resort=feed.sources + feed.last_resort) for feed in feeds)
+
+    def _route(self, entrance: _Entrance, stripe: int, inner: Route) -> Route:
+        feed = entrance.feeds[stripe % len(entrance.feeds)]
+        relays = [outlet_for(offer, self.own.name, stripe) for offer in entrance.relays]
+        peers = self._peers(entrance, (*feed.sources, *relays))
+        last_resort = inner.last_resort + self._peers(entrance, feed.last_resort)
+        return Route(peers, feed.origin_after_s if peers else 0.0, last_resort)
+
+    def _origin_relays(self, version: Version) -> tuple[Offer, ...]:
+        offers = self.neighbours.offers()
+        able = (site for site, offer in offers.items() if offer.outlets and self._feeder(site, version))
+        nearest = sorted(
+            able,
+            key=lambda site: (
+                offers[site].region != self.own.region,
+                crc32(f"{site} {version.name}".encode()),
+            ),
+        )
+        return tuple(offers[site] for site in nearest[:ORIGIN_RELAYS])
+
+    def _feeder(self, name: str, version: Version) -> Site | None:
+        """That site, if this site's own records let the version pass from there to here."""
+        site = self.neighbours.record_of(name)
+        if site is None or site.own or site.guest:
+            return None
+        return site if may_hold(site, version.terms) and may_hold(self.own, version.terms) else None
+
+    def _peers(self, entrance: _Entrance, outlets: tuple[Outlet, ...]) -> tuple[Peer, ...]:
+        need = entrance.need
+        lanes = max(min(LANES, need.total_bytes // LEAST_BYTES_A_LANE) // len(need.stripes), 1)
+        return tuple(
+            Peer(
+                f"{site.name}/{outlet.gateway}",
+                f"{site.name}/",
+                outlet.address,
+                Crossing(site.name, outlet.gateway, site.authority, self.own.name, outlet.machine, lanes),
+            )
+            for outlet in dict.fromkeys(outlets)
+            if (site := self._feeder(outlet.site, entrance.version))
+        )
+
+    def _offer(self, outlets: tuple[Outlet, ...], wan_bytes_per_s: float) -> Offer:
+        gateways = max(len({outlet.gateway for outlet in outlets}), 1)
+        return Offer(self.own.region, outlets, int(min(wan_bytes_per_s, gateways * self._link_bytes_per_s)))
+
+    def _outlets(self, before: tuple[Outlet, ...], spare: Counter[str], count: int) -> tuple[Outlet, ...]:
+        """One for each slot that the site can give. Those that still work stay, since others use them."""
+        outlets = [
+            each
+            for each in before
+            if self.gateways.get(each.gateway) == each.address and each.machine in spare
+        ]
+        if len(outlets) == count or self.own.guest or not (self.gateways and spare):
+            return tuple(outlets)
+        spare.subtract(outlet.machine for outlet in outlets)
+        # A gateway that is fetching needs its own link, so it sends only what it has itself.
+        idle = [name for name in self.gateways if name not in spare]
+        senders = [name for name in spare if idle or name in self.gateways]
+        relays = islice(cycle(idle), len(outlets), None)
+        while len(outlets) < count:
+            machine = max(senders, key=lambda name: (spare[name], name in self.gateways))
+            spare[machine] -= 1
+            gateway = machine if machine in self.gateways else next(relays)
+            outlets.append(Outlet(self.own.name, gateway, self.gateways[gateway], machine))
+        return tuple(outlets)
+
+
+def _entering(tops: list[Receiver | None], stripe: int, count: int, size: int) -> StripeState:
+    top = tops[stripe % len(tops)]
+    feeds = top.work.detail.stripes if top and top.work and top.work.detail else ()
+    if len(feeds) == count:
+        return replace(feeds[stripe], source=site_of(feeds[stripe].source))
+    return StripeState(math.ceil((sum(feed.lacking_bytes for feed in feeds) if feeds else size) / count))

@@ -1,0 +1,43 @@
+"""Whether a gateway may serve a machine of another site, and from where. It reads only committed records."""
+
+from collections.abc import Callable
+from zlib import crc32
+
+from weightline.policy.sites.places import may_hold
+from weightline.policy.state import CatalogState
+from weightline.records.crossings import Passage, Visit
+from weightline.records.names import shown
+from weightline.records.plans import Peer
+
+
+def permission(state: CatalogState, visit: Visit) -> Passage:
+    """The refusal, or else the authority that must vouch for the visitor."""
+    site, version = state.sites.get(visit.site), state.versions.get(visit.version)
+    if site is None or site.own or site.removed:
+        return Passage(f"{shown(visit.site)} is not one of the other sites")
+    if version is None or version.purged:
+        return Passage(f"{site.name} asked for {shown(visit.version)}, which is not saved here")
+    for each in (site, *(each for each in state.sites.values() if each.own)):
+        if not may_hold(each, version.terms):
+            return Passage(f"{each.name} may not hold {version.name}")
+    return Passage(authority=site.authority)
+
+
+def passage(state: CatalogState, visit: Visit, gateway: str, answers: Callable[[str], bool]) -> Passage:
+    """The permission, with the files and their source. Only a guest is given the origin."""
+    if (allowed := permission(state, visit)).refusal:
+        return allowed
+    holders = state.holders.get(visit.version, {})
+    if visit.machine in state.machines:
+        senders = [visit.machine]
+    else:
+        senders = [gateway] if gateway in holders else [*filter(answers, holders)]
+    files = tuple(state.versions[visit.version].manifest.distinct_files().values())
+    if senders:
+        machine = state.machines[senders[crc32(f"{gateway} {visit.site}".encode()) % len(senders)]]
+        return Passage(
+            "", allowed.authority, files, Peer(machine.name, machine.spec.rack, machine.spec.peer_address)
+        )
+    if state.sites[visit.site].guest:
+        return Passage("", allowed.authority, files)
+    return Passage(f"{visit.site} asked for {visit.version}, which no machine here holds")
