@@ -58,7 +58,7 @@ On a real cluster with rot beneath the cache, no offered server read wrong bytes
 We built the second mapper, the *twin*. Its troubles were smaller than we had thought: it is the same program, so it has the search for holes already, and `OOMScoreAdjust` in the unit puts
 both behind every server, whose keeper sets the score back. It also serves `pin` and containers, which a keeper's lock would not. The test that kills either process under a paused agent now reads right bytes, and the fault test's allowance of 1 s has gone.
 
-Two more changes concern the kernel's own unmapping. A locked mapping now declines huge pages, so khugepaged has no reason to visit it, and the installation forbids compaction to move locked pages.
+Two more changes concern the kernel's own unmapping. A locked mapping now declines huge pages, so khugepaged has no reason to visit it. Of three locked files of 128 MiB, one lost 112 MiB in 75 s without that, and none lost a page with it. The installation also forbids compaction to move locked pages.
 That setting is the whole host's, so we have not tried it, and go by the kernel's manual. And a page that was only moved between the launch's check and the lock used to make the start wait for the disk. A test met that once, on a busy host.
 Such blocks are now hashed again under the lock.
 

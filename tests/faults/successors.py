@@ -27,14 +27,14 @@ async def drill(local: Local, load: Load, rng: Random) -> None:
     recorder, backup, home = load.caller.recorder, local.folder / "backup", local.folder / "standby"
 
     async def succeeds(*words: object) -> bool:
-        return (await _command(load, home, *words))[0] == 0
+        async with expecting(recorder, f"a drill answers {words[0]}"):
+            return (await _command(load, home, *words))[0] == 0
 
-    async with (
-        expecting(recorder, "a drill opens its catalog"),
-        _standby(local, load, home, rng) as generation,
-    ):
-        await insist(load, "backup", backup)
-        await _restore(load, home, backup, "--drill", "--discard", generation)
+    async with contextlib.AsyncExitStack() as standing:
+        async with expecting(recorder, "a drill opens its catalog"):
+            generation = await standing.enter_async_context(_standby(local, load, home, rng))
+            await insist(load, "backup", backup)
+            await _restore(load, home, backup, "--drill", "--discard", generation)
         for command in ("declare-dead", "forget"):
             await succeeds(command, *local.machines)
         escaped = []
