@@ -53,7 +53,7 @@ async def border(rig: Rig, model: Model, request: pytest.FixtureRequest) -> Asyn
         crossing = Crossing("home", gateway.peer.name, rig.authority.pem.decode(), "away", lanes=6)
         passage = Passage("", away.pem.decode(), model.manifest.files, gateway.peer)
         border = Border(gateway, visitor, Peer("home/m0", "home/", address, crossing), passage)
-        gateway.transfers.open_gateway(address, border.ask)
+        gateway.transfers.open_border(address, border.ask)
         yield border
 
 

@@ -163,8 +163,8 @@ class Agent:
         self._transfers.context.knows_revoked = False
         await self._transfers.start()
         cleanup.push_async_callback(self._transfers.close)
-        if config.gateway:
-            self._transfers.open_gateway(config.listen_gateway or config.gateway, self._passages.ask)
+        gateway = config.gateway and (config.listen_gateway or config.gateway)
+        self._visits = self._transfers.open_border(gateway, self._passages.ask)
         if config.metrics_address:
             try:
                 cleanup.callback((await metrics.serve(config.metrics_address, self._samples)).close)
@@ -282,6 +282,9 @@ class Agent:
                 self._confirmations.hear(message)
             case messages.Question(ask=messages.VerifyCopies(version, vouch_for)):
                 self._emit(events.VerifyAsked(message.id, version, vouch_for))
+            case messages.Question(ask=messages.CallGateway(gateway, version)):
+                self._visits.spawn(self._visits.call(gateway, version))
+                self._link.send(messages.Answer(message.id))
             case messages.Question(ask=messages.ReadMetrics()):
                 self._link.send(messages.Answer(message.id, metrics.render(self._samples()).decode()))
             case messages.Question(ask=messages.ReadLogs() as ask):

@@ -6,6 +6,7 @@ from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.orders import Orders
+from weightline.records.plans import Peer
 from weightline.records.reasons import Reason
 from weightline.records.reports import Report
 from weightline.records.starts import Owner, StartSpec
@@ -93,7 +94,14 @@ class VerifyCopies(Data, tag=True):
     """The machine that wants to evict that other copy."""
 
 
-Query = ReadLogs | ReadMetrics | VerifyCopies
+class CallGateway(Data, tag=True):
+    """Dial another site's gateway and send it this version. Only an agent of level 3 may be asked."""
+
+    gateway: Peer
+    version: str
+
+
+Query = ReadLogs | ReadMetrics | VerifyCopies | CallGateway
 
 
 class Question(Data, tag="question"):

@@ -15,7 +15,10 @@ class Outlet(Data, array_like=True):
     gateway: str
     address: str
     machine: str = ""
-    """The one that should send, through the gateway. By default the gateway's site chooses."""
+    """The one that should send, through the gateway. By default the gateway's site chooses.
+
+    SITE/ names a site that has no gateway, and is asked to call this one.
+    """
 
 
 class Offer(Data):
@@ -58,6 +61,8 @@ class Visit(Data, tag="visit"):
     version: str
     machine: str = ""
     """That of the `Outlet`."""
+    calling: bool = False
+    """It comes to send."""
 
 
 class Passage(Data):
@@ -69,7 +74,9 @@ class Passage(Data):
     files: tuple[FileEntry, ...] = ()
     """All that the visitor may read."""
     source: Peer | None = None
-    """The machine that sends them. None is the origin."""
+    """The machine that sends them."""
+    caller: str = ""
+    """Or else the site that will call to send them. With neither, they come from the origin."""
 
 
 class Flow(Data, array_like=True):

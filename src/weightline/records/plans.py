@@ -24,17 +24,19 @@ def stripe_count(version_bytes: int) -> int:
 
 
 class Crossing(Data):
-    """What it takes to read from another site."""
+    """What it takes to dial a gateway."""
 
     site: str
     gateway: str
     authority: str
     home: str
-    """The reader's own site."""
+    """The dialler's own site."""
     machine: str = ""
     """The one behind the gateway that should send."""
     lanes: int = 1
     """How many connections to begin with."""
+    calling: bool = False
+    """The machine dials in order to send, since its site has no gateway."""
 
 
 class Peer(Data):

@@ -10,7 +10,8 @@ from weightline.net.network import Network
 from weightline.records.crossings import ORIGIN, Flow
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
-from weightline.transfer.border.gateway import Ask, Gateway
+from weightline.transfer.border.gateway import Gateway
+from weightline.transfer.border.visits import Ask, Visits
 from weightline.transfer.codec import FloatCodec
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import SPARE
@@ -29,7 +30,7 @@ class Transfers:
         """Called with the digest of an offered file that was found wrong, and is no longer offered."""
         self.context = TransferContext(config, network, codec)
         self._uploads = Uploads(self.context, self._suspect)
-        self._gateway: Gateway | None = None
+        self._visits: Visits | None = None
         self._fetches: set[Fetch] = set()
 
     @property
@@ -52,14 +53,16 @@ class Transfers:
         await self.context.origin_reader.start()
         self._uploads.listen(self.context.config.listen_peer or self.context.config.peer_address)
 
-    def open_gateway(self, address: str, ask: Ask) -> None:
+    def open_border(self, gateway: str | None, ask: Ask) -> Visits:
         """Lets machines of other sites read what a controller, through `ask`, says that they may."""
-        self._gateway = Gateway(self._uploads, ask)
-        self._gateway.listen(address)
+        self._visits = Visits(self._uploads, ask)
+        if gateway:
+            Gateway(self.context.streams, self._visits).listen(gateway)
+        return self._visits
 
     async def close(self) -> None:
-        if self._gateway:
-            await self._gateway.close()
+        if self._visits:
+            await self._visits.close()
         await self._uploads.close()
         await asyncio.gather(*(fetch.close() for fetch in tuple(self._fetches)))
         await self.context.origin_reader.close()

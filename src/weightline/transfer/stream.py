@@ -13,7 +13,7 @@ from OpenSSL.SSL import Context
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials, Identity, Renewing, Role
 from weightline.records.crossings import Visit
-from weightline.records.plans import Crossing, Peer
+from weightline.records.plans import Crossing, Peer, site_of
 from weightline.transfer import native, tls
 from weightline.transfer.border.bond import Bond
 from weightline.transfer.border.tally import Tally
@@ -35,6 +35,8 @@ With under two of the largest packets, each would wait for a delayed acknowledge
 """
 MAX_IN_FLIGHT_BYTES = 8 * 1024 * 1024
 """The largest window to set. A link that could use more is left to the kernel's own tuning."""
+FURTHER_SITE_S = 0.3
+"""The round trip that is assumed beyond a gateway which relays from a third site."""
 _NO_CLAMP = 1 << 30
 _LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 """`tcpi_min_rtt` of Linux's `tcp_info`."""
@@ -50,6 +52,8 @@ class Stream:
     """One connection. Every failure is an OSError."""
 
     peer: Identity
+    bond: Bond
+    """What carries it, if its peer is in another site."""
 
     def __init__(self, connection: socket.socket, timeout_s: float) -> None:
         self.timeout_s = timeout_s
@@ -232,7 +236,9 @@ class Streams:
 
     def accept_stranger(self, bond: Bond, timeout_s: float) -> Stream:
         """Nothing may be sent on it before `check_authority`."""
-        return self._open(bond.end, self._for_strangers(), timeout_s, client=False)
+        stream = self._open(bond.end, self._for_strangers(), timeout_s, client=False)
+        stream.bond = bond
+        return stream
 
     def _cross(
         self, connection: socket.socket, crossing: Crossing, timeout_s: float, version: str | None
@@ -240,14 +246,15 @@ class Streams:
         context, began_at = self._for_strangers(), time.monotonic()
         bond = Bond.dialled(connection, crossing.lanes if version else 1)
         stream = self._open(bond.end, context, timeout_s, client=True)
-        stream.round_trip_s = time.monotonic() - began_at
+        stream.bond = bond
+        stream.round_trip_s = time.monotonic() - began_at + FURTHER_SITE_S * bool(site_of(crossing.machine))
         try:
             stream.check_authority(crossing.authority)
             if stream.peer.name != crossing.gateway:
                 raise UnreachableError(f"{stream.peer.name} answers there instead")
             if version:
-                bond.on_bytes = lambda received_bytes, _: self.tally.add(crossing.site, received_bytes, 0)
-                stream.send([frame_of(Visit(crossing.home, version, crossing.machine))])
+                stream.bond.on_bytes = self.tally.counter(crossing.site, sends=crossing.calling)
+                stream.send([frame_of(Visit(crossing.home, version, crossing.machine, crossing.calling))])
         except BaseException:
             stream.close()
             raise

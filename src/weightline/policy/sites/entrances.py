@@ -28,8 +28,8 @@ LANES = 32
 """The connections with which a site begins a fetch. Each stripe adds more while that makes it faster."""
 LEAST_BYTES_A_LANE = 64 * 1024
 OFFERED_GATEWAYS = 8
-ORIGIN_RELAYS = 2
-"""A guest falls back on so many trusted sites, which read the origin for it if they have no copy."""
+DETOURS = 2
+LOOK_AROUND_S = 2.0
 FINISHED_S = 3.0
 """For so long, the planner is told that the site has its copy."""
 STEADY_S = 3.0
@@ -70,7 +70,8 @@ class _Entrance:
     feeds: tuple[Feed, ...]
     wan_bytes_per_s: float
     began_at: float
-    relays: tuple[Offer, ...] = ()
+    detours: tuple[Offer, ...] = ()
+    looked_at: float = -math.inf
 
 
 class Entrances:
@@ -147,8 +148,10 @@ class Entrances:
         ):
             rate = sum(each.bytes_per_s for each in stripes)
             self._best_seen_bytes_per_s = max(self._best_seen_bytes_per_s, rate)
-        if self.own.guest and (relays := self._origin_relays(version)) != entrance.relays:
-            entrance.relays, self._changed[version.name] = relays, None
+        if abs(now - entrance.looked_at) > LOOK_AROUND_S:
+            entrance.looked_at, detours = now, self._detours(version)
+            if detours != entrance.detours:
+                entrance.detours, self._changed[version.name] = detours, None
 
     def end(self, version: str, is_held: bool, now: float) -> None:
         if (entrance := self._entrances.pop(version, None)) and is_held:
@@ -181,22 +184,34 @@ class Entrances:
 
     def _route(self, entrance: _Entrance, stripe: int, inner: Route) -> Route:
         feed = entrance.feeds[stripe % len(entrance.feeds)]
-        relays = [outlet_for(offer, self.own.name, stripe) for offer in entrance.relays]
-        peers = self._peers(entrance, (*feed.sources, *relays))
-        last_resort = inner.last_resort + self._peers(entrance, feed.last_resort)
+        detours = (outlet_for(offer, self.own.name, stripe) for offer in entrance.detours)
+        peers = self._peers(entrance, feed.sources)
+        last_resort = inner.last_resort + self._peers(entrance, (*feed.last_resort, *detours))
         return Route(peers, feed.origin_after_s if peers else 0.0, last_resort)
 
-    def _origin_relays(self, version: Version) -> tuple[Offer, ...]:
+    def _detours(self, version: Version) -> tuple[Offer, ...]:
+        """The last resorts that no plan knows of, each through a gateway that need not have the version.
+
+        That gateway reads the origin for a guest, or takes a call from a holder that cannot be dialled.
+        """
+        own, holders = self.own, self.neighbours.holders(version.name)
+        callers = [
+            site for site, offer in holders.items() if not offer.outlets and self._feeder(site, version)
+        ]
+        if not (own.guest or callers):
+            return ()
         offers = self.neighbours.offers()
-        able = (site for site, offer in offers.items() if offer.outlets and self._feeder(site, version))
-        nearest = sorted(
-            able,
-            key=lambda site: (
-                offers[site].region != self.own.region,
-                crc32(f"{site} {version.name}".encode()),
-            ),
+        able = [site for site, offer in offers.items() if offer.outlets and self._feeder(site, version)]
+        able.sort(
+            key=lambda site: (offers[site].region != own.region, crc32(f"{site} {version.name}".encode()))
         )
-        return tuple(offers[site] for site in nearest[:ORIGIN_RELAYS])
+        relays = [offers[site] for site in able[:DETOURS]]
+        calls = (
+            Offer(outlets=tuple(replace(outlet, machine=f"{caller}/") for outlet in host.outlets))
+            for host in (relays[:1] if own.guest or not self.gateways else [self.offer()])
+            for caller in callers[:DETOURS]
+        )
+        return (*(relays if own.guest else ()), *calls)
 
     def _feeder(self, name: str, version: Version) -> Site | None:
         """That site, if this site's own records let the version pass from there to here."""

@@ -7,14 +7,14 @@ from weightline.policy.sites.places import may_hold
 from weightline.policy.state import CatalogState
 from weightline.records.crossings import Passage, Visit
 from weightline.records.names import shown
-from weightline.records.plans import Peer
+from weightline.records.plans import Peer, site_of
 
 
 def permission(state: CatalogState, visit: Visit) -> Passage:
     """The refusal, or else the authority that must vouch for the visitor."""
     site, version = state.sites.get(visit.site), state.versions.get(visit.version)
-    if site is None or site.own or site.removed:
-        return Passage(f"{shown(visit.site)} is not one of the other sites")
+    if site is None or site.removed:
+        return Passage(f"{shown(visit.site)} is not one of the sites")
     if version is None or version.purged:
         return Passage(f"{site.name} asked for {shown(visit.version)}, which is not saved here")
     for each in (site, *(each for each in state.sites.values() if each.own)):
@@ -27,12 +27,18 @@ def passage(state: CatalogState, visit: Visit, gateway: str, answers: Callable[[
     """The permission, with the files and their source. Only a guest is given the origin."""
     if (allowed := permission(state, visit)).refusal:
         return allowed
+    files = tuple(state.versions[visit.version].manifest.distinct_files().values())
+    if name := site_of(visit.machine):
+        if (caller := state.sites.get(name)) is None or caller.guest or caller.own:
+            return Passage(
+                f"{visit.site} asked for a call from {shown(name)}, which is no other trusted site"
+            )
+        return Passage("", allowed.authority, files, caller=name)
     holders = state.holders.get(visit.version, {})
     if visit.machine in state.machines:
         senders = [visit.machine]
     else:
         senders = [gateway] if gateway in holders else [*filter(answers, holders)]
-    files = tuple(state.versions[visit.version].manifest.distinct_files().values())
     if senders:
         machine = state.machines[senders[crc32(f"{gateway} {visit.site}".encode()) % len(senders)]]
         return Passage(

@@ -1,23 +1,19 @@
-"""Serving machines of other sites, each for as long as a controller of this one keeps saying so."""
+"""The port that machines of other sites dial. It joins their connections into bonds."""
 
 import asyncio
 import logging
 import socket
-import time
-from collections import Counter
-from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
 
 from weightline.common import threads
 from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
-from weightline.records.crossings import Passage, Visit
+from weightline.records.crossings import Visit
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.border.bond import LANE_WAIT_S, MAGIC, OPENING, Bond
-from weightline.transfer.border.relaying import relay_origin, relay_peer
+from weightline.transfer.border.visits import Visits
 from weightline.transfer.frames import ProtocolError
-from weightline.transfer.stream import Stream
-from weightline.transfer.upload import HANDSHAKE_S, Upload, Uploads
+from weightline.transfer.stream import Stream, Streams
+from weightline.transfer.upload import HANDSHAKE_S
 from weightline.transfer.wire import KEEPALIVE_S, MAX_MESSAGE_BYTES, message_in
 
 log = logging.getLogger(__name__)
@@ -27,27 +23,17 @@ MAX_OPENING = 1024
 FIRST_LANE_S = 2.0
 """How far a lane may overtake the one that begins its bond."""
 MAX_STRANGERS = 128
-"""The most bonds that have yet to show a certificate."""
-MAX_VISITS_OF_A_SITE = 64
-RENEW_S = 0.5
-PASSAGE_S = 4.0
-"""A visit ends if no controller has confirmed it for so long, since its site may have been removed."""
-
-Ask = Callable[[Visit, str, bool], Awaitable[Passage]]
-"""Gets a visit, the visitor's credential, and whether it has been admitted before. It may never return."""
+"""The most bonds that have yet to be admitted."""
 
 
 class Gateway:
     """Use it from the event loop."""
 
-    def __init__(self, uploads: Uploads, ask: Ask) -> None:
-        self._uploads = uploads
-        self._context = uploads.context
-        self._ask = ask
+    def __init__(self, streams: Streams, visits: Visits) -> None:
+        self._streams = streams
+        self._visits = visits
         self._bonds: dict[bytes, Bond] = {}
-        self._visits = Counter[str]()
-        self._opening = 0
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._opening = self._strangers = 0
 
     def listen(self, address: str) -> None:
         try:
@@ -55,16 +41,7 @@ class Gateway:
         except WeightlineError as error:
             raise WeightlineError(Code.BAD_CONFIG, f"{error}; change `listen_gateway`") from None
         listener.setblocking(False)
-        self._spawn(self._accept(listener))
-
-    async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
-
-    def _spawn(self, work: Awaitable[None]) -> None:
-        self._tasks.add(task := asyncio.ensure_future(work))
-        task.add_done_callback(self._tasks.discard)
+        self._visits.spawn(self._accept(listener))
 
     async def _accept(self, listener: socket.socket) -> None:
         with listener:
@@ -77,7 +54,7 @@ class Gateway:
                     continue
                 if self._opening < MAX_OPENING:
                     self._opening += 1
-                    self._spawn(self._take(connection))
+                    self._visits.spawn(self._take(connection))
                 else:
                     connection.close()
 
@@ -87,7 +64,7 @@ class Gateway:
             with connection:
                 token, number = await self._opening_of(connection)
                 is_new = token not in self._bonds
-                if is_new and len(self._bonds) - self._visits.total() >= MAX_STRANGERS:
+                if is_new and self._strangers >= MAX_STRANGERS:
                     return
                 bond = Bond() if is_new else self._bonds[token]
                 bond.add(number, socket.socket(fileno=connection.detach()))
@@ -122,26 +99,16 @@ class Gateway:
         return token, number
 
     async def _host(self, bond: Bond) -> None:
-        stream, visit = await threads.in_thread("gateway", self._greet, bond)
+        self._strangers += 1
         try:
-            passage = await self._passage(stream, visit, False)
-            if self._visits[visit.site] >= MAX_VISITS_OF_A_SITE:
-                raise ConnectionRefusedError(f"{visit.site} has too many connections")
-        except BaseException:
-            stream.close()
-            raise
-        bond.on_bytes = lambda _, sent_bytes: self._context.streams.tally.add(visit.site, 0, sent_bytes)
-        self._visits[visit.site] += 1
-        watching = asyncio.create_task(self._watch(stream, visit))
-        try:
-            await threads.in_thread("gateway", self._serve, stream, passage)
+            stream, visit = await threads.in_thread("gateway", self._greet, bond)
+            passage = await self._visits.admit(stream, visit)
         finally:
-            self._visits[visit.site] -= 1
-            watching.cancel()
-            stream.abort()
+            self._strangers -= 1
+        await self._visits.see_through(stream, visit, passage)
 
     def _greet(self, bond: Bond) -> tuple[Stream, Visit]:
-        stream = self._context.streams.accept_stranger(bond, HANDSHAKE_S)
+        stream = self._streams.accept_stranger(bond, HANDSHAKE_S)
         try:
             if not isinstance(visit := message_in(stream.receive_one(MAX_MESSAGE_BYTES)), Visit):
                 raise ProtocolError(f"unexpected {visit!r}")
@@ -149,31 +116,3 @@ class Gateway:
             stream.close()
             raise
         return stream, visit
-
-    async def _passage(self, stream: Stream, visit: Visit, again: bool) -> Passage:
-        """Raises OSError unless the visitor is who it says, and may have what it asks for."""
-        async with asyncio.timeout(PASSAGE_S):
-            passage = await self._ask(visit, stream.peer.credential, again)
-        if passage.refusal:
-            raise PermissionError(passage.refusal)
-        stream.check_authority(passage.authority)
-        return passage
-
-    async def _watch(self, stream: Stream, visit: Visit) -> None:
-        try:
-            with suppress(OSError):
-                while True:
-                    await asyncio.sleep(RENEW_S - time.monotonic() % RENEW_S)
-                    await self._passage(stream, visit, True)
-        finally:
-            stream.abort()
-
-    def _serve(self, stream: Stream, passage: Passage) -> None:
-        files = {file.digest: file for file in passage.files}
-        with closing(stream):
-            if passage.source is None:
-                relay_origin(self._context, stream, files)
-            elif passage.source.name == self._context.config.name:
-                Upload(self._uploads, stream, files).run()
-            else:
-                relay_peer(self._context, stream, files, passage.source)

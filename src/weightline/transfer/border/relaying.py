@@ -7,18 +7,16 @@ import time
 from collections import deque
 from collections.abc import Mapping
 from concurrent.futures import Future, wait
-from contextlib import closing
 
 from msgspec.structs import replace
 
 from weightline.common.chunks import HASH_BYTES
 from weightline.records.manifests import FileEntry
-from weightline.records.plans import Peer
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.context import TransferContext
 from weightline.transfer.frames import Frame, Kind, ProtocolError
 from weightline.transfer.stream import Stream
-from weightline.transfer.upload import HANDSHAKE_S, IDLE_S, next_message
+from weightline.transfer.upload import IDLE_S, next_message
 from weightline.transfer.wire import (
     CHUNK_LIST,
     KEEPALIVE_S,
@@ -32,24 +30,31 @@ from weightline.transfer.wire import (
 ORIGIN_READS = 32
 """The most chunks that one visit has on their way from the origin."""
 LOOK_S = 0.01
-"""How often to look for further requests while the origin is awaited."""
+"""How often to look for further requests while a chunk is awaited."""
 
 
-def relay_peer(context: TransferContext, outer: Stream, files: Mapping[str, FileEntry], source: Peer) -> None:
-    with closing(context.streams.connect(source, HANDSHAKE_S)) as inner:
-        outer.timeout_s = IDLE_S
-        while True:
-            message = next_message(outer.receive_one(MAX_MESSAGE_BYTES), files)
+def relay(
+    context: TransferContext, outer: Stream, files: Mapping[str, FileEntry], inner: Stream, rack: str
+) -> None:
+    """From the machine at the other end of `inner`, which is in that rack."""
+    outer.timeout_s = IDLE_S
+    unanswered, most_bytes = 0, MAX_MESSAGE_BYTES
+    while True:
+        if (
+            frame := outer.receive(MAX_MESSAGE_BYTES, 0)
+            if unanswered
+            else outer.receive_one(MAX_MESSAGE_BYTES)
+        ):
+            message = next_message(frame, files)
             if isinstance(message, Hello):
                 message = replace(message, rack=context.config.rack)
+            elif isinstance(message, ChunkRequest):
+                file, unanswered = files[message.digest], unanswered + max(message.count, 0)
+                most_bytes = max(most_bytes, file.chunk_bytes, _chunk_count(file) * HASH_BYTES)
             inner.send([frame_of(message)])
-            if isinstance(message, ChunkRequest):
-                file, unanswered = files[message.digest], message.count
-                most_bytes = max(file.chunk_bytes, _chunk_count(file) * HASH_BYTES, MAX_MESSAGE_BYTES)
-                while unanswered > 0:
-                    frame = inner.receive_one(most_bytes)
-                    unanswered -= frame.kind != Kind.MESSAGE
-                    _pass_on(context, outer, frame, source.rack)
+        elif frame := inner.receive(most_bytes, LOOK_S):
+            unanswered -= frame.kind != Kind.MESSAGE
+            _pass_on(context, outer, frame, rack)
 
 
 def relay_origin(context: TransferContext, outer: Stream, files: Mapping[str, FileEntry]) -> None:
