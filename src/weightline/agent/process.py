@@ -232,7 +232,7 @@ class Agent:
             case actions.CancelInspection():
                 self._storage.cancel_inspection(action.job)
             case actions.PrepareServer(start=start):
-                self._servers.prepare(start, soon=bool(self._state.store.listed(start.spec.version)))
+                self._servers.prepare(start, soon=bool(self._state.store.listed(start.spec.copy)))
             case actions.RecordPin():
                 self._servers.record_pin(action.start)
             case actions.PrepareLaunch():
@@ -240,7 +240,7 @@ class Agent:
             case actions.DiscardServer():
                 self._servers.discard(action.start_id)
             case actions.Launch(start=start):
-                copy = self._state.store.usage.copies[start.spec.version]
+                copy = self._state.store.usage.copies[start.spec.copy]
                 self._servers.launch(start, copy.manifest, copy.staged, action.unconfirmed)
             case actions.ReleaseReads():
                 self._servers.release_reads(action.start_id)

@@ -11,6 +11,7 @@ from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import print_json, printable
 from weightline.client import Client
 from weightline.records.limits import MAX_GPUS
+from weightline.records.parts import Parts
 from weightline.records.units import format_bytes
 
 if TYPE_CHECKING:
@@ -29,6 +30,10 @@ def publish(
     warm: Annotated[int | None, Parameter(validator=validators.Number(gte=0))] = None,
     only_in: Patterns = None,
     allow_guest: Patterns = None,
+    machines: int | None = None,
+    part: Patterns = None,
+    parts: str | None = None,
+    whole: Flag = False,
     include: Patterns = None,
     exclude: Patterns = None,
     in_place: Flag = False,
@@ -49,13 +54,24 @@ def publish(
     source
         A folder or file, hf://ORG/REPO@REVISION, oci://HOST/REPO:TAG, s3://, gs://, az://, or a file's URL.
     gpus
-        GPUs for each replica, unless a start says otherwise. Default: 1.
+        GPUs on each machine of a replica, unless a start says otherwise. Default: 1, or one for each of an
+        engine's ranks that a machine gets.
     warm
         Copies to make ahead of the first start. Default: as many as the model's recent demand calls for.
     only_in
         Only this site or region may hold the version, for good. May be repeated.
     allow_guest
         This guest site may hold it too. May be repeated.
+    machines
+        Machines for each replica, unless a start says otherwise. Each gets only its own ranks' files of
+        vLLM's sharded state or of TensorRT-LLM. Default: 1, or as many as there are parts.
+    part
+        Give each machine only those files of this pattern that have its rank, such as 'model-rank-{rank}-*'.
+        Every machine gets the files that match for no rank. May be repeated.
+    parts
+        The same from a JSON file of patterns by rank, such as {"0": ["a-*"], "1": ["b-*", "head.bin"]}.
+    whole
+        Give every machine every file, whatever the model's layout.
     include
         Take only files that match this pattern. May be repeated. A hidden file, such as .env, is taken
         only if a pattern spells out its dot.
@@ -86,6 +102,10 @@ def publish(
                 warm=warm,
                 only_in=only_in or (),
                 allow_guest=allow_guest or (),
+                machines=machines,
+                part=part or (),
+                parts=parts,
+                whole=whole,
                 include=include or (),
                 exclude=exclude or (),
                 in_place=in_place,
@@ -110,6 +130,8 @@ def publish(
     else:
         files = f"{len(saved.files)} file{'' if len(saved.files) == 1 else 's'}"
         print(f"Saved {saved.version}: {files}, {format_bytes(saved.bytes)}.")
+        for line in _division(saved.machines, saved.parts, {file.path: file.bytes for file in saved.files}):
+            print(line)
     if gpus not in (None, saved.gpus):
         print(
             f"It keeps the --gpus {saved.gpus} that it was first saved with; a start can set its own.",
@@ -121,10 +143,12 @@ def _print_plan(version: str, plan: "PublishPlan", json: bool) -> None:
     if json:
         print_json(plan)
         return
-    lines = []
+    lines, parts = [], list(map(set, plan.division.parts))
     width = max((len(file.path) for file in plan.files), default=0)
     for file in plan.files:
         evidence = ", ".join(file.evidence) or "unproved"
+        if owners := [str(rank) for rank, own in enumerate(parts) if file.path in own]:
+            evidence += f"; part {', '.join(owners)}"
         lines.append(f"{file.path:{width}}  {format_bytes(file.bytes):>9}  {evidence}")
     lines += [f"{folder}/ (an empty folder)" for folder in plan.folders]
     for verdict in plan.layouts:
@@ -133,12 +157,26 @@ def _print_plan(version: str, plan: "PublishPlan", json: bool) -> None:
         lines.append(f"Layout: {verdict.layout}{ranks} at {verdict.path}: {state}")
     for word, findings in (("Accepted", plan.accepted), ("Finding", plan.findings)):
         lines += [f"{word}: {finding.path} {finding.problem}" for finding in findings]
+    sizes = {file.path: file.bytes for file in plan.files}
+    lines += _division(plan.division.machines, plan.division.parts, sizes)
     if plan.is_saved:
         lines.append(f"{version} already has these bytes.")
     elif not plan.findings:
         size = format_bytes(sum(file.bytes for file in plan.files))
         lines.append(f"Would save {version}: {len(plan.files)} file{'s' * (len(plan.files) != 1)}, {size}.")
     print("\n".join(map(printable, lines)))
+
+
+def _division(machines: int, parts: Parts, sizes: dict[str, int]) -> Iterator[str]:
+    if parts:
+        common = sum(map(sizes.__getitem__, set(sizes).difference(*parts)))
+        largest = common + max(sum(map(sizes.__getitem__, own)) for own in parts)
+        yield (
+            f"A replica spans {machines} machines. Each gets a part of at most {format_bytes(largest)}, "
+            f"of which {format_bytes(common)} is common to all."
+        )
+    elif machines > 1:
+        yield f"A replica spans {machines} machines, and each gets every file."
 
 
 def purge(

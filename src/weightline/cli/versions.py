@@ -43,8 +43,10 @@ def copies(
     if json:
         print_json(Page(found))
     else:
-        rows = ((copy.version, copy.machine, len(copy.pins), copy.path, _leases_of(copy)) for copy in found)
-        print_table(("VERSION", "MACHINE", "PINS", "PATH", "LEASES"), rows)
+        headings: tuple[str, ...] = ("VERSION", "MACHINE", "PINS", "PATH", "LEASES")
+        headings += ("PART",) * any(copy.part is not None for copy in found)
+        rows = ((c.version, c.machine, len(c.pins), c.path, _leases_of(c), c.part) for c in found)
+        print_table(headings, (row[: len(headings)] for row in rows))
 
 
 def _leases_of(copy: CopyView) -> str:

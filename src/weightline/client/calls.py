@@ -24,6 +24,7 @@ from weightline.records.starts import State
 from weightline.records.views import Page, StartView
 
 if TYPE_CHECKING:
+    from weightline.publish.division import PartsTable
     from weightline.publish.plan import PublishPlan
     from weightline.publish.publisher import Publisher
     from weightline.publish.upload import PublishProgress
@@ -52,6 +53,10 @@ class PublishOptions(TypedDict, total=False):
     warm: int | None
     only_in: Iterable[str]
     allow_guest: Iterable[str]
+    machines: int | None
+    part: Iterable[str] | str
+    parts: "PartsTable | None"
+    whole: bool
     include: Iterable[str]
     exclude: Iterable[str]
     in_place: bool
@@ -245,14 +250,16 @@ class Client:
             version,
             source,
             saved=self._saved_version,
-            commit=lambda files, folders: self.save_version(
+            commit=lambda files, folders, division: self.save_version(
                 version,
                 files,
-                gpus=1 if gpus is None else gpus,
+                gpus=(division.gpus or 1) if gpus is None else gpus,
                 warm=warm,
                 folders=folders,
                 only_in=only_in,
                 allow_guest=allow_guest,
+                machines=division.machines,
+                parts=division.parts,
             ),
             **options,
         )
@@ -267,8 +274,13 @@ class Client:
         folders: Iterable[str] = (),
         only_in: Iterable[str] = (),
         allow_guest: Iterable[str] = (),
+        machines: int = 1,
+        parts: Iterable[Iterable[str]] = (),
     ) -> views.VersionView:
-        """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin."""
+        """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin.
+
+        `parts` has each rank's own paths.
+        """
         listed = tuple(views.FileView(*file) for file in files)
         body = views.VersionBody(
             listed,
@@ -278,6 +290,8 @@ class Client:
             folders=tuple(folders),
             only_in=_names(only_in),
             allow_guest=_names(allow_guest),
+            machines=machines,
+            parts=tuple(map(_names, parts)),
         )
         path = f"/v1/versions/{_segment(version)}"
         # The controller checks every file at the origin first.

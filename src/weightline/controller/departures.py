@@ -15,6 +15,7 @@ from weightline.policy.scheduler.machines import check_idle, is_unheard, last_co
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, EndCustody, Outcome
 from weightline.records.machines import Duty, Machine
+from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Report
 from weightline.records.versions import Version
@@ -100,7 +101,7 @@ class Departures:
             elif (
                 (were_draining or not must_drain)
                 and self._held_on(leaving).keys() <= verdicts.keys()
-                and all(self._holders.still_counts(holder, name) for name, holder in holders.items())
+                and all(self._still_counts(holder, name) for name, holder in holders.items())
             ):
                 await self._end_custody(leaving, verdicts)
                 return tuple(sorted({*holders.values()}))
@@ -137,6 +138,11 @@ class Departures:
                 message = f"{name} cannot list its store, which may have last copies; repair it, or {way_out}"
                 raise WeightlineError(Code.CONFLICT, message, "last_copy")
 
+    def _still_counts(self, holder: str, name: str) -> bool:
+        """A holder of the whole version vouches for any part."""
+        names = (name, *self._catalog.state.containing(name))
+        return any(self._holders.still_counts(holder, each) for each in names)
+
     def _staying(self, machines: Collection[str]) -> tuple[str, ...]:
         return tuple(sorted(name for name in machines if stays(self._catalog.state, name)))
 
@@ -172,7 +178,7 @@ class Departures:
     async def _check(self, leaving: frozenset[str], departure: _Departure) -> _Round:
         async def check(name: str) -> _Verdict:
             try:
-                if (holder := departure.vouched.get(name)) and self._holders.still_counts(holder, name):
+                if (holder := departure.vouched.get(name)) and self._still_counts(holder, name):
                     return holder
                 return await self._check_version(name, departure.unsettled[name], leaving, departure)
             finally:
@@ -199,7 +205,7 @@ class Departures:
     ) -> _Verdict:
         if custodian := await self._await_handover(name, leaving):
             return custodian
-        version: Version | None = self._catalog.state.versions.get(name)
+        version: Version | None = self._catalog.state.holdable(name)
         if self._catalog.recovering and (version is None or version.purged):
             message = (
                 f"{machine} has {name}, and the restored catalog is still reading which versions are saved"
@@ -220,6 +226,9 @@ class Departures:
         prover, patient = departure.prover, bool(version.origin_broken) or name in departure.unconfirmed
         if holder := await self._holders.find(version, leaving, patient=patient):
             return holder
+        for whole in filter(None, map(self._catalog.state.holdable, self._catalog.state.containing(name))):
+            if holder := await self._holders.find(whole, leaving, patient=patient):
+                return holder
         if version.origin_broken:
             return last_copy_refusal(machine, version)
         try:
@@ -228,7 +237,7 @@ class Departures:
             departure.unconfirmed.add(name)
             message = (
                 f"{machine} may have the last copy of {name}, and the origin cannot confirm that it has it: "
-                f"{error}; `weightline warm {name} --copies 2` makes a copy elsewhere"
+                f"{error}; `weightline warm {version_of(name)} --copies 2` makes a copy elsewhere"
             )
             return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
         if not damage:
@@ -238,7 +247,7 @@ class Departures:
 
     async def _await_handover(self, name: str, leaving: Collection[str]) -> str | None:
         """Waits while a holder is taking over from these machines, and returns one that has."""
-        state, version = self._catalog.state, self._catalog.state.versions.get(name)
+        state, version = self._catalog.state, self._catalog.state.holdable(name)
         until = (
             self._monotonic() + PATIENCE_S + (version.manifest.bytes if version else 0) / SLOWEST_BYTES_PER_S
         )

@@ -8,12 +8,15 @@ from lightkube.utils.quantity import parse_quantity
 
 from weightline.kubernetes.objects import Container, Pod
 from weightline.records.limits import MAX_GPUS, MAX_SPEC_BYTES
-from weightline.records.names import check_version, shown
+from weightline.records.names import check_version, copy_name, part_of, shown, version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Owner, StartSpec
 
 DRIVER = "weightline"
-VERSION, DIRECT_IO = "version", "directIO"
+VERSION, PART, DIRECT_IO = "version", "part", "directIO"
+BY_WORKER_INDEX = "worker-index"
+"""As the value of `part`, it stands for the Pod's label WORKER_INDEX_LABEL."""
+WORKER_INDEX_LABEL = "leaderworkerset.sigs.k8s.io/worker-index"
 GATE = "weightline/copy"
 """The scheduling gate, and the Pod condition that says what it waits for."""
 MACHINE_LABEL = "weightline/machine"
@@ -41,8 +44,10 @@ def sources_of(pod: Pod) -> dict[str, CSIVolumeSource]:
 def version_in(attributes: Mapping[str, str]) -> str:
     """Checks a volume's attributes. The kubelet adds some of its own."""
     for name in attributes:
-        if name not in (VERSION, DIRECT_IO) and not name.startswith("csi.storage.k8s.io/"):
-            message = f"{shown(name)} is not a volume attribute; they are `{VERSION}` and `{DIRECT_IO}`"
+        if name not in (VERSION, PART, DIRECT_IO) and not name.startswith("csi.storage.k8s.io/"):
+            message = (
+                f"{shown(name)} is not a volume attribute; they are `{VERSION}`, `{PART}` and `{DIRECT_IO}`"
+            )
             raise WeightlineError(Code.BAD_REQUEST, message)
     if not (version := attributes.get(VERSION, "").strip()):
         raise WeightlineError(Code.BAD_REQUEST, f'add `{VERSION}: "NAME:TAG"` to the `volumeAttributes`')
@@ -52,11 +57,28 @@ def version_in(attributes: Mapping[str, str]) -> str:
     return version
 
 
+def copy_in(attributes: Mapping[str, str], pod: Pod) -> str:
+    """The name of the version, or of the part, that one of the Pod's volumes mounts."""
+    version, rank = version_in(attributes), attributes.get(PART)
+    if rank is None:
+        return version
+    if (
+        rank.strip() == BY_WORKER_INDEX
+        and (rank := (pod.metadata.labels or {}).get(WORKER_INDEX_LABEL)) is None
+    ):
+        message = f"`{PART}: {BY_WORKER_INDEX}` needs the label {WORKER_INDEX_LABEL}, which this Pod lacks"
+        raise WeightlineError(Code.BAD_REQUEST, message)
+    if not re.fullmatch("[0-9]{1,9}", rank.strip()):
+        message = f'`{PART}` is {shown(rank)}; give a rank, such as "0", or "{BY_WORKER_INDEX}"'
+        raise WeightlineError(Code.BAD_REQUEST, message)
+    return copy_name(version, int(rank))
+
+
 def spec_of(pod: Pod) -> StartSpec | None:
     """The versions of all its Weightline volumes, and its GPUs. None if it has no such volume."""
     versions = {}
     for name, source in sources_of(pod).items():
-        versions[name] = version_in(source.volumeAttributes or {})
+        versions[name] = copy_in(source.volumeAttributes or {}, pod)
         if not source.readOnly:
             # Our own mount is read-only, but from 1.2 on runc clears that flag unless the Pod sets it.
             message = f"volume {name} needs `csi.readOnly: true`, since Pods share the copy"
@@ -64,7 +86,7 @@ def spec_of(pod: Pod) -> StartSpec | None:
     if not versions:
         return None
     main = versions.pop(next(iter(versions)))
-    spec = StartSpec(main, gpus_of(pod), with_versions=versions)
+    spec = StartSpec(version_of(main), gpus_of(pod), with_versions=versions, part=part_of(main))
     try:
         spec.check()
     except WeightlineError:

@@ -9,6 +9,7 @@ from weightline.records.custody import Custody, CustodyOrders, Read
 from weightline.records.leases import Lease
 from weightline.records.machines import Inventory, Machine
 from weightline.records.orders import Orders
+from weightline.records.parts import copy_names, parts_of
 from weightline.records.reports import Phase, Report
 from weightline.records.versions import Version
 
@@ -50,7 +51,7 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
             guarded.append(name)
         if machine in record.proving:
             prove.append(name)
-    retired = [version for version in map(state.versions.get, names) if version and version.retired]
+    retired = [version for version in map(state.holdable, names) if version and version.retired]
     return CustodyOrders(
         tuple(held),
         tuple(last),
@@ -81,7 +82,8 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
             machines |= {name: None for each in both for name in (*each.machines, *each.proving)}
             concerns_all = len(both) == 1 or len({(each.covered, each.generation) for each in both}) > 1
         if record and concerns_all:
-            machines |= state.holders.get(record.name, {}) | state.remains_on.get(record.name, {})
+            for name in copy_names(record) if isinstance(record, Version) else [record.name]:
+                machines |= state.holders.get(name, {}) | state.remains_on.get(name, {})
     return machines
 
 
@@ -98,7 +100,7 @@ class LargestVersion:
         for old, new in transitions:
             if isinstance(new, Version) and not new.retired:
                 if new.name not in self._sizes:
-                    self._sizes[new.name] = _room_of(new)
+                    self._sizes[new.name] = max(map(_room_of, parts_of(new) or [new]))
                     self.bytes = max(self.bytes, self._sizes[new.name])
             elif isinstance(old, Version):
                 may_have_shrunk |= self._sizes.pop(old.name, 0) == self.bytes

@@ -10,6 +10,8 @@ from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.leases import Lease
 from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.names import version_of
+from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.rulings import Consent, Ruling
 from weightline.records.sites import Site
@@ -43,6 +45,10 @@ class CatalogState:
 
     def __init__(self) -> None:
         self.versions: dict[str, Version] = {}
+        self.parts: dict[str, Version] = {}
+        """The records of versions' parts, which are derived and never stored."""
+        self._shares: dict[str, tuple[Version, list[str]]] = {}
+        """The same for the files that parts have in common, each with the names of those parts."""
         self.machines: dict[str, Machine] = {}
         self._dead: set[str] = set()
         self.inventories: dict[str, Inventory] = {}
@@ -104,13 +110,38 @@ class CatalogState:
     def deleted_deployments(self) -> DeletedDeployments:
         return next(iter(self._deleted_deployments.values()), DeletedDeployments())
 
+    def holdable(self, name: str) -> Version | None:
+        """The record of a version, of a part of one, or of a `Share` of several parts."""
+        if found := self.versions.get(name) or self.parts.get(name):
+            return found
+        return self._shares[name][0] if name in self._shares else None
+
+    def containing(self, name: str) -> list[str]:
+        """The other copies that have all the files of this part or share."""
+        if name in self._shares:
+            return [version_of(name), *self._shares[name][1]]
+        return [version_of(name)] if name in self.parts else []
+
+    def sources(self, name: str) -> dict[str, None]:
+        """The machines that could feed it: its holders, and those of a copy that contains it."""
+        found = self.holders.get(name, {})
+        for other in self.containing(name):
+            found = found | self.holders.get(other, {})
+        return found
+
+    def holding_any(self, version: str) -> dict[str, None]:
+        """The machines with the version or a part of it."""
+        names = copy_names(self.versions[version]) if version in self.versions else [version]
+        return {machine: None for name in names for machine in self.holders.get(name, ())}
+
     def count_copies(self, version: str) -> int:
-        """Dead machines have none."""
-        holders = self.holders.get(version, {})
-        return len(holders) - len(holders.keys() & self._dead)
+        """Dead machines have none. One of each of its parts counts as a copy."""
+        holders, record = self.holders.get(version, {}), self.versions.get(version)
+        sets = min(map(self.count_copies, part_names(record))) if record and record.terms.parts else 0
+        return len(holders) - len(holders.keys() & self._dead) + sets
 
     def live_holders(self, version: str) -> list[str]:
-        return [name for name in self.holders.get(version, ()) if name not in self._dead]
+        return [name for name in self.sources(version) if name not in self._dead]
 
     def bookings(self, start: Start) -> Sequence[Start]:
         """The live starts that hold a replica's GPUs: itself, or its members by rank."""
@@ -160,6 +191,8 @@ class CatalogState:
             self._index_start(old, new)
         elif table is self.inventories:
             self._index_inventory(change.name, old, new)
+        elif table is self.versions:
+            self._derive_parts(old, new)
         elif table is self.custody:
             self._index_custody(change.name, old, new)
         elif table is self.leases:
@@ -189,6 +222,20 @@ class CatalogState:
             self.members.setdefault(new.member.group, {})[new.member.rank] = new
         elif new and new.deployment:
             self.starts_of_deployment[new.deployment][new.name] = new
+
+    def _derive_parts(self, old: Version | None, new: Version | None) -> None:
+        manifests = [self.parts.pop(name).manifest for name in part_names(old)] if old else []
+        for name in {share.name for manifest in manifests for share in manifest.shares}:
+            del self._shares[name]
+        if new and new.terms.parts:
+            if not old or (old.manifest, old.terms) != (new.manifest, new.terms):
+                manifests = part_manifests(new.manifest, new.terms.parts)
+            for manifest in manifests:
+                self.parts[manifest.version] = part_record(new, manifest)
+                for share in manifest.by_tree()[1:]:
+                    if share.version not in self._shares:
+                        self._shares[share.version] = part_record(new, share), []
+                    self._shares[share.version][1].append(manifest.version)
 
     def _index_custody(self, version: str, old: Custody | None, new: Custody | None) -> None:
         for machine in old.machines if old else ():

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Iterable, Sequence
 
+from weightline.publish.division import Division
 from weightline.publish.layouts.base import Finding, Verdict
 from weightline.publish.selection import readings_of
 from weightline.records.base import Data
@@ -28,6 +29,7 @@ class PublishPlan(Data):
     accepted: tuple[Finding, ...]
     is_saved: bool = False
     """The name has these bytes already, so they were not inspected."""
+    division: Division = Division()
 
 
 class Incomplete(WeightlineError):

@@ -14,6 +14,7 @@ import uvloop
 from weightline.common.config import OriginAccess
 from weightline.origin.store import Origin
 from weightline.publish.checking import Check
+from weightline.publish.division import Divider, Division, PartsTable
 from weightline.publish.plan import PublishPlan
 from weightline.publish.upload import PublishProgress, upload
 from weightline.records.names import check_version, shown
@@ -56,7 +57,7 @@ class Publisher:
         source: str | os.PathLike[str],
         *,
         saved: Callable[[str], VersionView | None],
-        commit: Callable[[list[tuple[str, int, str]], Sequence[str]], VersionView],
+        commit: Callable[[list[tuple[str, int, str]], Sequence[str], Division], VersionView],
         include: Iterable[str] = (),
         exclude: Iterable[str] = (),
         in_place: bool = False,
@@ -65,6 +66,10 @@ class Publisher:
         accept: Iterable[str] = (),
         check: Check | None = None,
         dry_run: bool = False,
+        machines: int | None = None,
+        part: Iterable[str] | str = (),
+        parts: PartsTable | None = None,
+        whole: bool = False,
         on_progress: Callable[[PublishProgress], None] | None = None,
     ) -> VersionView | PublishPlan:
         """`saved` reads a version from the catalog, and `commit` saves its files and folders there."""
@@ -74,6 +79,7 @@ class Publisher:
         if check is not None and not "".join(check).strip():
             # As from a variable that is not set. A shell would call it a success.
             raise WeightlineError(Code.BAD_REQUEST, "--check needs a command")
+        divider = Divider(os.fspath(source), machines, part, parts, whole)
         known = saved(version)
         include, exclude, accept = (
             given if isinstance(given, str) else list(map(os.fspath, given))
@@ -95,16 +101,19 @@ class Publisher:
                     accept=accept,
                     check=check,
                     dry_run=dry_run,
+                    divider=divider,
                     saved=known,
                     on_plan=plans.append,
                 )
             )
             if dry_run:
                 return plans[-1]
-            folders = plans[-1].folders
+            folders, division = plans[-1].folders, plans[-1].division
             files = [(f.path, f.bytes, f.sha256) for f in (known.files if known else entries)]
             try:
-                result = _commit_patiently(partial(commit, files, known.folders if known else folders))
+                result = _commit_patiently(
+                    partial(commit, files, known.folders if known else folders, division)
+                )
             except WeightlineError as error:
                 # A purge took a copy that this upload had counted on, or the copy was found damaged.
                 attempts_left -= 1

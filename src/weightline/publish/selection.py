@@ -44,7 +44,7 @@ class Selection:
         self._saved = {above for path in saved for above in way_to(path)}
 
     def wants(self, path: str) -> bool:
-        included = not self._include or _matches(path, self._include)
+        included = not self._include or matches(path, self._include)
         return included and not self.excludes(path) and self.hidden_at(path) is None
 
     def would_take(self, path: str) -> bool:
@@ -52,7 +52,7 @@ class Selection:
         return self.wants(path) and not self._named.endswith(".json")
 
     def excludes(self, path: str) -> bool:
-        return _matches(path, self._exclude)
+        return matches(path, self._exclude)
 
     def dismisses(self, path: str) -> bool:
         """Whether an exclude spells this very file out. A wildcard does not say that anybody has seen it."""
@@ -80,7 +80,7 @@ class Selection:
         """What hides this file: itself, or a folder. As in a shell, `*` does not reveal a dotted name."""
         if path in self._saved:
             return None
-        patterns = [pattern for pattern in self._include if _matches(path, [pattern])]
+        patterns = [pattern for pattern in self._include if matches(path, [pattern])]
         place = _first_hidden(path, patterns)
         return None if place == path and path.rpartition("/")[2] in _PARTS_OF_MODELS else place
 
@@ -90,7 +90,7 @@ class Selection:
 
 
 def _unmet(words: dict[str, list[str]], paths: Sequence[str]) -> list[str]:
-    return [word for word, patterns in words.items() if not any(_matches(path, patterns) for path in paths)]
+    return [word for word, patterns in words.items() if not any(matches(path, patterns) for path in paths)]
 
 
 def _first_hidden(path: str, patterns: list[str]) -> str | None:
@@ -139,7 +139,7 @@ def way_to(path: str) -> list[str]:
     return ["/".join(parts[: end + 1]) for end in range(len(parts))]
 
 
-def _matches(path: str, patterns: list[str]) -> bool:
+def matches(path: str, patterns: list[str]) -> bool:
     if not patterns:
         return False
     return any(_fits(name, pattern) for name in _names(path) for pattern in patterns)

@@ -12,6 +12,7 @@ from weightline.common.chunks import digest_of, hash_chunks
 from weightline.origin.store import Origin, name_taken
 from weightline.origin.tasks import in_parallel
 from weightline.publish.checking import Check, run_check
+from weightline.publish.division import Divider
 from weightline.publish.formats import WEIGHTS
 from weightline.publish.inspection import inspect
 from weightline.publish.plan import Incomplete, PlannedFile, PublishPlan, Waivers
@@ -52,6 +53,7 @@ async def upload(
     accept: Iterable[str] = (),
     check: Check | None = None,
     dry_run: bool = False,
+    divider: Divider | None = None,
     saved: VersionView | None = None,
     on_plan: Callable[[PublishPlan], None] = lambda _: None,
 ) -> list[FileEntry]:
@@ -81,6 +83,9 @@ async def upload(
         plan = replace(plan, folders=tuple(folders))
         if plan.findings:
             raise Incomplete(plan)
+        paths, divider = [file.path for file in files], divider or Divider()
+        division = divider.divide_again(paths, saved) if saved else divider.divide(paths, plan.layouts)
+        plan = replace(plan, division=division)
         if in_place:
             # Fails early on a source that has no links.
             await opened.link(max(files, key=lambda file: file.bytes))

@@ -28,4 +28,4 @@ class Guidance(Data, tag="guidance"):
     sequence: int
     wants: Wants
     plans: dict[str, FetchPlan]
-    """By version, for everything in `wants.fetch`."""
+    """By version, for everything in `wants.fetch`, and by name for the shares of its parts."""

@@ -21,11 +21,10 @@ class Lease(Data, tag="lease"):
     """As `lease_name` gives it."""
     machine: str
     version: str
+    """Or a part of one, as `copy_name` gives it."""
     purpose: Purpose
     owner: str = ""
     """The start or the version that needs it, if the purpose has several owners."""
-    part: int | None = None
-    """The rank whose files it holds. None is the whole version."""
 
 
 def lease_name(machine: str, version: str, purpose: Purpose, owner: str = "") -> str:

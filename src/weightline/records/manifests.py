@@ -28,6 +28,13 @@ class FileEntry(Data):
     """BLAKE3 of the file's chunk list. Agents verify against it, so it also names the file on their disks."""
 
 
+class Share(Data):
+    """Files that several parts of a version have. They flow down trees of their own, once for all."""
+
+    name: str
+    digests: tuple[str, ...]
+
+
 class Manifest(Data):
     """A version's files, with their sizes and hashes."""
 
@@ -37,6 +44,8 @@ class Manifest(Data):
     """Sorted by path."""
     folders: tuple[str, ...] = ()
     """The empty ones, sorted. They are no part of a version's identity."""
+    shares: tuple[Share, ...] = ()
+    """Only a part has any."""
 
     @property
     def bytes(self) -> int:
@@ -45,6 +54,18 @@ class Manifest(Data):
     def distinct_files(self) -> dict[str, FileEntry]:
         """The files by digest, since two paths with the same content are stored and moved once."""
         return {file.digest: file for file in self.files}
+
+    def by_tree(self) -> list["Manifest"]:
+        """Its files as they are fanned out: those of no share under its own name, and then each share."""
+        if not self.shares:
+            return [self]
+        names = {digest: share.name for share in self.shares for digest in share.digests}
+        return [
+            Manifest(
+                self.format, name, tuple(f for f in self.files if names.get(f.digest, self.version) == name)
+            )
+            for name in (self.version, *(share.name for share in self.shares))
+        ]
 
     def same_bytes(self, other: "Manifest") -> bool:
         return [(f.path, f.bytes, f.sha256) for f in self.files] == [

@@ -7,6 +7,8 @@ from weightline.records.reasons import Code, WeightlineError
 MAX_VERSION_LENGTH = 200
 MAX_NAME_LENGTH = 64
 """A machine's name is its certificate's common name, which holds no more."""
+PART_MARK = "~"
+"""No version's name has it, and it means nothing within a path, a URL or a mount's options."""
 
 _WORD = r"[A-Za-z0-9_][A-Za-z0-9._-]*"
 _NAME = re.compile(_WORD)
@@ -24,6 +26,21 @@ def check_version(name: str) -> None:
     else:
         problem = f"write NAME:TAG, such as meta/llama-3.1:v1, each part of {_WORD_RULE}"
     raise WeightlineError(Code.BAD_REQUEST, f"{shown(name)} is not a version name: {problem}")
+
+
+def copy_name(version: str, part: int | None) -> str:
+    """What a machine's copy is called: as its version, or `NAME:TAG~RANK` if it is one rank's part."""
+    return version if part is None else f"{version}{PART_MARK}{part}"
+
+
+def version_of(copy: str) -> str:
+    return copy.partition(PART_MARK)[0]
+
+
+def part_of(copy: str) -> int | None:
+    """The rank, if the copy is not whole."""
+    rank = copy.partition(PART_MARK)[2]
+    return int(rank) if rank.isdecimal() else None
 
 
 def check_name(kind: str, name: str) -> None:

@@ -71,6 +71,8 @@ class FetchPlan(Data):
     awaited: bool = False
     """A start waits for what this machine forwards, here or further down."""
     stripes: int | None = None
+    shares: "dict[str, FetchPlan]" = {}
+    """For a part: where it gets each of its manifest's shares."""
 
     @property
     def reads_origin(self) -> bool:

@@ -7,6 +7,7 @@ from msgspec import Meta
 
 from weightline.records.base import Data
 from weightline.records.machines import Node
+from weightline.records.names import version_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Owner, StartSpec
 from weightline.records.views import Body, Names, StartView, View
@@ -67,7 +68,7 @@ class PodAccess(Data, tag="pod_access"):
         patterns = [
             each for key, some in self.allowed.items() if fnmatchcase(namespace, key) for each in some
         ]
-        for version in versions:
+        for version in map(version_of, versions):
             if not any(fnmatchcase(version, pattern) for pattern in patterns):
                 message = (
                     f"namespace {namespace} may not mount {version}; "
@@ -113,7 +114,7 @@ class PodLookupBody(Body):
 
 
 class PodStarts(View):
-    """Starts by the UID of their Pod, and for each one's version a sample of the machines that hold it."""
+    """Starts by the UID of their Pod, and for each one's version or part a sample of its holders."""
 
     starts: dict[str, StartView]
     holders: dict[str, tuple[str, ...]]

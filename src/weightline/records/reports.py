@@ -72,6 +72,8 @@ class CopyWork(Data):
     detail: FetchDetail | None = None
     proof_bytes: int = 0
     """It grows while the origin's files of a copy that has to make room are being read."""
+    shares: "tuple[CopyWork, ...]" = ()
+    """For a part: the fetch of each of its shares. The sums above include them, but `detail` does not."""
 
     @property
     def eta_s(self) -> float | None:

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from weightline.records.base import Data, OpenEnum
 from weightline.records.limits import MAX_SPEC_BYTES
-from weightline.records.names import shown
+from weightline.records.names import PART_MARK, copy_name, shown
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.versions import Terms
 
 
 class State(OpenEnum):
@@ -34,6 +35,7 @@ LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
 PREEMPTED = "preempted"
 PREEMPTING = Reason(Code.NO_CAPACITY, "preemptible starts have yet to leave its GPUs", "preempting")
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
+MAX_MEMBERS = 64
 _WITH_NAME = re.compile("[A-Za-z0-9_-]{1,64}")
 _KEPT_CHARACTERS = 400
 _START_ID = re.compile("s-[0-9a-f]{19}")
@@ -66,18 +68,36 @@ class StartSpec(Data):
     priority: int = 0
     preemptible: bool = False
     """It gives way to a start of a higher priority."""
+    part: int | None = None
+    """The rank whose part of `version` it pins. None is the whole version."""
+
+    @property
+    def copy(self) -> str:
+        """The name of what it holds of its main version."""
+        return copy_name(self.version, self.part)
 
     @property
     def versions(self) -> tuple[str, ...]:
-        """Every version that it pins, once each, the main one first."""
+        """The name of every copy that it pins, once each, the main one first. A part has its own name."""
+        main = self.version if self.part is None else self.copy
         if not self.with_versions:
-            return (self.version,)
-        return tuple(dict.fromkeys((self.version, *self.with_versions.values())))
+            return (main,)
+        return tuple(dict.fromkeys((main, *self.with_versions.values())))
+
+    def for_rank(self, rank: int, terms: Terms) -> "StartSpec":
+        """What one member asks for. Parts fit only the number of machines that they were cut for."""
+        return replace(self, part=rank) if len(terms.parts) == self.machines else self
+
+    @property
+    def whole(self) -> "StartSpec":
+        """What the replica asked for, which is the same for all its members."""
+        return self if self.part is None else replace(self, part=None)
 
     @property
     def level(self) -> int:
         """What the controllers and the machine's agent need in order to understand all of it."""
-        return 3 if (self.machines or 1) > 1 or self.priority or self.preemptible else 1
+        spans = (self.machines or 1) > 1 or any(PART_MARK in name for name in self.versions)
+        return 3 if spans or self.priority or self.preemptible else 1
 
     def gives_way_to(self, other: "StartSpec") -> bool:
         return self.preemptible and self.priority < other.priority

@@ -53,7 +53,7 @@ class Terms(Data):
     machines: int = 1
     """How many a replica spans by default."""
     parts: tuple[tuple[str, ...], ...] = ()
-    """By rank, the paths that only it needs."""
+    """By rank, its paths. Every rank also needs those that none has. It is empty, or has `machines` items."""
     only_in: tuple[str, ...] = ()
     """The sites and regions that may hold it. Empty means every trusted site."""
     guests: tuple[str, ...] = ()

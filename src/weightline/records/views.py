@@ -7,7 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field
 from weightline.records.base import OpenEnum
 from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_PLACES, MAX_REPLICAS
 from weightline.records.reasons import Reason
-from weightline.records.starts import CopySource, Delay, Owner, State
+from weightline.records.starts import MAX_MEMBERS, CopySource, Delay, Owner, State
 
 Item = TypeVar("Item")
 
@@ -72,6 +72,8 @@ class StartView(View):
     with_versions: dict[str, str] = field(name="with", default_factory=dict)
     owner: Owner | None = None
     source: CopySource | None = None
+    part: int | None = None
+    """The rank, if a Pod mounts only that part of `version`."""
 
 
 class StartsBody(Body):
@@ -147,6 +149,11 @@ class VersionView(View):
     """The sites and regions that may hold it. If there are none, every trusted site may."""
     allow_guest: tuple[str, ...] = ()
     """The guests that may hold it too."""
+    machines: int = 1
+    parts: tuple[tuple[str, ...], ...] = ()
+    """By rank, its own paths. Each rank also gets the files that none has."""
+    part_copies: tuple[int, ...] = ()
+    """By rank. One of each counts as one of `copies`."""
 
 
 class VersionBody(Body):
@@ -163,8 +170,11 @@ class VersionBody(Body):
     folders: Annotated[tuple[str, ...], Meta(max_length=MAX_FILES)] = ()
     only_in: Annotated[tuple[Name, ...], Meta(max_length=MAX_PLACES)] = ()
     allow_guest: Annotated[tuple[Name, ...], Meta(max_length=MAX_PLACES)] = ()
+    machines: Annotated[int, Meta(ge=1, le=MAX_MEMBERS)] = 1
+    parts: tuple[tuple[str, ...], ...] = ()
     published_at: float = 0.0
     copies: int = 0
+    part_copies: tuple[int, ...] = ()
     keep: int = 0
     retired: bool = False
     purged: bool = False
@@ -230,6 +240,8 @@ class CopyView(View):
     """The fleet relies on it, so it goes only after a read of another copy or of the origin."""
     evictable: bool = False
     """It has no lease, and goes at once when its room is needed."""
+    part: int | None = None
+    """The rank, if the copy is not whole."""
 
 
 class VerifyBody(Body):

@@ -24,6 +24,8 @@ from weightline.origin.listing import exists
 from weightline.origin.proof import Prover
 from weightline.origin.store import Origin
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.names import version_of
+from weightline.records.parts import part_manifests
 from weightline.transfer.cores import CoreBudget
 from weightline.transfer.link import Inbound
 from weightline.transfer.origin_rate import ArrivalRate
@@ -130,12 +132,15 @@ class OriginReader:
 
     async def claimed(self, version: str) -> Manifest | None:
         """The manifest that the origin has on record for that name. Call it from any event loop."""
-        claim = await asyncio.wrap_future(self.submit(self.origin.claim_of(version)))
-        return claim.manifest if claim else None
+        claim = await asyncio.wrap_future(self.submit(self.origin.claim_of(version_of(version))))
+        manifests = (claim.manifest, *part_manifests(claim.manifest, claim.terms.parts)) if claim else ()
+        return next((each for each in manifests if each.version == version), None)
 
     async def has_purged(self, version: str) -> bool:
         """Call it from any event loop."""
-        return await asyncio.wrap_future(self.submit(exists(self.origin.bucket, purged_key(version))))
+        return await asyncio.wrap_future(
+            self.submit(exists(self.origin.bucket, purged_key(version_of(version))))
+        )
 
     def join(self, source: threading.Event) -> None:
         self._sources.add(source)

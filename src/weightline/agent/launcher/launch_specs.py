@@ -155,7 +155,7 @@ class LaunchSpecBuilder:
         binds: list[Bind] = []
         seen_at = {}
         for key, (path, private) in folders.items():
-            source = (given.staged, path) if given.staged and key == start.spec.version else (path,)
+            source = (given.staged, path) if given.staged and key == start.spec.copy else (path,)
             binds += [(source, target, key == "cache_dir") for target in (path, f"{SERVER_HOME}/{private}")]
             # A daemon is outside the server's namespace, and knows only the machine's own paths.
             seen_at[key] = f"{SERVER_HOME}/{private}" if confined and not runtime.daemon else path
@@ -165,7 +165,7 @@ class LaunchSpecBuilder:
             **order_variable(given.by_bus),
             "PYTHONUNBUFFERED": "1",
             **{variable: fill(value, values) for variable, value in runtime.env.items()},
-            "WEIGHTLINE_MODEL_DIR": seen_at[start.spec.version],
+            "WEIGHTLINE_MODEL_DIR": seen_at[start.spec.copy],
             "WEIGHTLINE_SCRATCH_DIR": SCRATCH,
             "WEIGHTLINE_VERSION": start.spec.version,
             "WEIGHTLINE_MACHINE": self._config.name,
@@ -243,7 +243,7 @@ class LaunchSpecBuilder:
             message = f"the runtime {name} needs --with {min(missing).removeprefix(WITH)}=VERSION"
             raise WeightlineError(Code.UNKNOWN_PARAM, message, "missing_version")
         return {
-            "model_dir": seen_at[spec.version],
+            "model_dir": seen_at[spec.copy],
             "scratch_dir": SCRATCH,
             "cache_dir": seen_at.get("cache_dir"),
             "port": given.port,

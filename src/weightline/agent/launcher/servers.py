@@ -346,7 +346,7 @@ class Servers:
         prepared = self._preparations.pop(start.name)
         with prepared.held as held:
             name, runtime = self._runtime_of(start)
-            staged = f"{self._root}/{layout.staged_path(start.spec.version)}" if is_staged else None
+            staged = f"{self._root}/{layout.staged_path(start.spec.copy)}" if is_staged else None
             lacking = {
                 key for key, has in (("host", prepared.listen), ("cache_dir", prepared.cache)) if not has
             }

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 from weightline.agent import host, kernel
 from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
+from weightline.agent.store.fetches import Fetches
 from weightline.agent.store.importing import import_files
 from weightline.agent.store.leases import Lease, lease_largest, release
 from weightline.agent.store.residency import FetchedFile, Residency
@@ -22,7 +23,7 @@ from weightline.policy.agent.events import Fetched, Stamps
 from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
 from weightline.records.manifests import FileEntry
 from weightline.records.reports import CopyWork, Phase
-from weightline.transfer.service import Fetch, Transfers
+from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)
 
@@ -66,7 +67,7 @@ class Filling:
         self._total_bytes = order.manifest.bytes
         self._done_bytes = self._total_bytes - sum(file.bytes for file in order.files)
         self._leases: dict[str, Lease] = {}
-        self._fetch: Fetch | None = None
+        self._fetch: Fetches | None = None
         self._thread: asyncio.Future[Any] | None = None
         self._copying = self._cancelled = False
 
@@ -122,11 +123,11 @@ class Filling:
         if leases:
             await in_thread("disk", _let_go, list(leases.values()))
 
-    def _begin_transfer(self) -> Fetch:
+    def _begin_transfer(self) -> Fetches:
         targets = {digest: Path(self._disk.path(path)) for digest, path in self._paths.items()}
         handles = {digest: self._leases[path] for digest, path in self._paths.items() if path in self._leases}
         plan, urgent = self._steering.plan, self._steering.urgent
-        self._fetch = self._transfers.fetch(self.order.manifest, targets, plan, urgent, handles)
+        self._fetch = Fetches(self._transfers, self.order.manifest, targets, plan, urgent, handles)
         return self._fetch
 
     async def _in_thread(self, work: Callable[[], T]) -> T:

@@ -18,7 +18,7 @@ from weightline.records.commands import (
     SteerPods,
 )
 from weightline.records.limits import MAX_GPUS
-from weightline.records.names import check_name
+from weightline.records.names import check_name, copy_name
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.starts import Start
@@ -142,7 +142,7 @@ def _check_gpus(counts: Iterable[int]) -> None:
 def _answer(api: Api, starts: Iterable[Start]) -> pods.PodStarts:
     views = {start.owner.uid: api.render.start(start) for start in starts if start.owner}
     holders = {}
-    for version in {view.version for view in views.values()}:
-        machines = list(api.state.holders.get(version, ()))
+    for version in {copy_name(view.version, view.part) for view in views.values()}:
+        machines = list(api.state.sources(version))
         holders[version] = tuple(random.sample(machines, min(len(machines), SAMPLED_HOLDERS)))
     return pods.PodStarts(views, holders)

@@ -12,6 +12,8 @@ from weightline.records.deployments import Deployment, Release
 from weightline.records.leases import Purpose
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Duty, Machine, copy_folder
+from weightline.records.names import part_of, version_of
+from weightline.records.parts import part_names
 from weightline.records.reasons import Reason
 from weightline.records.reports import Presence
 from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
@@ -70,10 +72,11 @@ class Renderer:
             start.spec.with_versions,
             start.owner,
             start.source,
+            start.spec.part,
         )
 
     def progress(self, start: Start) -> tuple[Progress | None, Reason | None]:
-        total_bytes = sum(map(self._size, filter(None, map(self._state.versions.get, start.spec.versions))))
+        total_bytes = sum(map(self._size, filter(None, map(self._state.holdable, start.spec.versions))))
         return self._core.telemetry.progress(start, total_bytes, self._core.monotonic())
 
     def version(self, version: Version, with_files: bool = True) -> views.VersionView:
@@ -90,6 +93,9 @@ class Renderer:
             purged=version.purged,
             origin_broken=version.origin_broken,
             folders=version.manifest.folders if with_files else (),
+            machines=version.terms.machines,
+            parts=version.terms.parts if with_files else (),
+            part_copies=tuple(map(self._state.count_copies, part_names(version))),
         )
 
     def machine(self, machine: Machine) -> views.MachineView:
@@ -151,7 +157,7 @@ class Renderer:
         needed = {lease.version for lease in leases}.union(*(start.spec.versions for start in starts))
         unsynced = pins.keys() & inventory.unsynced
         versions = (*inventory.versions, *unsynced)
-        for version in sorted(versions) if only is None else {only}.intersection(versions):
+        for version in sorted(versions if only is None else (v for v in versions if version_of(v) == only)):
             if version > after:
                 path = f"{inventory.copies_dir}/{copy_folder(version)}"
                 pinned_by = tuple(sorted(pins.get(version, ())))
@@ -160,7 +166,15 @@ class Renderer:
                 is_free = record.spec.level >= LEVEL and not (kept or in_custody or version in needed)
                 evictable = is_free and custody is not None and custody.covered
                 yield views.CopyView(
-                    version, machine, path, pinned_by, version not in unsynced, kept, in_custody, evictable
+                    version_of(version),
+                    machine,
+                    path,
+                    pinned_by,
+                    version not in unsynced,
+                    kept,
+                    in_custody,
+                    evictable,
+                    part_of(version),
                 )
 
     def is_serving(self, start: Start) -> bool:

@@ -17,6 +17,7 @@ from weightline.policy.sites.places import check_places, own_site
 from weightline.records.commands import SaveVersion, StopStarts
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.limits import MAX_COMMIT_BYTES
+from weightline.records.parts import check_parts, in_order
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Terms
 from weightline.records.views import VersionBody
@@ -27,7 +28,13 @@ LOOK_S = 1.0
 
 async def terms_of(api: Api, body: VersionBody) -> Terms:
     """In one form, so that the same request in another order has the same terms."""
-    terms = Terms(only_in=tuple(sorted({*body.only_in})), guests=tuple(sorted({*body.allow_guest})))
+    check_parts([file.path for file in body.files], body.machines, body.parts)
+    terms = Terms(
+        machines=body.machines,
+        parts=in_order(body.parts),
+        only_in=tuple(sorted({*body.only_in})),
+        guests=tuple(sorted({*body.allow_guest})),
+    )
     if terms != Terms():
         await api.require_upgrade("a version's parts, regions and guests")
     return terms

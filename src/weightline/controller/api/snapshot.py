@@ -13,6 +13,8 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import get_cluster
 from weightline.controller.api.routes import Lane, Routes
 from weightline.records.deployments import Deployment
+from weightline.records.names import part_of, version_of
+from weightline.records.parts import copy_names
 from weightline.records.reasons import Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import Start, State, start_id
@@ -50,6 +52,7 @@ class WorkRow(View, array_like=True):
     total_bytes: int
     bytes_per_s: int
     sources: tuple[str, ...]
+    part: int | None
 
 
 class MachineRow(View, array_like=True):
@@ -118,6 +121,8 @@ class MachineDetail(View):
     labels: dict[str, str]
     starts: list[StartView]
     versions: list[str]
+    parts: list[int | None]
+    """For each of `versions`: the rank, if the copy is not whole."""
 
 
 class Snapshot(View):
@@ -214,11 +219,17 @@ class _Survey:
             sources = job.detail.sources if job.detail else ()
             work.append(
                 WorkRow(
-                    job.version, job.phase, job.done_bytes, job.total_bytes, int(job.bytes_per_s), sources
+                    version_of(job.version),
+                    job.phase,
+                    job.done_bytes,
+                    job.total_bytes,
+                    int(job.bytes_per_s),
+                    sources,
+                    part_of(job.version),
                 )
             )
             if job.phase is Phase.FETCHING:
-                self.activity[job.version].fetches.append(job)
+                self.activity[version_of(job.version)].fetches.append(job)
         return MachineRow(
             name=name,
             rack=view.rack,
@@ -237,7 +248,7 @@ class _Survey:
 
     def count(self, start: Start) -> None:
         is_serving = self._api.render.is_serving(start)
-        for version in set(start.spec.versions):
+        for version in set(map(version_of, start.spec.versions)):
             if is_serving:
                 self.activity[version].running.append(start)
             elif start.state in (State.QUEUED, State.PLACED):
@@ -319,10 +330,11 @@ class _Survey:
         return VersionRow(name, view.bytes, view.copies, len(self.activity[name].running), note)
 
     def focus(self, version: str) -> VersionFocus:
-        activity = self.activity[version]
+        activity, record = self.activity[version], self._state.versions.get(version)
+        copies = copy_names(record) if record else [version]
         return VersionFocus(
             version=version,
-            holders=self._state.live_holders(version),
+            holders=list({name: None for copy in copies for name in self._state.live_holders(copy)}),
             serving=[start.machine for start in activity.running if start.machine],
             waiting=[start.machine for start in activity.waiting if start.machine],
         )
@@ -331,11 +343,13 @@ class _Survey:
         if (machine := self._state.machines.get(name)) is None:
             return None
         render = self._api.render
+        copies = list(render.copies(name, None))
         return MachineDetail(
             name=name,
             labels=machine.spec.labels,
             starts=[render.start(start) for start in self._state.starts_on.get(name, {}).values()],
-            versions=[copy.version for copy in render.copies(name, None)],
+            versions=[copy.version for copy in copies],
+            parts=[copy.part for copy in copies],
         )
 
 

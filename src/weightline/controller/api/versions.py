@@ -22,7 +22,7 @@ from weightline.records import views
 from weightline.records.commands import PurgeVersion, RetireVersion, WarmVersion
 from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
-from weightline.records.names import shown
+from weightline.records.names import copy_name, shown
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.versions import Version
 from weightline.records.views import CopyView, Page, VersionView
@@ -178,7 +178,7 @@ async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
     if query.machine is not None:
         machines = [query.machine] if query.machine >= last_machine else []
     elif query.version is not None:
-        holders = api.state.holders.get(query.version, {}).keys() | api.state.unsynced_on.keys()
+        holders = api.state.holding_any(query.version).keys() | api.state.unsynced_on.keys()
         machines = _in_order(name for name in holders if name >= last_machine)
     else:
         machines = chain([last_machine], api.names.after(Machine, last_machine))
@@ -189,7 +189,9 @@ async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
             api.render.copies(name, query.version, last_version if name == last_machine else ""), [None]
         )
     )
-    page = await api.pacer.page(copies, query.limit, lambda copy: f"{copy.machine} {copy.version}")
+    page = await api.pacer.page(
+        copies, query.limit, lambda copy: f"{copy.machine} {copy_name(copy.version, copy.part)}"
+    )
     return with_notice(api, page, version=query.version, machine=query.machine)
 
 
@@ -201,7 +203,7 @@ async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified
         api.version(body.version)
     machines = {api.machine(name).name for name in body.machines} or {
         name
-        for name in (api.state.holders.get(body.version, ()) if body.version else api.state.inventories)
+        for name in (api.state.holding_any(body.version) if body.version else api.state.inventories)
         if api.state.inventories[name].versions and not api.machine(name).dead
     }
     slots = asyncio.Semaphore(VERIFY_AT_ONCE)

@@ -20,7 +20,7 @@ from weightline.policy.state import Transition
 from weightline.records.commands import Command, Outcome, RecordDamage
 from weightline.records.machines import Duty, Machine
 from weightline.records.manifests import FileEntry
-from weightline.records.names import shown
+from weightline.records.names import shown, version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Report
 from weightline.records.versions import MAX_DAMAGE, Damage, Version
@@ -130,6 +130,11 @@ class Audit:
         files = (shown(damage[0].path) + (" and other files" if damage[1:] else "")) if damage else "a file"
         if holders := self._catalog.state.holders.get(name):
             source = f"the copy on {min(holders)} (`weightline copies {name}` gives its path)"
+        elif self._catalog.state.holding_any(name):
+            source = (
+                "the model's original folder or URL, or one folder into which you copy a part of each rank "
+                f"(`weightline copies {name}` gives their paths)"
+            )
         else:
             source = "the model's original folder or URL, since no machine has a copy"
         return (
@@ -357,7 +362,7 @@ class Audit:
         """Reads one file, since wrong bytes of the right size show in no other way."""
         await asyncio.sleep(ROUND_PAUSE_S)
         state, before = self._catalog.state, self._now() - SCRUB_AFTER_S
-        cached = self._unpurged(filter(state.holders.get, state.holders))
+        cached = self._cached()
         if old := [name for name in cached if state.versions[name].published_at < before]:
             name = random.choice(old)
             file = random.choice(self._files(name))
@@ -380,15 +385,15 @@ class Audit:
 
     def _uncached(self, most: int) -> list[str]:
         state = self._catalog.state
-        names = self._unpurged(name for name in state.versions if not state.holders.get(name))
+        names = self._unpurged(name for name in state.versions if not state.holding_any(name))
         return random.sample(names, min(most, len(names)))
 
     def _held_on(self, machines: Iterable[str]) -> list[str]:
         inventories = filter(None, map(self._catalog.state.inventories.get, machines))
         return self._unpurged(sorted({name for inventory in inventories for name in inventory.versions}))
 
-    def _unpurged(self, names: Iterable[str]) -> list[str]:
-        versions = self._catalog.state.versions
+    def _unpurged(self, copies: Iterable[str]) -> list[str]:
+        versions, names = self._catalog.state.versions, dict.fromkeys(map(version_of, copies))
         return [name for name in names if name in versions and not versions[name].purged]
 
 

@@ -41,6 +41,7 @@ from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
+from weightline.records.parts import copy_names
 from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence, Report
@@ -166,7 +167,7 @@ class AgentSessions:
         if session is None:
             return
         versions = {*guidance.wants.fetch, *guidance.plans}
-        if versions <= self._catalog.state.versions.keys():
+        if all(map(self._catalog.state.holdable, versions)):
             session.guidance_due = guidance
             if self._send_with_manifests(session, guidance, versions):
                 session.guidance_due, session.versions_in_guidance = None, versions
@@ -191,7 +192,8 @@ class AgentSessions:
         for machine, guidance in list(self._early_guidance.items()):
             self.guide(machine, guidance)
         changed = list(machines_in(transitions, (Machine,)))
-        if saved := {new.name for old, new in transitions if old is None and type(new) is Version}:
+        added = (new for old, new in transitions if old is None and type(new) is Version)
+        if saved := {name for version in added for name in copy_names(version)}:
             changed += [name for name, each in self._sessions.items() if each.unsaved_versions & saved]
         if any(type(new) is PodAccess for _, new in transitions):
             changed += [start.machine or "" for start in self._catalog.state.start_of_pod.values()]
@@ -221,7 +223,7 @@ class AgentSessions:
             session.orders_timer = loop.call_at(session.orders_at, send)
 
     def _stands_in_line(self, start: Start) -> bool:
-        saved = filter(None, map(self._catalog.state.versions.get, start.spec.versions))
+        saved = filter(None, map(self._catalog.state.holdable, start.spec.versions))
         return stands_in_line(start, [version.manifest for version in saved])
 
     def _leases_changed(self, transitions: list[Transition]) -> dict[str, None]:
@@ -395,7 +397,7 @@ class AgentSessions:
                 )
             orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision, session.custody)
             versions = {version for start in orders.starts for version in start.spec.versions}
-            session.unsaved_versions = {name for name in versions if name not in catalog.state.versions}
+            session.unsaved_versions = {name for name in versions if not catalog.state.holdable(name)}
             versions -= session.unsaved_versions
             session.orders_due = True
             if self._send_with_manifests(session, orders, versions):
@@ -403,11 +405,10 @@ class AgentSessions:
 
     def _send_with_manifests(self, session: _Session, message: Orders | Guidance, versions: set[str]) -> bool:
         """Sends the manifests that the agent lacks and then the message, or else a part of the manifests."""
-        saved = self._catalog.state.versions
         new = (
             versions - session.versions_in_orders - session.versions_in_guidance - session.versions_sent_ahead
         )
-        lacking, part = [saved[name].manifest for name in sorted(new)], []
+        lacking, part = [each.manifest for each in map(self._catalog.state.holdable, sorted(new)) if each], []
         while lacking and session.manifest_bytes < MANIFEST_BYTES_A_BEAT:
             part.append(lacking.pop())
             session.manifest_bytes += len(msgpack.encode(part[-1]))

@@ -28,6 +28,8 @@ from weightline.protocol.messages import (
 )
 from weightline.records.levels import LEVEL
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.names import version_of
+from weightline.records.parts import copy_record
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase, Presence
 from weightline.records.versions import Archived, PurgedManifest, Version
@@ -60,7 +62,7 @@ class Holders:
     async def answer(
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
     ) -> None:
-        version, holder = self._catalog.state.versions.get(asked.version), None
+        version, holder = self._catalog.state.holdable(asked.version), None
         # Just after a restore, a version that the mirror lacks may be saved all the same.
         if self._catalog.loaded and ((version and not version.purged) or not self._catalog.recovering):
             try:
@@ -81,17 +83,24 @@ class Holders:
 
     async def only_at_origin(self, name: str) -> Version | None:
         """A version that the catalog lacks may be a lost cluster's, whose backup is yet to be restored."""
-        if record := await self._origin.record_of(name):
+        if record := await self._origin.record_of(version := version_of(name)):
             claim, purged = record
-            return Version(name, claim.manifest, claim.gpus, 0.0, retired=purged, purged=purged)
+            saved = Version(version, claim.manifest, claim.gpus, 0.0, retired=purged, purged=purged)
+            return copy_record(replace(saved, terms=claim.terms), name)
         return None
 
     async def with_files(self, version: Version) -> Version:
         """A purged version's manifest leaves the mirror with its last listed copy. Others may remain."""
         if version.archived is None:
             return version
-        if archived := (await self._catalog.read(PurgedManifest, [version.name])).get(version.name):
-            return replace(version, manifest=archived.manifest)
+        whole = self._catalog.state.versions.get(name := version_of(version.name))
+        archived = (await self._catalog.read(PurgedManifest, [name])).get(name)
+        if (
+            whole
+            and archived
+            and (found := copy_record(replace(whole, manifest=archived.manifest), version.name))
+        ):
+            return found
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
 
     async def needed_among(self, hashes: Collection[str], held: Version | None) -> tuple[FileEntry, ...]:
@@ -112,9 +121,9 @@ class Holders:
 
     async def _beyond_catalog(self, held: Version) -> list[Manifest]:
         versions = self._catalog.state.versions
-        if held.name not in versions:
+        if (name := version_of(held.name)) not in versions:
             return [manifest for manifest, _ in await self._origin.claims_beyond(set(versions))]
-        return await self.other_versions.beside(held.name) if held.purged else []
+        return await self.other_versions.beside(name) if held.purged else []
 
     async def find(
         self,

@@ -22,7 +22,7 @@ from weightline.kubernetes.csi.checks import Checks
 from weightline.kubernetes.csi.notes import Notes, name_of
 from weightline.kubernetes.csi.progress import Progress
 from weightline.kubernetes.objects import Pod
-from weightline.kubernetes.pods import DIRECT_IO, DRIVER, owner_of, sources_of, spec_of, version_in
+from weightline.kubernetes.pods import DIRECT_IO, DRIVER, copy_in, owner_of, sources_of, spec_of, version_in
 from weightline.protocol import volumes
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -76,7 +76,7 @@ class Driver:
 
         After a WeightlineError the target holds no pin.
         """
-        version, owner = _read_context(context)
+        owner = _read_context(context)
         async with self._lock(target):
             if binding.is_bound(Path(target)):
                 # A restarted kubelet asks again for its running Pods, which must not depend on the agent.
@@ -84,7 +84,7 @@ class Driver:
                 return
             self._progress.asked(owner)
             try:
-                call = _call_for(target, version, owner, await self._read_pod(owner))
+                call = _call_for(target, context, owner, await self._read_pod(owner))
                 await _first_of(self._mount(call), self._fail_once_deleted(owner))
             except WeightlineError:
                 await self._try_to_call(volumes.Release(target))
@@ -282,20 +282,21 @@ def _shown_by(calls: Iterable[volumes.Acquire]) -> volumes.Shown:
     return shown
 
 
-def _read_context(context: dict[str, str]) -> tuple[str, Owner]:
+def _read_context(context: dict[str, str]) -> Owner:
     try:
         owner = Owner(context[protocol.POD_NAMESPACE], context[protocol.POD_NAME], context[protocol.POD_UID])
     except KeyError:
         message = f"the kubelet did not name the Pod; set `podInfoOnMount: true` in the CSIDriver {DRIVER}"
         raise WeightlineError(Code.BAD_REQUEST, message) from None
-    return version_in(context), owner
+    version_in(context)
+    return owner
 
 
-def _call_for(target: str, version: str, owner: Owner, pod: Pod) -> volumes.Acquire:
+def _call_for(target: str, context: dict[str, str], owner: Owner, pod: Pod) -> volumes.Acquire:
     """The kubelet names one volume in each call, and the pin must cover them all."""
     if not (spec := spec_of(pod)):
         raise WeightlineError(Code.BAD_REQUEST, "Weightline's volumes must be inline, not persistent volumes")
-    return volumes.Acquire(target, version, owner, spec, _reads_directly(pod))
+    return volumes.Acquire(target, copy_in(context, pod), owner, spec, _reads_directly(pod))
 
 
 def _reads_directly(pod: Pod) -> bool:

@@ -21,6 +21,7 @@ from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.verdicts import Verdict
 from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import GATE, has_ended, owner_of, spec_of
+from weightline.records.names import copy_name
 from weightline.records.pods import AWAITS_REPAIR, MAX_PODS_A_CALL, PodRequest, PodStarts
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, Owner, State
@@ -252,7 +253,7 @@ class Steering:
                     gated.refused_by = start.machine if failed else None
                 gated.barred = start.reason is not None and start.reason.code in _BARRED
                 gated.verdict = verdicts.verdict_on(start, lead_s)
-                gated.holders = answer.holders.get(start.version, ())
+                gated.holders = answer.holders.get(copy_name(start.version, start.part), ())
                 if gated.verdict.machine:
                     gated.start_id = start.id
                 else:

@@ -439,7 +439,7 @@ class AgentState:
         spec = self.holdings.holds[pin.id].start.spec
         loading = self._loadings.get(spec.runtime, Loading.CACHED)
         # The agent itself reads a version that fills a cache folder.
-        if spec.version in spec.with_versions.values() or not self._has_room_for_private_copies(spec.version):
+        if spec.copy in spec.with_versions.values() or not self._has_room_for_private_copies(spec.copy):
             return max(loading, Loading.CACHED)
         return loading
 

@@ -71,7 +71,7 @@ class Hold:
 
     @property
     def version(self) -> str:
-        return self.start.spec.version
+        return self.start.spec.copy
 
     @property
     def pin(self) -> Pin:

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from weightline.policy.agent import durable, layout
 from weightline.policy.agent.actions import (
     ActionQueue,
@@ -128,7 +130,7 @@ class Stages:
     ) -> None:
         coming = [copy for copy in self.usage.copies.values() if not copy.committed]
         for copy in sorted(coming, key=lambda c: (c.version not in awaited, c.stage is Stage.FETCHING)):
-            steering = (plans.get(copy.version, copy.steering[0]), copy.version in awaited)
+            steering = (_plan_for(copy, plans), copy.version in awaited)
             if copy.stage is Stage.RESERVED and not copy.job:
                 copy.steering = steering
                 self._fetch_or_flush(copy, coming, awaited, admit, now)
@@ -268,6 +270,12 @@ class Stages:
         job = self._actions_due.on_disk(steps, tuple(watched), folder, frees=folder is None)
         self._watched[job] = watched
         return job
+
+
+def _plan_for(copy: Copy, plans: Mapping[str, FetchPlan]) -> FetchPlan | None:
+    plan = plans.get(copy.version, copy.steering[0])
+    shares = {share.name: plans[share.name] for share in copy.manifest.shares if share.name in plans}
+    return replace(plan, shares=shares) if plan and shares else plan
 
 
 def _may_pin_early(copy: Copy) -> bool:

@@ -13,6 +13,7 @@ from weightline.policy.agent.locks import LONGEST_DELAY_S, Rest
 from weightline.policy.agent.memory import Memory
 from weightline.policy.agent.scrub import Scrub
 from weightline.policy.agent.store import Condition, Store
+from weightline.records.names import version_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 
@@ -211,7 +212,9 @@ class Verifier:
             self._actions_due.add(AnswerVerify(asked.question, (), (), _TAKING_STOCK))
             return
         copies = self._store.usage.copies
-        versions = [v for v, copy in copies.items() if copy.committed and asked.version in (None, v)]
+        versions = [
+            v for v, copy in copies.items() if copy.committed and asked.version in (None, v, version_of(v))
+        ]
         self._verifications.append(_Verification(asked.question, self._actions_due.new_job(), versions))
 
     def progressed(self, done_bytes: dict[int, int], now: float) -> None:

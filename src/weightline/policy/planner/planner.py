@@ -40,6 +40,7 @@ from weightline.records.guidance import Wants
 from weightline.records.leases import Lease
 from weightline.records.limits import MAX_REPLICAS
 from weightline.records.machines import Inventory, Machine
+from weightline.records.parts import copy_names
 from weightline.records.pods import PodGroup
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Report
@@ -105,16 +106,10 @@ class Planner:
             index.dirty_versions |= self._requests.in_force
             self._forget_if_gone(host, now)
         elif isinstance(record, Version):
-            index.set_version(version := index.version(record.name), record if new else None)
-            self._requests.version_changed(version, now)
-            if not version.startable:
-                self._histories.of.pop(version, None)
-                index.dirty_machines |= {self._fleet.hosts[i]: None for i in members(version.holders)}
-            elif old is None and record.warm is None and now - record.published_at < _NEWS_S:
-                self._histories.inherit(version)
-                self._fleet.thinned[version] = None
-            if version in self._requests.in_force or version.fetches:
-                index.dirty_versions[version] = None
+            for name in copy_names(record):
+                self._version_changed(
+                    index.version(name), self._state.parts.get(name, record) if new else None, now
+                )
         elif isinstance(record, Lease) and record.purpose is leases.Purpose.KEEP:
             if known := (self._fleet.host if new else self._fleet.by_name.get)(record.machine):
                 version = index.version(record.version)
@@ -128,6 +123,19 @@ class Planner:
             self._fleet.set_group(record.name, record.machines if new else ())
         elif isinstance(new, Demand) and not index.leading:
             self._histories.restore(new, now)
+
+    def _version_changed(self, version: VersionState, record: Version | None, now: float) -> None:
+        index, is_new = self._index, version.record is None
+        index.set_version(version, record)
+        self._requests.version_changed(version, now)
+        if not (version.record and version.startable):
+            self._histories.of.pop(version, None)
+            index.dirty_machines |= {self._fleet.hosts[i]: None for i in members(version.holders)}
+        elif is_new and version.record.warm is None and now - version.record.published_at < _NEWS_S:
+            self._histories.inherit(version)
+            self._fleet.thinned[version] = None
+        if version in self._requests.in_force or version.fetches:
+            index.dirty_versions[version] = None
 
     def _forget_if_gone(self, host: MachineEntry, now: float) -> None:
         if host.record is None and not (host.held or host.live):
@@ -210,12 +218,13 @@ class Planner:
         need = self._need(spec)
         if isinstance(need, Reason) or count < 1 or not need.possible:
             return
-        for version in [version for version in need.versions if version.startable]:
+        ranks = (self._for_rank(need, rank) for rank in range(spec.machines or 1))
+        for version, each in Counter(v for rank in ranks for v in rank.versions if v.startable).items():
             version.gpus = max(1, need.gpus)
             if spec.machine is None:
                 self._warmer.latest_spec[version.model] = spec
-            self._histories.record(version, count * (spec.machines or 1), now)
-            self._bursts.record(version, count * (spec.machines or 1), now)
+            self._histories.record(version, count * each, now)
+            self._bursts.record(version, count * each, now)
             self._index.dirty_versions[version] = self._fleet.thinned[version] = None
 
     def place(
@@ -273,7 +282,7 @@ class Planner:
         """Free GPUs at which a queued start would fetch nothing, so that it need not preempt."""
         if isinstance(need := self._need_to_move(start, avoid), Reason):
             return None
-        holders = reduce(and_, [version.holders for version in need.versions], need.possible)
+        holders = reduce(and_, [version.at_hand for version in need.versions], need.possible)
         choice = self._placer.choose(need._replace(possible=holders), holders, now)
         return self._placer.assignment(need, choice) if choice else None
 
@@ -292,7 +301,10 @@ class Planner:
         return need._replace(gains=self._yielding.gains(need.spec.priority)) if need.gpus else need
 
     def _for_rank(self, need: Need, rank: int) -> Need:
-        return need
+        spec = need.spec.for_rank(rank, self._state.versions[need.spec.version].terms)
+        if spec is need.spec:
+            return need
+        return need._replace(spec=spec, versions=tuple(map(self._index.version, spec.versions)))
 
     def _need_to_move(self, start: Start, avoid: Collection[str], keeps_rack: bool = True) -> Need | Reason:
         need, fleet = self._need(start.spec, start.deployment, avoid), self._fleet
@@ -392,11 +404,15 @@ class Planner:
     ) -> Need | Reason:
         """The latest is remembered, since the starts of one request all need the same."""
         if self._last_need is None or self._last_need.spec != spec:
-            if unknown := [name for name in spec.versions if name not in self._state.versions]:
+            if unknown := [name for name in spec.versions if not self._state.holdable(name)]:
                 return Reason(Code.UNKNOWN_VERSION, f"{unknown[0]} is not a saved version")
             gpus = self._state.versions[spec.version].gpus if spec.gpus is None else spec.gpus
             versions = tuple(map(self._index.version, spec.versions))
             need = Need(versions, spec, gpus, self._fleet.registered)
+            if spec.part is None and spec.machines:
+                # A replica in parts is judged by the largest, since no machine needs room for the whole.
+                ranks = (self._for_rank(need, rank) for rank in range(spec.machines))
+                need = max(ranks, key=lambda each: each.version.room_bytes)._replace(spec=spec)
             self._last_need = need._replace(possible=filters.passing(self._fleet, need, filters.LASTING))
         if deployment or avoid or self.queue.reserving:
             avoided, reserved = self._fleet.mask(avoid), self.queue.against(spec, deployment)

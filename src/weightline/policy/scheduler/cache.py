@@ -9,6 +9,8 @@ from weightline.policy.sites.places import not_allowed, own_site, unknown_versio
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, MirroredRecord
 from weightline.records.machines import Machine
+from weightline.records.names import part_of, version_of
+from weightline.records.parts import copy_names
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Report
 from weightline.records.sites import Site
@@ -112,9 +114,18 @@ class SchedulerCache:
             raise WeightlineError.of(unknown_version(name, self.site))
         return self.state.versions[name]
 
+    def check_copy(self, name: str) -> None:
+        """Refuses a name that is neither a saved version's nor that of one of its parts."""
+        version = self.version(version_of(name))
+        if name not in copy_names(version):
+            count = len(version.terms.parts)
+            has = f"has only the parts 0 to {count - 1}" if count else "was published without parts"
+            message = f"{version.name} {has}, so there is no part {part_of(name)}"
+            raise WeightlineError(Code.UNKNOWN_VERSION, message, "unknown_part")
+
     def retirement(self, spec: StartSpec) -> Reason | None:
         """Why nothing of a spec that was once accepted may be started any more."""
-        for name in spec.versions:
+        for name in map(version_of, spec.versions):
             version = self.state.versions.get(name)
             if version is None:
                 message = f"the catalog lacks version {name}; if the cluster is new, restore its backup"

@@ -12,6 +12,7 @@ from weightline.records.custody import Custody, CustodyReport
 from weightline.records.leases import Lease, Purpose, lease_name
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Duty, Inventory, Machine
+from weightline.records.parts import copy_names
 from weightline.records.versions import Version
 
 VERSIONS_A_STEP = 200
@@ -99,7 +100,7 @@ class Custodies:
                     del index[version][name]
         changed = {*old.proved} ^ {*new.proved} | {*old.doubted} ^ {*new.doubted}
         changed |= {version for version, number in new.read.items() if old.read.get(version) != number}
-        self._due |= dict.fromkeys(sorted(changed & state.versions.keys()))
+        self._due |= dict.fromkeys(sorted(filter(state.holdable, changed)))
 
     def step(self) -> None:
         if not self._may_decide():
@@ -140,7 +141,7 @@ class Custodies:
         self._unseen.pop(name, None)
         old, new = cache.state.custody.get(name), None
         waits_for_origin, searched = False, 0
-        if version := cache.state.versions.get(name):
+        if version := cache.state.holdable(name):
             handover = Handover(cache, self._holders, version)
             if handover.was_just_read and version.origin_broken:
                 self._fresh_until[name] = cache.working_s + FRESH_READ_S
@@ -178,7 +179,7 @@ class Custodies:
 
     def _version_changed(self, old: Version | None, new: Version | None) -> None:
         if self._leading and (version := new or old):
-            self._due[version.name] = None
+            self._due |= dict.fromkeys(copy_names(version))
 
     def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:
         if new:

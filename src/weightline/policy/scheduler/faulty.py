@@ -48,7 +48,7 @@ class FaultyMachines:
     def shunned_by(self, start: Start) -> list[str]:
         """Where it, its release or its deployment has failed. It does not move there just to gain time."""
         known = self._cache.state.deployments.get(start.deployment or "")
-        of_roll = (*known.failed_on, *known.unsound) if known and start.spec == known.spec else ()
+        of_roll = (*known.failed_on, *known.unsound) if known and start.spec.whole == known.spec else ()
         return [*self.rejected_by(start), *self.suspects(start.spec), *of_roll]
 
     def rejections(self, start: Start) -> dict[str, Code]:
@@ -151,4 +151,4 @@ class FaultyMachines:
 
 
 def _release(spec: StartSpec) -> Release:
-    return spec.versions, spec.runtime, spec.gpus, tuple(sorted(spec.params.items()))
+    return spec.whole.versions, spec.runtime, spec.gpus, tuple(sorted(spec.params.items()))

@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from math import inf
 from random import Random
 
+from msgspec.structs import replace
+
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.policy.fanout.planner import FEEDS_A_STEP
 from weightline.policy.planner import Planner
@@ -15,8 +17,9 @@ from weightline.policy.sites.trees import stripes_among_sites
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.plans import FetchPlan, Peer
-from weightline.records.reports import Phase
+from weightline.records.reports import CopyWork, Phase, Report
 from weightline.records.starts import State
+from weightline.records.versions import Version
 
 REPLAN_S = 0.25
 REST_S_A_FEED = 0.000_06
@@ -38,6 +41,7 @@ _NO_WANTS = Wants()
 
 @dataclass
 class _Swarm:
+    cargo: Version
     receivers: dict[str, None] = field(default_factory=dict)
     sources: dict[str, None] = field(default_factory=dict)
     """Former receivers and a sample of other holders: the planner never sees a whole fleet of them."""
@@ -107,13 +111,13 @@ class Guide:
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
             )
             wanted = dict.fromkeys((*self._wants.get(name, _NO_WANTS).fetch, *under_way))
-            versions = {version: None for version in wanted if version in cache.state.versions}
+            versions = {tree: None for copy in wanted for tree in self._trees_for(name, copy)}
         before = self._fetching.pop(name, {})
         if versions:
             self._fetching[name] = versions
         for version in versions:
             if version not in before:
-                swarm = self._swarms.setdefault(version, _Swarm())
+                swarm = self._swarms[version] = self._swarms.get(version) or _Swarm(self._cargo(version))
                 swarm.receivers[name] = None
                 swarm.replan_at = 0.0
         for version in before:
@@ -123,6 +127,20 @@ class Guide:
                 swarm.sources[name] = None
                 if not self._is_reachable(name):
                     swarm.replan_at = 0.0
+
+    def _trees_for(self, machine: str, copy: str) -> list[str]:
+        """A part needs no tree for the files that another copy on the machine has."""
+        state = self._cache.state
+        if (part := state.parts.get(copy)) is None:
+            return [copy] if copy in state.versions else []
+        trees = (copy, *(share.name for share in part.manifest.shares))
+        return [t for t in trees if not any(machine in state.holders.get(o, ()) for o in state.containing(t))]
+
+    def _cargo(self, tree: str) -> Version:
+        """What flows down the trees of this name."""
+        record = self._cache.state.holdable(tree)
+        assert record
+        return replace(record, manifest=record.manifest.by_tree()[0]) if record.manifest.shares else record
 
     def step(self) -> dict[str, Guidance]:
         cache = self._cache
@@ -137,10 +155,10 @@ class Guide:
             if not swarm.receivers:
                 del self._swarms[version]
                 self._fanout.end(version)
-                self._entrances.end(version, bool(cache.state.holders.get(version)), cache.now)
+                self._entrances.end(version, bool(cache.state.sources(version)), cache.now)
                 self._planner.set_slow(version, set())
             elif feeds_left > 0 and (swarm.owes_plans or max(swarm.replan_at, self._rested_at) <= cache.now):
-                feeds = len(swarm.receivers) * self._fanout.stripes(cache.state.versions[version])
+                feeds = len(swarm.receivers) * self._fanout.stripes(swarm.cargo)
                 # The other swarms may have to wait for the next step, so that commits go on in between.
                 feeds_left -= feeds
                 swarm.last_step = self._sequence
@@ -187,14 +205,12 @@ class Guide:
     def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
         cache = self._cache
         swarm.replan_at = cache.now + REPLAN_S
-        size = cache.state.versions[version].manifest.bytes
+        size = swarm.cargo.manifest.bytes
         receivers = {name: self._receiver(name, version, size) for name in swarm.receivers}
         holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
         enters = self._entrances.concerns(version, bool(holders))
         stripes = stripes_among_sites(size) if enters else None
-        steps = self._fanout.plan_in_steps(
-            cache.state.versions[version], receivers, holders, cache.now, stripes
-        )
+        steps = self._fanout.plan_in_steps(swarm.cargo, receivers, holders, cache.now, stripes)
         while (changed := next(steps)) is None:
             yield False
         swarm.plans = {name: plan for name, plan in swarm.plans.items() if name in receivers} | changed
@@ -203,13 +219,11 @@ class Guide:
         if enters:
             burst = self._fanout.burst(version)
             tops = [receivers[name] if name else None for name in burst.tops()]
-            self._entrances.observe(
-                cache.state.versions[version], tops, bool(holders), burst.spare_slots(), cache.now
-            )
+            self._entrances.observe(swarm.cargo, tops, bool(holders), burst.spare_slots(), cache.now)
         yield True
 
     def _receiver(self, name: str, version: str, size: int) -> Receiver:
-        work = work_on(report := self._cache.reports.get(name), version)
+        work = work_on(report := self._cache.reports.get(name), version) or _work_on_share(report, version)
         if work:
             roomless = work.reason is not None and work.reason.cause == "last_copy"
         else:
@@ -218,7 +232,7 @@ class Guide:
         return Receiver(self._peer(name), self._is_awaited(name, version), work, roomless)
 
     def _sources(self, version: str, swarm: _Swarm, receivers: dict[str, Receiver]) -> list[str]:
-        holders = self._cache.state.holders[version]
+        holders = self._cache.state.sources(version)
         if not swarm.plans:  # An earlier leader may have chosen holders, and they should stay in use.
             details = (each.work.detail for each in receivers.values() if each.work and each.work.detail)
             swarm.sources |= dict.fromkeys(name for detail in details for name in detail.sources)
@@ -243,12 +257,23 @@ class Guide:
     def _is_awaited(self, machine: str, version: str) -> bool:
         if machine not in self._awaited:
             queued = (s for s in self._cache.state.starts_on[machine].values() if s.state is State.QUEUED)
-            self._awaited[machine] = {name for start in queued for name in start.spec.versions}
+            self._awaited[machine] = {
+                tree
+                for start in queued
+                for copy in start.spec.versions
+                for tree in self._trees_for(machine, copy)
+            }
         return version in self._awaited[machine]
 
     def _peer(self, name: str) -> Peer:
         spec = self._cache.state.machines[name].spec
         return Peer(name, spec.rack, spec.peer_address)
+
+
+def _work_on_share(report: Report | None, name: str) -> CopyWork | None:
+    """Of two parts that arrive on one machine, only one fetches the large files that they share."""
+    found = (each for work in (report.work if report else ()) for each in work.shares if each.version == name)
+    return min(found, key=lambda each: each.done_bytes, default=None)
 
 
 def _is_stranded(receiver: Receiver) -> bool:

@@ -110,7 +110,7 @@ class Lifecycle:
             if held.deployment and was_deleted(cache, held.deployment):
                 self._starts.stop(cache.state.starts[held.start_id])
             elif held.deployment and is_new:
-                adopt_replica(cache, held.deployment, held.spec)
+                adopt_replica(cache, held.deployment, held.spec.whole)
 
     def may_place(self, start: Start) -> bool:
         """Whether a start that is pinned can still be launched where it is."""

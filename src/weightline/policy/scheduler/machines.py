@@ -9,6 +9,7 @@ from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.commands import DeclareDead, EnrolMachine, ForgetMachines, SetDuty
 from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine
+from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
 
@@ -109,7 +110,11 @@ def stays(state: CatalogState, name: str) -> bool:
 
 
 def last_copy_refusal(machine: str, version: Version) -> WeightlineError:
-    remedy = f"`weightline purge {version.name}`" if version.retired else "wait until another machine has one"
+    remedy = (
+        f"`weightline purge {version_of(version.name)}`"
+        if version.retired
+        else "wait until another machine has one"
+    )
     return WeightlineError(
         Code.CONFLICT,
         f"{machine} has the last copy of {version.name}, which the origin has lost; "
@@ -130,11 +135,11 @@ def _check_no_last_copy(state: CatalogState, command: ForgetMachines) -> None:
     for name in command.machines:
         alive = name in state.machines and not state.machines[name].dead
         for held in state.inventories[name].versions if alive and name in state.inventories else ():
-            version = state.versions.get(held)
+            version = state.holdable(held)
             if (
                 version
                 and version.origin_broken
-                and not any(stays(state, other) for other in state.holders[held].keys() - leaving)
+                and not any(stays(state, other) for other in state.sources(held).keys() - leaving)
             ):
                 raise last_copy_refusal(name, version)
 

@@ -65,6 +65,9 @@ class Pods:
                 raise WeightlineError(Code.CONFLICT, message)
             return known
         spec = replace(self._accepted(request), labels={})
+        if machine.spec.level < spec.level:
+            message = f"the agent of {machine.name} is too old to mount a part; upgrade it"
+            raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
         if known is None:
             self._planner.requested(spec, 1, cache.now)
         start = known or self._starts.new(spec, owner=request.owner)
@@ -73,7 +76,7 @@ class Pods:
             # The attempt goes on, so a pin that is already granted stays good.
             cache.write(claimed)
             return claimed
-        fetch = any(machine.name not in cache.state.holders[version] for version in spec.versions)
+        fetch = any(machine.name not in cache.state.sources(version) for version in spec.versions)
         why = f"{machine.name} is where Kubernetes put the Pod"
         return self._starts.attempt(claimed, Assignment(machine.name, (), fetch, why))
 
@@ -107,7 +110,7 @@ class Pods:
         reason = self._cache.state.pod_access.objection(self._cache.generation, request.owner, spec)
         if reason is None:
             for version in spec.versions:
-                self._cache.version(version)
+                self._cache.check_copy(version)
             reason = self._cache.retirement(spec)
         if reason:
             raise WeightlineError.of(reason)
@@ -115,7 +118,9 @@ class Pods:
 
 
 def _as_pod(spec: StartSpec) -> StartSpec:
-    return StartSpec(spec.version, spec.gpus or 0, POD_RUNTIME, {}, spec.labels, spec.with_versions)
+    return StartSpec(
+        spec.version, spec.gpus or 0, POD_RUNTIME, {}, spec.labels, spec.with_versions, part=spec.part
+    )
 
 
 def is_steered(start: Start) -> bool:

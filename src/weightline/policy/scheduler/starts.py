@@ -74,8 +74,9 @@ class Starts:
     def _book(self, replica: Start, spots: Sequence[Assignment]) -> Start:
         if len(spots) == 1:
             return self.attempt(replica, spots[0])
+        terms = self._cache.version(replica.spec.version).terms
         for member, spot in zip(replica.new_members(), spots, strict=True):
-            self.attempt(member, spot)
+            self.attempt(replace(member, spec=member.spec.for_rank(member.rank, terms)), spot)
         return self.form(replica)
 
     def find_spots(
@@ -104,7 +105,12 @@ class Starts:
             if isinstance(spot, Reason):
                 return spot
             self.attempt(start, spot, cause)
-        elif isinstance(spots := self.find_spots(start.spec, avoid, start.deployment), Reason):
+        elif isinstance(
+            spots := self.find_spots(
+                start.spec.whole if start.member else start.spec, avoid, start.deployment
+            ),
+            Reason,
+        ):
             return spots
         else:
             for member in self._cache.state.fellows(start):

@@ -6,6 +6,8 @@ from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites.places import may_hold, not_allowed, unknown_version
 from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
+from weightline.records.names import version_of
+from weightline.records.parts import copy_names, part_names
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.rulings import Ruling
 from weightline.records.starts import StartSpec
@@ -43,8 +45,9 @@ def suspect_among(cache: SchedulerCache, names: tuple[str, ...], reason: Reason)
 
     If none has it, the first is marked.
     """
-    having = [name for name in names if named_in(reason, cache.version(name).manifest.files)]
-    for name in having or names[:1]:
+    wholes = list(map(version_of, names))
+    having = [name for name in wholes if named_in(reason, cache.version(name).manifest.files)]
+    for name in having or wholes[:1]:
         suspect(cache, name, reason)
 
 
@@ -79,7 +82,8 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
         raise WeightlineError(Code.VERSION_RETIRED, f"version {version.name} is retired")
     if version.barred and command.copies:
         raise WeightlineError.of(not_allowed(version.name, version.terms))
-    if command.copies and not command.was_accepted and (reason := planner.too_large(version.name)):
+    sized = (part_names(version) or [version.name]) if command.copies and not command.was_accepted else ()
+    if reason := next(filter(None, map(planner.too_large, sized)), None):
         raise WeightlineError.of(reason)
     version = replace(version, warm=command.copies, warm_requested_at=cache.now)
     if command.keep or command.copies == 0:
@@ -125,7 +129,8 @@ def refuse_to_purge(cache: SchedulerCache, version: str) -> None:
     if not cache.version(version).purged:
         users = [each.name for each in cache.state.deployments.values() if version in each.target.versions]
         _refuse_for(users, version, "give it another version, or delete it")
-    if live := [start.name for start in cache.state.starts.values() if version in start.spec.versions]:
+    copies, starts = set(copy_names(cache.version(version))), cache.state.starts.values()
+    if live := [start.name for start in starts if not copies.isdisjoint(start.spec.versions)]:
         message = f"version {version} has {len(live)} live starts, such as {live[0]}; stop them first"
         raise WeightlineError(Code.CONFLICT, message, "version_in_use")
 
@@ -153,7 +158,7 @@ def _archive(cache: SchedulerCache, version: Version) -> int:
     """Moves a purged version's manifest out of the mirror, and returns how many files that had."""
     manifest = version.manifest
     # While a machine holds a copy, the planner needs the files' sizes.
-    if not (version.purged and manifest.files) or cache.state.holders.get(version.name):
+    if not (version.purged and manifest.files) or cache.state.holding_any(version.name):
         return 0
     cache.write(PurgedManifest(version.name, manifest))
     empty = replace(manifest, files=(), folders=())

@@ -15,7 +15,7 @@ def farthest_source(cache: SchedulerCache, start: Start, machine: str) -> CopySo
     """Where the start's copies are as it goes to `machine`, or where they were if that was farther."""
     report, farthest = cache.reports.get(machine), start.source or _NEAREST_FIRST[0]
     for version in start.spec.versions:
-        if machine not in (holders := cache.state.holders.get(version, ())):
+        if machine not in (holders := cache.state.sources(version)):
             source = CopySource.PEER if holders else CopySource.ORIGIN
         else:
             in_memory = report and version in report.resident

@@ -75,7 +75,7 @@ class Waiting:
         wait.rejections += 1
         self._starts.faulty.rejections(start)[machine] = reason.code
         state, cause = self._cache.state, f"{machine} answered {reason.code}"
-        hopeless = origin_changed and not all(state.holders[name] for name in self._maybe_lost(start))
+        hopeless = origin_changed and not all(map(state.sources, self._maybe_lost(start)))
         if hopeless or wait.rejections >= MAX_REJECTIONS:
             self._cache.end(start, State.FAILED, reason)
         elif self._starts.move(start, cause) is None:
@@ -115,15 +115,14 @@ class Waiting:
 
     def _maybe_lost(self, start: Start) -> list[str]:
         """Those of its versions that the origin has lost, or all if nobody knows which."""
-        saved = self._cache.state.versions
-        known = [name for name in start.spec.versions if name in saved]
-        return [name for name in known if saved[name].origin_broken] or known
+        known = list(filter(None, map(self._cache.state.holdable, start.spec.versions)))
+        return [each.name for each in [each for each in known if each.origin_broken] or known]
 
     def _silent_holder(self, start: Start) -> Reason | None:
         """Says so if the origin has lost a version, and all its holders are away. They may yet return."""
         state = self._cache.state
         for name in start.spec.versions:
-            lost = (version := state.versions.get(name)) and version.origin_broken
+            lost = (version := state.holdable(name)) and version.origin_broken
             if lost and (holders := state.live_holders(name)) and all(map(self._liveness.is_away, holders)):
                 message = f"the origin has lost a file of {name}, and its holder {min(holders)} is away"
                 return Reason(Code.MACHINE_SILENT, message, "last_copy")

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from weightline.publish.layouts.base import Listing, Verdict, beside
 
@@ -57,7 +58,9 @@ def read(listing: Listing) -> Iterator[Verdict]:
             world, suffixes = config.mapping.world_size // config.mapping.cp_size, [".safetensors"]
         else:
             continue
-        yield _verdict(listing, path, world, suffixes, folders[posixpath.dirname(path)])
+        verdict = _verdict(listing, path, world, suffixes, folders[posixpath.dirname(path)])
+        # Which process then loads which file is not stated.
+        yield replace(verdict, ranks=()) if config.mapping and config.mapping.cp_size > 1 else verdict
 
 
 def _verdict(

@@ -140,8 +140,8 @@ export function versions(items, matching) {
 }
 
 export function summary(machine) {
-  const describe = ({ version, phase, done_bytes, total_bytes, sources }) =>
-    el("span.warning", `${phase} ${version}: ${percent(done_bytes, total_bytes)}`, sources.length > 0 && ` from ${sources.join(", ")}`);
+  const describe = ({ version, phase, done_bytes, total_bytes, sources, part }) =>
+    el("span.warning", `${phase} ${part == null ? "" : `part ${part} of `}${version}: ${percent(done_bytes, total_bytes)}`, sources.length > 0 && ` from ${sources.join(", ")}`);
   return [
     row(name(machine.name), dim(`rack ${machine.rack} · ${machine.state}`)),
     dim(`${plural(machine.running + machine.in_doubt, "server")} · ${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free`),
@@ -152,7 +152,7 @@ export function summary(machine) {
   ];
 }
 
-export function machineDetail(machine, { labels, starts, versions }) {
+export function machineDetail(machine, { labels, starts, versions, parts }) {
   const start = ({ id, version, state, endpoint, reason }) =>
     link(startsLink({ search: `machine=${machine.name}`, start: id }), "item",
       row(name(version), el("span", state)), row(el("span.note.dim", id), dim(endpoint ?? "")), reason && el("span.warning", reason.message));
@@ -160,7 +160,8 @@ export function machineDetail(machine, { labels, starts, versions }) {
   return [
     el(".item", ...summary(machine), labelText && dim(labelText)),
     ...starts.map(start),
-    ...versions.map((version) => versionLink(version, "item.tight", row(name(version), dim("on disk")))),
+    ...versions.map((version, at) =>
+      versionLink(version, "item.tight", row(name(version), dim(parts[at] == null ? "on disk" : `part ${parts[at]} on disk`)))),
   ];
 }
 

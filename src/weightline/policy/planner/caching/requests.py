@@ -184,7 +184,8 @@ class Requests:
                 # Each is tried again once all have been.
                 ask.contested = ask.contested if spared and without(able, ask.contested) else 0
                 able = without(able, ask.contested)
-            best = fleet.emptiest(prefer(shun(able, fleet.slow_disks), warmer.suited(version)))
+            suited = prefer(shun(able, fleet.slow_disks), warmer.suited(version))
+            best = fleet.emptiest(shun(suited, version.of_other_ranks))
             if not best and begun < rescues:
                 best = warmer.lacking(version, fleet.dependable) & roomy
             if not best or self._index.effort <= 0:

@@ -9,6 +9,7 @@ from weightline.policy.planner.caching.value import NONE_SPARED, Spared, Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, prefer, shun, without
+from weightline.records.levels import LEVEL
 from weightline.records.starts import StartSpec
 
 PRICE = 1.0
@@ -37,7 +38,8 @@ class Warmer:
     def lacking(self, version: VersionState, among: Mask | None = None) -> Mask:
         """Machines that lack it and whose link is idle. By default, only usable ones."""
         busy = version.holders | self.index.fetching | self.stalled.get(version, 0)
-        return without(self._fleet.usable if among is None else among, busy)
+        idle = without(self._fleet.usable if among is None else among, busy)
+        return idle & self._fleet.having("level", LEVEL) if version.whole else idle
 
     def beside_gpus(self, version: VersionState) -> Mask:
         """Healthy machines that could start it now."""
@@ -74,6 +76,7 @@ class Warmer:
     ) -> MachineEntry | None:
         """Has one of the machines that lack it fetch it, in place of copies that are worth less."""
         index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL), []
+        others = shun(others, version.of_other_ranks)
         for relative, _ in index.shared_files.relatives(version):
             others = prefer(others, relative.holders)
         others = shun(shun(others, self._fleet.unready(version)), self._fleet.unready(version, "plain"))
@@ -122,11 +125,11 @@ class Warmer:
     def origin_has_room(self, version: VersionState) -> bool:
         """Whether warming this version would leave the origin able to feed a cold start at full speed."""
         index = self.index
-        if version.holders & self._fleet.usable or version.fetches:
+        if version.at_hand & self._fleet.usable or version.fetches:
             return True
         if version.record is None or version.record.origin_broken:
             # A machine that takes no starts still serves its peers.
-            return bool(version.holders & self._fleet.alive)
+            return bool(version.at_hand & self._fleet.alive)
         reading = sum(not other.holders for other in index.in_flight)
         streams = index.rates.origin / index.rates.link
         return reading == 0 or (math.isfinite(streams) and reading + 2 <= streams)

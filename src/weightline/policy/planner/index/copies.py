@@ -5,12 +5,15 @@ from collections import defaultdict
 from collections.abc import Collection
 from random import Random
 
+from msgspec.structs import replace
+
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, Spread, VersionState
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
 from weightline.policy.planner.index.masks import Mask, assign, sample, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.index.shared_files import SharedFiles
 from weightline.policy.state import CatalogState
+from weightline.records.names import copy_name, part_of, version_of
 from weightline.records.reasons import Code
 from weightline.records.reports import CopyWork, Phase, Report
 from weightline.records.starts import Start, State
@@ -51,7 +54,12 @@ class CopyIndex:
 
     def version(self, name: str) -> VersionState:
         if (version := self.versions.get(name)) is None:
-            version = self.versions[name] = VersionState(name, name.rpartition(":")[0])
+            whole = None if (part := part_of(name)) is None else self.version(version_of(name))
+            version = self.versions[name] = VersionState(
+                name, copy_name(name.rpartition(":")[0], part), whole
+            )
+            if whole:
+                whole.parts.append(version)
         return version
 
     def some_of(self, machines: Mask) -> list[MachineEntry]:
@@ -72,6 +80,9 @@ class CopyIndex:
         self.fleet.set_warm(host, [*warm, *host.fetches])
 
     def set_version(self, version: VersionState, record: Version | None) -> None:
+        if record and record.terms.parts:
+            # What an operator asks for is met by copies of each part.
+            record = replace(record, warm=0, keep=0)
         first, version.record, version.footprint = version.record is None, record, None
         if record and first:
             version.bytes, version.gpus = sum(version.files().values()), max(1, record.gpus)

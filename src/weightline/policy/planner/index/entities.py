@@ -8,6 +8,8 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import reduce
+from operator import or_
 
 from weightline.policy.footprint import Footprint, Room, footprint
 from weightline.policy.planner.index.masks import Mask, assign, without
@@ -161,10 +163,14 @@ class Spread:
 
 @dataclass(slots=True, eq=False)
 class VersionState:
-    """One version across the fleet."""
+    """One version, or one part of a version, across the fleet."""
 
     name: str
     model: str
+    """Its name less the tag. A part follows the same rank's part of earlier releases."""
+    whole: VersionState | None = None
+    """The version that it is a part of."""
+    parts: list[VersionState] = field(default_factory=list)
     record: Version | None = None
     bytes: int = 0
     """To fetch."""
@@ -194,6 +200,17 @@ class VersionState:
     fetches: dict[MachineEntry, Fetch] = field(default_factory=dict)
     spread: Spread | None = None
     """Its live starts by rack, if it has any."""
+
+    @property
+    def at_hand(self) -> Mask:
+        """The machines that need no fetch for it. One with the whole version links to a part's files."""
+        return self.holders | self.whole.holders if self.whole else self.holders
+
+    @property
+    def of_other_ranks(self) -> Mask:
+        """The machines that have or are getting another part of its version, and so suit another member."""
+        others = (each for each in self.whole.parts if each is not self) if self.whole else ()
+        return reduce(or_, (each.holders | each.incoming for each in others), 0)
 
     @property
     def startable(self) -> bool:

@@ -32,10 +32,16 @@ class SharedFiles:
                 self._held_with.setdefault(digest, {})[version] = None
 
     def relatives(self, version: VersionState) -> list[tuple[VersionState, int]]:
-        """The few that arrived last, each with the bytes that it shares."""
+        """The few that arrived last, each with the bytes that it shares.
+
+        A part's whole version comes first. Other parts are left out, since their ranks need the machines.
+        """
         groups = filter(None, map(self._held_with.get, self._sample(version) if version.record else ()))
         found = {other: None for group in groups for other in islice(reversed(group), _SAMPLED + 1)}
         found.pop(version, None)
+        if whole := version.whole:
+            others = (other for other in found if other.whole is not whole)
+            found = dict.fromkeys((whole, *others) if whole in self._indexed else others)
         return [(other, self._shared_bytes(version, other)) for other in islice(found, _SAMPLED)]
 
 

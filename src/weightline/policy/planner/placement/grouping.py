@@ -84,7 +84,7 @@ def _has_parts(needs: Sequence[Need]) -> bool:
 
 
 def _holders(need: Need) -> Mask:
-    return need.version.holders | need.version.incoming
+    return need.version.at_hand | need.version.incoming
 
 
 def _held(needs: Sequence[Need], machines: Mask) -> int:

@@ -73,7 +73,7 @@ class Placer:
     def assignment(self, need: Need, choice: Choice) -> Assignment:
         host, seconds = choice.host, choice.seconds
         why = f"{host.name} {choice.why}" + (f" (about {seconds:.1f} s)" if seconds >= 0.05 else "")
-        fetch = any(version not in host.held for version in need.versions)
+        fetch = any(v not in host.held and v.whole not in host.held for v in need.versions)
         if need.gains and (free := max(0, (host.level or 0) - need.reserved.on(host.bit))) < need.gpus:
             gpus = self._yielding.gpus_to_take(host, need, free)
             return Assignment(host.name, gpus, fetch, f"{why}; preemptible starts give way there", True)

@@ -89,6 +89,8 @@ class SoonestReady:
             first = min(fetches, key=lambda fetch: fetch.remaining_s(now))
             yield min(first.remaining_s(now), fetch_s), first.host.bit, "is already fetching it"
         clear = without(candidates, fleet.awaited | fleet.slow | version.slow | holders | version.incoming)
+        if version.whole:
+            clear = shun(clear, without(version.of_other_ranks, version.at_hand))
         for other, shared in index.shared_files.relatives(version) if clear and not verified else ():
             share = shared / version.bytes
             seconds = fetch_s * (1 - share) + read_s * share
