@@ -110,6 +110,7 @@ class Controller:
             network=SwitchedNetwork(self.process),
             credentials=SimpleNamespace(client_context=object),
             listen=partial(self._consensus.network.serve, config.member.address),
+            trust=SimpleNamespace(),
         )
 
 

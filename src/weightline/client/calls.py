@@ -20,6 +20,7 @@ from weightline.records import views
 from weightline.records.joining import DAY_S, JoinToken, JoinTokenBody
 from weightline.records.limits import MAX_PAGE_ITEMS
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.site_views import SiteView
 from weightline.records.starts import State
 from weightline.records.views import Page, StartView
 
@@ -433,6 +434,10 @@ class Client:
         return self._change(
             "POST", f"/v1/fleet/{action}", Page[views.MachineView], body, hedge_s=hedge_s
         ).items
+
+    def sites(self) -> Iterator[SiteView]:
+        """The fleet's sites, as this one sees them."""
+        return self._pages("/v1/sites", Page[SiteView], {})
 
     def join_token(self, valid_s: float = DAY_S) -> JoinToken:
         """Makes a token with which any number of machines can enrol for that long."""

@@ -15,6 +15,7 @@ from weightline.common.syntax import slip_in_toml
 from weightline.records.demand import WARMING_SHARE, WARMING_WRITES_PER_DAY
 from weightline.records.limits import MAX_GPUS
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import check_site_name
 
 T = TypeVar("T")
 
@@ -93,6 +94,11 @@ class ControllerConfig(Config, kw_only=True):
     warming_share: Annotated[float, Meta(ge=0, le=1)] = WARMING_SHARE
     gate_file: FilePath | None = None
     """The switch by which a local cluster cuts this node off (lab/cuts/). No other cluster uses it."""
+    site: str | None = None
+    region: str | None = None
+    """These two name a cluster that has no name yet. After that, the catalog's record holds."""
+    sites_file: FilePath | None = None
+    """The records of sites that were made together, as by `weightline up`, and so need no invitations."""
     local: bool = False
     """Made by `weightline up`."""
 
@@ -100,6 +106,9 @@ class ControllerConfig(Config, kw_only=True):
         names = [member.name for member in self.members]
         if self.name not in names or len(set(names)) < len(names):
             raise ValueError(f"`members` must list each controller once, {self.name!r} included: has {names}")
+        for kind, name in (("site", self.site), ("region", self.region)):
+            if name is not None:
+                check_site_name(kind, name)
         if self.listen_api and urlsplit(self.member.api).scheme == "http":
             refuse_plain_http("listen_api", f"http://{self.listen_api}")
 

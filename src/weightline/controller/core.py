@@ -41,6 +41,9 @@ from weightline.records.machines import Machine
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.starts import Start
+from weightline.sites import Sites
+from weightline.sites.home import Home
+from weightline.sites.messages import AboutSites
 
 Subscriber = Callable[[list[Transition], list[Start], int], None]
 
@@ -76,6 +79,20 @@ class Core:
         self._health = Health(clock, catalog, mesh)
         self._submitter = Submitter(clock, catalog, mesh, self._health, rng)
         self.recovery = Recovery(config, catalog, self.origin, self._submitter)
+        self.sites = Sites(
+            Home(
+                config,
+                catalog,
+                network,
+                surroundings.trust,
+                rng,
+                clock.monotonic,
+                lambda: clock.awake_s,
+                self._submitter.submit,
+                mesh.send,
+                lambda: self.recovery.is_drill,
+            )
+        )
         self.audit = Audit(
             catalog,
             Examiner(self.origin.bucket, self.origin.copies),
@@ -139,6 +156,7 @@ class Core:
         async with asyncio.TaskGroup() as tasks:
             for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
                 tasks.create_task(work())
+            tasks.create_task(self.sites.run())
 
     async def barrier(self) -> None:
         """Waits until the mirror has every earlier commit, trying again through a failover."""
@@ -218,10 +236,17 @@ class Core:
             await asyncio.sleep(TICK_S)
 
     def _accept(self, channel: Channel[Any]) -> None:
-        (self._sessions if channel.peer.role is Role.AGENT else self._mesh).accept(channel)
+        match channel.peer.role:
+            case Role.AGENT:
+                self._sessions.accept(channel)
+            case Role.CONTROLLER:
+                self._mesh.accept(channel)
+            case Role.VISITOR:
+                self.sites.links.accept(channel)
 
     def _dialled(self, controller: str) -> None:
         self._relay.introduce(controller)
+        self.sites.dialled(controller)
         if controller == self.leader():
             self._submitter.resend()
         for machine in self.telemetry.claimed_by(controller):
@@ -242,6 +267,8 @@ class Core:
                 self._questions.pass_on(sender, message)
             case Answer():
                 self._questions.answered(message)
+            case _ if isinstance(message, AboutSites):
+                self.sites.from_controller(sender, message)
 
     def _presence_changed(self, machine: str, presence: Presence) -> None:
         if presence is Presence.SILENT:
@@ -275,6 +302,7 @@ class Core:
         self._submitter.catalog_changed()
         others = [pair for pair in transitions if type(pair[0] or pair[1]) is not Start]
         self.recovery.catalog_changed(others)
+        self.sites.catalog_changed(others)
         self.audit.catalog_changed(others)
         self.departures.catalog_changed(others)
         self._other_versions.catalog_changed(others)

@@ -7,6 +7,7 @@ from weightline.records.commands import Command, Outcome
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory
 from weightline.records.reports import Report
+from weightline.sites.messages import AboutSites
 
 
 class PeerHeartbeat(Data, tag="pulse"):
@@ -65,4 +66,4 @@ class Ask(Data, tag="ask"):
     ask: Query
 
 
-BetweenControllers = PeerHeartbeat | AgentNews | Guide | Submit | Decided | Ask | Answer
+BetweenControllers = PeerHeartbeat | AgentNews | Guide | Submit | Decided | Ask | Answer | AboutSites

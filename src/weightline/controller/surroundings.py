@@ -14,6 +14,7 @@ from weightline.controller.sessions import tls_proxies
 from weightline.etcd.supervisor.replica import Replica
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
+from weightline.net.pki.site_trust import SiteTrust
 
 
 @dataclass(frozen=True)
@@ -27,17 +28,20 @@ class Surroundings:
     credentials: Credentials
     listen: Callable[[Callable[[], asyncio.Protocol]], Awaitable[None]]
     """Accepts connections from other nodes until it is cancelled, and makes a protocol for each."""
+    trust: SiteTrust
 
     @classmethod
     def real(cls, config: ControllerConfig, network: Network = HOST_NETWORK) -> "Surroundings":
         credentials = Credentials(config.credentials)
         # Unusable credentials should stop the controller, not each of its proxies in turn.
         credentials.server_context()
+        trust, address = SiteTrust(credentials), config.listen or config.member.address
         return cls(
             Clock(priority.denied_s),
             SystemRandom(),
             Catalog(Replica(config, network=network)),
             network,
             credentials,
-            partial(tls_proxies.serve, config.name, config.listen or config.member.address, credentials),
+            partial(tls_proxies.serve, config.name, address, credentials, trust=trust),
+            trust,
         )

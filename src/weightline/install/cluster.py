@@ -49,10 +49,12 @@ class Installation:
         *,
         site: str | None = None,
         sharing: "Installation | None" = None,
+        guest: bool = False,
     ) -> None:
         """`own_origin` is false for object storage, which takes its own credentials and not our tokens.
 
-        Several sites may be made in one folder, each `sharing` the tokens of the first.
+        Several sites may be made in one folder, each `sharing` the tokens of the first. The origin does
+        not know the tokens of a `guest`'s nodes.
         """
         self.folder = folder
         self.members = tuple(members)
@@ -72,7 +74,7 @@ class Installation:
         self._origin_tokens = {"read": _new_token(), "write": _new_token()}
         if sharing:
             self.tokens = msgspec.structs.replace(sharing.tokens, join=self.tokens.join)
-            self._origin_tokens.update(sharing._origin_tokens)
+            self._origin_tokens.update({} if guest else sharing._origin_tokens)
 
     @classmethod
     def reopen(cls, folder: Path, controller: str) -> "Installation":
@@ -136,6 +138,10 @@ class Installation:
             **settings,
         )
         return _save(home, agent)
+
+    @property
+    def authority(self) -> str:
+        return self._nodes.pem.decode()
 
     def join_token(self, days: int) -> str:
         expires_at = int(time.time()) + days * DAY_S

@@ -26,6 +26,7 @@ class SiteOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
     name: SiteName
     region: SiteName | None = None
+    guest: bool = False
     machines: Index | None = None
     first_machine: Index | None = None
     link_bytes_per_s: Count | None = None
@@ -64,6 +65,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omi
         check_site_names([site.name for site in self.sites], self.round_trips)
         if not self.sites and (self.wan_bytes_per_s or self.flow_bytes_per_s or self.round_trip_s):
             raise ValueError("--wan, --flow and --round-trip are for the links between sites; add --sites")
+        if self.sites and self.sites[0].guest:
+            raise ValueError("the first site cannot be a guest")
         if self.round_trip_s > _LONGEST_ROUND_TRIP_S:
             raise ValueError(f"a round trip of {self.round_trip_s:g} s is too long; add a unit, as in 80ms")
         if (total := sum(map(self.machines_in, self.site_names))) > _MOST_MACHINES:
@@ -202,6 +205,7 @@ class Layout:
         self.run = self.lab / "run"
         self.logs = self.lab / "logs"
         self.configs = self.lab / "config"
+        self.site_records = self.configs / "sites.json"
 
     def disk(self, node: str) -> Path:
         return self.disks / node

@@ -226,6 +226,8 @@ class LocalCluster:
             launch.start(node for node in stopped if node.role is Kind.AGENT)
             launch.wait_until_listening()
             wait_for("to be ready", Kind.AGENT, _not_ready)
+            if blueprint.options.sites:
+                wait_for("to reach the other sites", Kind.CONTROLLER, _not_linked)
 
     def _clear_remains(self, processes: NodeProcesses, nodes: Sequence[Node]) -> None:
         """Ends what is left of nodes that are about to start again.
@@ -306,6 +308,14 @@ def _not_voting(client: Client, names: list[str]) -> list[str]:
         return names
     voting = {member.name for member in cluster.controllers if member.state == "voting"}
     return [name for name in names if name not in voting or not cluster.leader]
+
+
+def _not_linked(client: Client, names: list[str]) -> list[str]:
+    try:
+        sites = list(client.sites())
+    except WeightlineError:
+        return names
+    return names if not sites or any(site.state != "reachable" for site in sites) else []
 
 
 def _known_machines(client: Client, launch: Launch) -> set[str]:

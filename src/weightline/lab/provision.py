@@ -3,6 +3,7 @@
 import json
 from collections.abc import Sequence
 from pathlib import Path
+from secrets import token_hex
 from typing import Any
 
 import msgspec
@@ -15,12 +16,15 @@ from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.cluster import Installation
 from weightline.lab.addresses import LOCALHOST
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node
+from weightline.records.sites import Site
 
 
 def provision(layout: Layout, blueprint: Blueprint) -> None:
     """Makes a new cluster's secrets and files. Sites share their tokens, but no authority."""
     [origin], first = blueprint.of(Kind.ORIGIN), None
+    fleet, records = token_hex(8), []
     for site in blueprint.options.site_names:
+        given = blueprint.options.site(site)
         controllers = blueprint.in_site(site, Kind.CONTROLLER)
         members = [
             MemberConfig(
@@ -32,7 +36,9 @@ def provision(layout: Layout, blueprint: Blueprint) -> None:
             )
             for node in controllers
         ]
-        installation = Installation(layout.configs, members, origin.url, site=site, sharing=first)
+        installation = Installation(
+            layout.configs, members, origin.url, site=site, sharing=first, guest=given.guest
+        )
         if first is None:
             first = installation
             installation.add_origin(**_settings(layout, blueprint, origin))
@@ -45,6 +51,12 @@ def provision(layout: Layout, blueprint: Blueprint) -> None:
         if site:
             layout.cluster_file_of(site).parent.mkdir(parents=True, exist_ok=True)
             installation.write_cluster_file(layout.cluster_file_of(site))
+            addresses, authority = tuple(member.address for member in members), installation.authority
+            records.append(
+                Site(site, given.region or "", False, given.guest, authority, addresses, fleet=fleet)
+            )
+    if records:
+        _write_json(layout.site_records, records)
     _record(layout, blueprint)
 
 
@@ -97,6 +109,9 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
             "origin_bytes_per_s": min(from_origin, default=None),
             "wan_bytes_per_s": options.wan_of(node.site),
             "local": True,
+            "site": node.site,
+            "region": options.site(node.site).region,
+            "sites_file": str(layout.site_records) if node.site else None,
         }
     memory_share = default_memory_bytes() // sum(map(options.machines_in, options.site_names))
     secrets = [layout.disks, layout.configs, layout.cluster_file, *([layout.sites] if node.site else [])]

@@ -63,6 +63,12 @@ class Channel(asyncio.Protocol, Generic[In]):
             self._release()
             self.on_close()
 
+    @property
+    def arriving_bytes(self) -> int:
+        """How much has come of a message that is not yet whole."""
+        received = self._received
+        return len(received) if len(received) < 4 + int.from_bytes(received[:4]) else 0
+
     def segment_counts(self) -> loss.Counts:
         """The TCP segments lost and sent. They are known only for a connection that this end dialled."""
         try:

@@ -14,7 +14,7 @@ from weightline.records.names import version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.rulings import Consent, Ruling
-from weightline.records.sites import Site
+from weightline.records.sites import Invitation, Site
 from weightline.records.starts import Start
 from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Version
@@ -66,6 +66,7 @@ class CatalogState:
         self.leases: dict[str, Lease] = {}
         self.custody: dict[str, Custody] = {}
         self.sites: dict[str, Site] = {}
+        self.invitations: dict[str, Invitation] = {}
         self.teams: dict[str, Team] = {}
         self.tokens: dict[str, NamedToken] = {}
         self.tables: dict[type, dict[str, Any]] = {
@@ -84,6 +85,7 @@ class CatalogState:
             Lease: self.leases,
             Custody: self.custody,
             Site: self.sites,
+            Invitation: self.invitations,
             Team: self.teams,
             NamedToken: self.tokens,
         }

@@ -10,7 +10,7 @@ from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.reasons import Code, Reason
 from weightline.records.rulings import Consent, Ruling
-from weightline.records.sites import Site
+from weightline.records.sites import Invitation, Site
 from weightline.records.starts import EndedStart, Request, Start
 from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import PurgedManifest, Version
@@ -60,6 +60,7 @@ MirroredRecord = (
     | Ruling
     | Consent
     | Site
+    | Invitation
     | Team
     | NamedToken
 )

@@ -10,6 +10,7 @@ from weightline.records.pods import PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.rulings import Ruling
+from weightline.records.sites import Site
 from weightline.records.starts import Start, StartSpec
 from weightline.records.versions import Claimant, Damage, Terms
 
@@ -202,6 +203,16 @@ class AllowVersions(Data, tag=True):
     access: PodAccess
 
 
+class MergeSites(Data, tag=True):
+    """Takes in the records that are newer than the catalog's. Needs format 3."""
+
+    sites: tuple[Site, ...]
+    told_by: tuple[str, int] | None = None
+    """The name and tenure of the site whose word they are. Without it they are this cluster's own."""
+
+
+AboutMembership = MergeSites
+
 Command = (
     CreateStarts
     | StopStarts
@@ -226,6 +237,7 @@ Command = (
     | ClaimPod
     | DescribeNodes
     | AllowVersions
+    | AboutMembership
 )
 
 

@@ -1,6 +1,7 @@
 """What handlers share: the controller, and the indexes and events that follow its mirror."""
 
 import asyncio
+from collections import deque
 from collections.abc import Collection, Sequence
 
 from aiohttp import web
@@ -22,8 +23,11 @@ from weightline.records.levels import LEVEL, require_format
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Phase
 from weightline.records.starts import ENDED_STATES, EndedStart, Start, State, start_id
 from weightline.records.versions import PurgedManifest, Version
+from weightline.records.views import MachineState
+from weightline.sites.capacity import CAPACITY, Capacity
 
 READ_BATCH = 500
 SCAN_BATCH = 8_000
@@ -62,6 +66,7 @@ class Api:
         self._unsubscribe = core.subscribe(self._changed)
         core.catalog.on_expired = self._expired
         core.telemetry.on_change = lambda machine: self._tally.touch((machine,))
+        core.sites.publish(CAPACITY, self._capacity)
 
     def close(self) -> None:
         self.closing = True
@@ -88,6 +93,22 @@ class Api:
         tally = self._tally
         await self.pacer.collect(tally.refresh())
         return tally
+
+    async def capacity(self) -> Capacity:
+        await self.tally()
+        return self._capacity()
+
+    def _capacity(self) -> Capacity:
+        tally, reports = self._tally, self.core.telemetry.reports
+        deque(tally.refresh(), 0)
+        ready = tally.machines[MachineState.READY]
+        return Capacity(
+            len(self.state.machines) - len(tally.machines[MachineState.DEAD]),
+            len(ready),
+            tally.totals["gpus"],
+            {gpus: machines for gpus, machines in sorted(tally.free.items()) if gpus and machines},
+            sum(w.phase is Phase.FETCHING for name, r in reports.items() for w in r.work if name in ready),
+        )
 
     def version(self, name: str) -> Version:
         if version := self.state.versions.get(name):

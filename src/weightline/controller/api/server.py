@@ -23,6 +23,7 @@ from weightline.controller.api import (
     joining,
     kubernetes,
     metrics,
+    sites,
     snapshot,
     starts,
     stops,
@@ -82,6 +83,7 @@ ROUTES = Routes(
         waits,
         catalog,
         joining,
+        sites,
         kubernetes,
     )
     for route in part.routes

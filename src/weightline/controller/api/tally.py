@@ -14,6 +14,8 @@ class FleetTally:
     def __init__(self, state: CatalogState, render: Renderer) -> None:
         self.machines: dict[MachineState, set[str]] = {each: set() for each in MachineState}
         self.totals: Counter[str] = Counter()
+        self.free: Counter[int] = Counter()
+        """How many ready machines have each number of free GPUs."""
         self._state = state
         self._render = render
         self._counted: dict[str, MachineView] = {}
@@ -42,6 +44,7 @@ class FleetTally:
         totals = self.totals
         if machine.state is MachineState.READY:
             totals["free_gpus"] += sign * machine.free_gpus
+            self.free[machine.free_gpus] += sign
         if machine.state is not MachineState.DEAD:
             totals["gpus"] += sign * machine.gpus
             totals["disk_bytes"] += sign * machine.disk_bytes

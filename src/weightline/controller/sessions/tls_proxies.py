@@ -15,6 +15,7 @@ from weightline.etcd.supervisor import tether
 from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
 from weightline.net.pki.identity import Credentials
+from weightline.net.pki.site_trust import SiteTrust
 
 CONNECTIONS_A_PROXY = 750
 MAX_PROXIES = 16
@@ -24,10 +25,22 @@ log = logging.getLogger(__name__)
 
 
 async def serve(
-    node: str, address: str, credentials: Credentials, make: Callable[[], asyncio.Protocol]
+    node: str,
+    address: str,
+    credentials: Credentials,
+    make: Callable[[], asyncio.Protocol],
+    trust: SiteTrust | None = None,
 ) -> None:
     """Runs until cancelled. To each protocol, its connection looks like any other TLS connection."""
     proxies: list[_TlsProxy] = []
+    trust = trust or SiteTrust(credentials)
+
+    def tell_authorities() -> None:
+        for each in proxies:
+            if each.is_connected:
+                each.line.post(tls_proxy.AUTHORITIES, trust.admitted.encode())
+
+    trust.on_change = tell_authorities
     with listening_socket(*split_address(address)) as listener:
         try:
             while True:
@@ -38,6 +51,7 @@ async def serve(
                 while len(proxies) <= min(connections // CONNECTIONS_A_PROXY, MAX_PROXIES - 1):
                     proxies.append(_TlsProxy(node, credentials, listener, make))
                     await proxies[-1].connect()
+                    tell_authorities()
                 await asyncio.sleep(CHECK_S)
         finally:
             for each in proxies:
@@ -59,6 +73,7 @@ class _TlsProxy:
         self.line = ProxyChannel()
         self.line.on_message, self.line.on_close = self._receive, self._ended
         self._make = make
+        self.is_connected = False
         self._socket, far_end = socket.socketpair()
         with far_end:
             shared = listener.fileno(), far_end.fileno()
@@ -72,6 +87,7 @@ class _TlsProxy:
 
     async def connect(self) -> None:
         await asyncio.get_running_loop().connect_accepted_socket(lambda: self.line, self._socket)
+        self.is_connected = True
 
     def hang_up(self, number: int) -> None:
         if protocol := self.protocols.pop(number, None):

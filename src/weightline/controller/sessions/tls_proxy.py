@@ -16,12 +16,15 @@ from weightline.common.node import run_until_stopped
 from weightline.net.accept_queue import AcceptQueue
 from weightline.net.channel import MAX_MESSAGE_BYTES, Channel, frame
 from weightline.net.pki.identity import Credentials
+from weightline.net.pki.site_trust import Reception
 from weightline.protocol.messages import Heartbeat
 
 Subject = tuple[tuple[tuple[str, str], ...], ...]
 Event = tuple[int, dict[str, Subject] | bytes | None]
 """A connection's number, and its certificate (it has opened), some bytes, or None (it has closed)."""
 
+AUTHORITIES = -1
+"""In place of a number, from the controller: the bytes are the authorities of other sites."""
 HEARTBEAT = frame(Heartbeat())
 HEARTBEAT_WAIT_S = 0.02
 """Heartbeats are batched for this long, so that thousands a second wake the controller only a few times."""
@@ -69,7 +72,9 @@ class _Caller(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transports[self._number] = cast(asyncio.Transport, transport)
-        self._line.post(self._number, {"subject": transport.get_extra_info("peercert")["subject"]})
+        self._line.post(
+            self._number, {"subject": Reception.subject_of(transport.get_extra_info("ssl_object"))}
+        )
 
     def data_received(self, data: bytes) -> None:
         self._line.post(self._number, data, HEARTBEAT_WAIT_S if data == HEARTBEAT else 0.0)
@@ -82,9 +87,12 @@ class _Caller(asyncio.Protocol):
 async def serve(credentials: Credentials, listener: socket.socket, to_controller: socket.socket) -> None:
     """Ends when the controller hangs up."""
     transports: dict[int, asyncio.Transport] = {}
+    reception = Reception(credentials)
 
     def deliver(events: list[Event]) -> None:
         for number, content in events:
+            if number == AUTHORITIES and isinstance(content, bytes):
+                reception.admit(content.decode())
             transport = transports.get(number)
             if transport is None or transport.is_closing():
                 continue
@@ -98,9 +106,7 @@ async def serve(credentials: Credentials, listener: socket.socket, to_controller
     line, hung_up, numbers = ProxyChannel(), asyncio.Event(), itertools.count()
     line.on_message, line.on_close = deliver, hung_up.set
     await asyncio.get_running_loop().connect_accepted_socket(lambda: line, to_controller)
-    accept_queue = AcceptQueue(
-        listener, credentials.server_context(), lambda: _Caller(next(numbers), line, transports)
-    )
+    accept_queue = AcceptQueue(listener, reception.context, lambda: _Caller(next(numbers), line, transports))
     try:
         await hung_up.wait()
     finally:

@@ -1,5 +1,6 @@
 """Who a node is, and the TLS contexts that prove it."""
 
+import re
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
@@ -15,11 +16,16 @@ T = TypeVar("T")
 KEY_EXCHANGE = "prime256v1"
 """The curve that every TLS 1.3 client must have. Offered its default list of groups instead, OpenSSL 3.0
 takes seven times as long over a handshake (journal/reconnect-storms.md)."""
+_CERTIFICATE = re.compile(r"-----BEGIN CERTIFICATE-----[A-Za-z0-9+/=\r\n]+-----END CERTIFICATE-----")
+_SUBJECT = ("organizationName", "commonName", "organizationalUnitName")
+OnName = Callable[[Any, str | None, Any], None]
 
 
 class Role(StrEnum):
     CONTROLLER = "controller"
     AGENT = "agent"
+    VISITOR = "visitor"
+    """A caller for whom another site's authority vouches. No certificate is issued for this role."""
 
 
 class Identity(Data):
@@ -30,12 +36,17 @@ class Identity(Data):
     credential: str
     """Outlives a renewal, so that revoking it covers every certificate that the holder ever got."""
 
+    @property
+    def subject(self) -> tuple[tuple[tuple[str, str]], ...]:
+        return tuple(
+            (pair,) for pair in zip(_SUBJECT, (self.role.value, self.name, self.credential), strict=True)
+        )
+
     @classmethod
     def of_certificate(cls, certificate: dict[str, Any]) -> "Identity":
         subject = dict(part[0] for part in certificate["subject"])
-        return cls(
-            Role(subject["organizationName"]), subject["commonName"], subject["organizationalUnitName"]
-        )
+        role, name, credential = (subject[key] for key in _SUBJECT)
+        return cls(Role(role), name, credential)
 
 
 class Credentials:
@@ -47,8 +58,9 @@ class Credentials:
         self.certificate = self.folder / "cert.pem"
         self.key = self.folder / "key.pem"
 
-    def server_context(self) -> ssl.SSLContext:
-        return _RenewingContext(ssl.PROTOCOL_TLS_SERVER, self, mutual=True)
+    def server_context(self, on_name: OnName | None = None) -> ssl.SSLContext:
+        """`on_name` is told the server name that each caller asks for."""
+        return _RenewingContext(ssl.PROTOCOL_TLS_SERVER, self, mutual=True, on_name=on_name)
 
     def client_context(self) -> ssl.SSLContext:
         return _RenewingContext(ssl.PROTOCOL_TLS_CLIENT, self, mutual=True)
@@ -86,7 +98,10 @@ class Renewing(Generic[T]):
 class _RenewingContext(ssl.SSLContext):
     """Hands connections to the current inner context. Settings made on this outer one have no effect."""
 
-    def __init__(self, protocol: int, credentials: Credentials, *, mutual: bool) -> None:
+    def __init__(
+        self, protocol: int, credentials: Credentials, *, mutual: bool, on_name: OnName | None = None
+    ) -> None:
+        self._on_name = on_name
         self.check_hostname = False
         self._credentials = credentials
         self._mutual = mutual
@@ -99,15 +114,32 @@ class _RenewingContext(ssl.SSLContext):
         return self._inner.current().wrap_socket(*args, **kwargs)
 
     def _load(self) -> ssl.SSLContext:
-        context = ssl.SSLContext(self.protocol)
-        context.load_cert_chain(self._credentials.certificate, self._credentials.key)
-        context.set_ecdh_curve(KEY_EXCHANGE)
-        if self._mutual:
-            context.minimum_version = ssl.TLSVersion.TLSv1_3
-            # Nodes are known by role and name, not by address; callers check the Identity.
-            context.check_hostname = False
-            context.verify_mode = ssl.CERT_REQUIRED
-            context.load_verify_locations(self._credentials.authority)
-            if self.protocol == ssl.PROTOCOL_TLS_SERVER:
-                context.num_tickets = 0
+        trusted = self._credentials.authority if self._mutual else None
+        context = new_context(ssl.SSLContext(self.protocol), self._credentials, trusted)
+        if self._on_name:
+            context.sni_callback = self._on_name
         return context
+
+
+def new_context(
+    context: ssl.SSLContext, credentials: Credentials, trusted: Path | str | None
+) -> ssl.SSLContext:
+    """Fills an empty context. `trusted` is a file or PEM text; without it, callers show no certificate."""
+    context.load_cert_chain(credentials.certificate, credentials.key)
+    context.set_ecdh_curve(KEY_EXCHANGE)
+    if trusted is None:
+        return context
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # Nodes are known by role and name, not by address; callers check the Identity.
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    if isinstance(trusted, Path):
+        context.load_verify_locations(trusted)
+    else:
+        for each in _CERTIFICATE.findall(trusted):
+            # One site's unreadable certificate must not shut the others out.
+            with suppress(ssl.SSLError):
+                context.load_verify_locations(cadata=each)
+    if context.protocol == ssl.PROTOCOL_TLS_SERVER:
+        context.num_tickets = 0
+    return context

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
-from weightline.policy.scheduler import machines, versions
+from weightline.policy.scheduler import machines, membership, versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.custody import Custodies, end_custody
 from weightline.policy.scheduler.deployments import Context, Deployments
@@ -272,6 +272,8 @@ class Scheduler:
                 self._pods.describe(command)
             case commands.AllowVersions():
                 self._pods.allow(command.access)
+            case commands.MergeSites():
+                membership.apply(cache, command)
             case _:
                 assert_never(command)
         return None

@@ -1,0 +1,21 @@
+"""How much room a site has."""
+
+from weightline.records.base import Data
+from weightline.sites.summaries import Topic
+
+
+class Capacity(Data):
+    machines: int = 0
+    """Without the dead ones."""
+    ready_machines: int = 0
+    gpus: int = 0
+    free: dict[int, int] = {}
+    """How many ready machines have each number of free GPUs."""
+    fetches: int = 0
+
+    @property
+    def free_gpus(self) -> int:
+        return sum(gpus * machines for gpus, machines in self.free.items())
+
+
+CAPACITY = Topic("capacity", Capacity)

@@ -1,0 +1,240 @@
+"""One connection from this site's leader to the leader of each other site.
+
+Both ends dial while they have none, and either connection serves both ways. So a site behind NAT needs no
+setting, and a new leader is known everywhere as soon as it has dialled.
+"""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+
+from weightline.net.channel import Channel
+from weightline.net.pki.identity import Role
+from weightline.policy.sites.membership import are_linked
+from weightline.records.reasons import WeightlineError
+from weightline.records.sites import Site
+from weightline.sites.home import Home
+from weightline.sites.messages import DECODER, Beat, BetweenSites, Dismissed, Hello, Members
+
+BEAT_S = 1.0
+BEATS_A_SECOND = 25
+"""With more sites than this, each hears a beat less often."""
+SILENT_BEATS = 2
+SILENT_MARGIN_S = 3.0
+DIAL_TIMEOUT_S = 3.0
+GREETING_TIMEOUT_S = 5.0
+FIRST_PAUSE_S = 0.2
+LONGEST_PAUSE_S = 2.0
+DIALS_A_SECOND = 10
+"""While many sites are away, the pauses grow until only this many are dialled."""
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Link:
+    site: str
+    tenure: int
+    term: tuple[int, int]
+    channel: Channel[BetweenSites]
+    is_vouched_by: Callable[[str], bool]
+    dialled: bool
+    heard_s: float
+    beat_s: float = -math.inf
+    arriving: int = 0
+    lag: float | None = None
+    """The other's clock in its last beat, less ours when that came."""
+    round_trip_s: float = 0.0
+
+
+class Links:
+    def __init__(self, home: Home) -> None:
+        self.open: dict[str, Link] = {}
+        self.roll = 0
+        self.on_open: Callable[[Link], None] = lambda _: None
+        self.on_message: Callable[[Link, BetweenSites], None] = lambda *_: None
+        self.on_stranger: Callable[[Channel[BetweenSites], BetweenSites], None] = lambda c, _: c.close()
+        self._home = home
+        self._term: tuple[int, int] | None = None
+        self._unlinked_s: dict[str, float] = {}
+        self._attempts: dict[str, tuple[float, float]] = {}
+        """When each site may be dialled again, and the pause that led to that."""
+        self._dialling: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._has_left = False
+
+    @property
+    def beat_s(self) -> float:
+        return max(BEAT_S, len(self._home.known) / BEATS_A_SECOND)
+
+    def unlinked_s(self, site: str) -> float:
+        """For how long this leader has had no link to it."""
+        return self._home.awake_s() - self._unlinked_s.get(site, math.inf)
+
+    def tick(self) -> None:
+        home, now = self._home, self._home.awake_s()
+        if not self._follow_term() or home.me is None:
+            return
+        beat_s = self.beat_s
+        for link in list(self.open.values()):
+            if link.arriving != (arriving := link.channel.arriving_bytes):
+                link.arriving, link.heard_s = arriving, now
+            if now - link.heard_s > SILENT_BEATS * beat_s + SILENT_MARGIN_S:
+                link.channel.close()
+            elif now - link.beat_s >= beat_s:
+                self._beat(link)
+        for site in home.known.values():
+            if site.name not in self.open and self._is_wanted(home.me, site):
+                self._unlinked_s.setdefault(site.name, now)
+                self._dial_if_due(site, now)
+
+    def site_changed(self, name: str) -> None:
+        home = self._home
+        self._attempts.pop(name, None)
+        self._has_left &= bool(home.me and home.me.removed)
+        concerned = self.open if home.me is None or name == home.me.name else self.open.keys() & {name}
+        for link in [self.open[each] for each in concerned]:
+            site = home.known.get(link.site)
+            if site and (site.removed or site.tenure != link.tenure):
+                link.channel.send(Dismissed(site))
+                link.channel.close()
+            elif not (site and home.me and are_linked(home.me, site) and link.is_vouched_by(site.authority)):
+                link.channel.close()
+
+    def accept(self, channel: Channel[BetweenSites]) -> None:
+        timer = asyncio.get_running_loop().call_later(GREETING_TIMEOUT_S, channel.close)
+
+        def greeted(message: BetweenSites) -> None:
+            timer.cancel()
+            channel.on_message = lambda _: None
+            if isinstance(message, Hello):
+                self._meet(channel, message, lambda pem: self._home.trust.vouches(pem, channel.peer), False)
+            else:
+                self.on_stranger(channel, message)
+
+        channel.decoder, channel.on_message = DECODER, greeted
+
+    def close(self) -> None:
+        self._term = None
+        for link in list(self.open.values()):
+            link.channel.close()
+        self._attempts.clear()
+        self._unlinked_s.clear()
+
+    def _follow_term(self) -> bool:
+        """Whether this controller speaks for the site. Links last no longer than its term."""
+        home = self._home
+        term = home.term if home.me and home.leads and not home.is_drill() else None
+        if term != self._term:
+            self.close()
+            self._term = term
+        return term is not None
+
+    def _is_wanted(self, me: Site, site: Site) -> bool:
+        """A site that has been removed dials until a trusted one shows that it knows."""
+        if me.removed:
+            return not (self._has_left or site.removed or site.guest)
+        return are_linked(me, site)
+
+    def _dial_if_due(self, site: Site, now: float) -> None:
+        due_s, pause_s = self._attempts.get(site.name, (now, FIRST_PAUSE_S / 2))
+        if now >= due_s:
+            pause_s = min(2 * pause_s, max(LONGEST_PAUSE_S, len(self._attempts) / DIALS_A_SECOND))
+            self._attempts[site.name] = now + pause_s * self._home.rng.uniform(0.7, 1.0), pause_s
+            for address in site.controllers:
+                if (site.name, address) not in self._dialling:
+                    self._dialling[site.name, address] = asyncio.create_task(self._dial(site, address))
+
+    async def _dial(self, site: Site, address: str) -> None:
+        home, answered = self._home, asyncio.Event()
+
+        def greeted(message: BetweenSites) -> None:
+            answered.set()
+            if isinstance(message, Hello) and message.site.name == site.name and home.term == term:
+                self._meet(channel, message, site.authority.__eq__, True, home.monotonic() - sent_at)
+                return
+            if isinstance(message, Dismissed):
+                self._receive(Link(site.name, site.tenure, (0, 0), channel, bool, True, 0.0), message)
+            channel.close()
+
+        try:
+            with suppress(OSError, WeightlineError):
+                context = home.trust.context_for(site.authority)
+                channel = await home.network.dial(address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S)
+                channel.on_message, channel.on_close = greeted, answered.set
+                term, sent_at = home.term, home.monotonic()
+                try:
+                    if self._follow_term() and home.me:
+                        channel.send(Hello(home.me, term))
+                        await asyncio.wait_for(answered.wait(), GREETING_TIMEOUT_S)
+                finally:
+                    if not answered.is_set():
+                        channel.close()
+        finally:
+            del self._dialling[site.name, address]
+
+    def _meet(
+        self,
+        channel: Channel[BetweenSites],
+        hello: Hello,
+        is_vouched_by: Callable[[str], bool],
+        dialled: bool,
+        round_trip_s: float = 0.0,
+    ) -> None:
+        home, said = self._home, hello.site
+        site, me = home.known.get(said.name), home.me
+        link = Link(said.name, said.tenure, hello.term, channel, is_vouched_by, dialled, home.awake_s())
+        if not (self._follow_term() and me and site and is_vouched_by(site.authority)):
+            return channel.close()
+        if said.fleet == me.fleet and (site.tenure, site.removed) > (said.tenure, False):
+            channel.send(Dismissed(site))
+            return channel.close()
+        self.on_message(link, Members((said,)))
+        is_member = (said.fleet, said.tenure, said.removed) == (me.fleet, site.tenure, False)
+        rival = self.open.get(site.name)
+        if not (is_member and are_linked(me, site)) or (rival and not _replaces(link, rival, me.name)):
+            return channel.close()
+        if not self.open and self.unlinked_s(site.name) > DIAL_TIMEOUT_S:
+            self._attempts.clear()  # A cut has ended, and the others may be unable to dial this site.
+        self.open[site.name], link.round_trip_s = link, round_trip_s
+        self._attempts.pop(site.name, None)
+        self._unlinked_s.pop(site.name, None)
+        if rival:
+            rival.channel.close()
+        else:
+            log.info("linked to site %s", site.name)
+        channel.on_message = lambda message: self._receive(link, message)
+        channel.on_close = lambda: self._drop(link)
+        if not dialled:
+            channel.send(Hello(me, home.term))
+        self._beat(link)
+        return self.on_open(link)
+
+    def _beat(self, link: Link) -> None:
+        link.beat_s, now = self._home.awake_s(), self._home.monotonic()
+        link.channel.send(Beat(self.roll, now, None if link.lag is None else now + link.lag))
+
+    def _receive(self, link: Link, message: BetweenSites) -> None:
+        link.heard_s, now = self._home.awake_s(), self._home.monotonic()
+        if isinstance(message, Beat):
+            link.lag = message.at - now
+            if message.echo is not None and 0 <= now - message.echo < GREETING_TIMEOUT_S:
+                link.round_trip_s = now - message.echo
+        elif isinstance(message, Dismissed):
+            self._has_left, message = bool(self._home.me and self._home.me.removed), Members((message.site,))
+        self.on_message(link, message)
+
+    def _drop(self, link: Link) -> None:
+        if self.open.get(link.site) is link:
+            del self.open[link.site]
+            self._unlinked_s[link.site] = link.heard_s
+            log.info("lost the link to site %s", link.site)
+
+
+def _replaces(new: Link, old: Link, own: str) -> bool:
+    """A later leader's link wins. If two leaders dialled each other at once, both keep the same one."""
+    if new.term != old.term:
+        return new.term > old.term
+    return new.dialled == old.dialled or new.dialled == (own < new.site)

@@ -1,0 +1,72 @@
+"""What passes between the leaders of two sites, and between a leader and its standbys about other sites."""
+
+from msgspec import msgpack
+
+from weightline.policy.sites.membership import Rank
+from weightline.records.base import Data
+from weightline.records.reasons import Reason
+from weightline.records.sites import Site
+
+
+class Hello(Data, tag="hello"):
+    """The caller's first message, and the answer of a leader that takes the call."""
+
+    site: Site
+    term: tuple[int, int]
+    """The catalog's generation and the leader's epoch."""
+
+
+class Dismissed(Data, tag="dismissed"):
+    """The answer to a site that has been removed."""
+
+    site: Site
+
+
+class Beat(Data, tag="beat"):
+    roll: int
+    """A checksum of the sender's `Roll`."""
+    at: float
+    echo: float | None = None
+    """The last `at` that the sender heard, plus the time since."""
+
+
+class Roll(Data, tag="roll"):
+    """What the sender knows of each site. The receiver answers with the records that it knows better."""
+
+    ranks: dict[str, Rank]
+
+
+class Members(Data, tag="members"):
+    sites: tuple[Site, ...]
+
+
+class Question(Data, tag="site-question"):
+    id: int
+    site: str
+    call: str
+    body: bytes
+    timeout_s: float
+
+
+class Reply(Data, tag="site-reply"):
+    id: int
+    body: bytes = b""
+    refusal: Reason | None = None
+
+
+class Summary(Data, tag="site-summary"):
+    """Each part replaces the last of its name."""
+
+    site: str
+    parts: dict[str, bytes]
+
+
+class Reach(Data, tag="site-reach"):
+    """From a leader to its standbys: the round trip to each site that it hears."""
+
+    round_trips_s: dict[str, float]
+
+
+BetweenSites = Hello | Dismissed | Beat | Roll | Members | Question | Reply | Summary
+AboutSites = Question | Reply | Summary | Reach
+DECODER: "msgpack.Decoder[BetweenSites]" = msgpack.Decoder(BetweenSites)

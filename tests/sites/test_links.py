@@ -1,0 +1,40 @@
+"""The leaders of a lab's sites find each other, whatever happens to them."""
+
+import pytest
+
+from tests.support.clusters import eventually
+from tests.support.sites import await_state, leader_of, states_seen_by
+
+SITES = ({"name": "a", "region": "eu"}, {"name": "b"}, {"name": "g", "guest": True})
+
+
+@pytest.fixture(scope="module")
+def lab(shared_up):
+    return shared_up(sites=SITES, machines=1, controllers=3, gpus=4, round_trip_s=0.05)
+
+
+def test_a_lab_comes_up_joined_and_each_site_tells_its_room(lab):
+    with lab.client("a") as client:
+        eventually(lambda: [each.free_gpus for each in client.sites()] == [4, 4, 4])
+        a, b, guest = eventually(lambda: (found := list(client.sites()))[1].round_trip_s and found)
+    assert (a.own, a.region, b.own, b.machines, guest.guest) == (True, "eu", False, 1, True)
+    assert b.round_trip_s >= 0.04
+
+
+def test_a_new_leader_is_heard_by_the_other_sites(lab):
+    lab.fault("kill", leader := leader_of(lab, "b"))
+    with lab.client("b") as theirs, lab.client("a") as ours:
+        eventually(lambda: states_seen_by(lab, "b"))
+        theirs.manage("cordon", "m1")
+        eventually(lambda: [each.free_gpus for each in ours.sites()] == [4, 0, 4])
+        theirs.manage("uncordon", "m1")
+    lab.fault("restart", leader)
+
+
+@pytest.mark.parametrize("cut", ["cut", "cut-in"])
+def test_both_sides_notice_a_cut_and_its_end(lab, cut):
+    for fault, state in ((cut, "unreachable"), ("heal", "reachable")):
+        lab.fault(fault, "site:b")
+        await_state(lab, "a", "b", state)
+        await_state(lab, "b", "a", state)
+        await_state(lab, "a", "g", "reachable")

@@ -1,0 +1,37 @@
+"""Driving a lab of several sites. `up(sites=3, controllers=1, machines=2)` makes one, already joined."""
+
+from tests.support.clusters import eventually
+from weightline.client import WeightlineError
+from weightline.lab.blueprint import Kind
+from weightline.lab.cluster import LocalCluster
+
+MIXED = (
+    {"name": "paris", "region": "eu"},
+    {"name": "oslo", "region": "eu"},
+    {"name": "ohio", "region": "us"},
+    {"name": "rented", "region": "us", "guest": True},
+)
+"""For `up(sites=MIXED)`: two regions and a guest."""
+
+
+def states_seen_by(lab: LocalCluster, site: str) -> dict[str, str]:
+    """Empty while that site does not answer."""
+    try:
+        with lab.client(site) as client:
+            return {each.name: each.state for each in client.sites()}
+    except WeightlineError:
+        return {}
+
+
+def await_state(lab: LocalCluster, seen_by: str, site: str, state: str | None) -> None:
+    """None waits until it is no longer listed."""
+    eventually(lambda: (states := states_seen_by(lab, seen_by)) and states.get(site) == state)
+
+
+def leader_of(lab: LocalCluster, site: str) -> str:
+    with lab.client(site) as client:
+        return eventually(lambda: client.cluster().leader)
+
+
+def machines_of(lab: LocalCluster, site: str) -> list[str]:
+    return [node.name for node in lab.layout.read_blueprint().in_site(site, Kind.AGENT)]
