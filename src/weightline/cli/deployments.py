@@ -3,7 +3,7 @@
 import sys
 import time
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, Literal
 
 from weightline.cli.options import (
     ClusterOption,
@@ -30,6 +30,8 @@ def scale(
     version: str | None = None,
     replicas: int | None = None,
     gpus: int | None = None,
+    machines: int | None = None,
+    same: Literal["rack", "none"] | None = None,
     runtime: str | None = None,
     param: ParamOption = None,
     label: LabelOption = None,
@@ -53,7 +55,9 @@ def scale(
         name: The deployment. A new one needs --version and --replicas.
         version: NAME:TAG.
         replicas: How many.
-        gpus: GPUs for each replica. Default: the version's.
+        gpus: GPUs on each machine of a replica. Default: the version's.
+        machines: How many machines each replica spans. Default: the version's.
+        same: What all machines of one replica must share.
         runtime: A runtime from the agents' configuration. Default: each machine's.
         max_surge: Replicas above the count during a roll. Default: a quarter of it.
         max_unavailable: Replicas below the count during a roll. Default: 0.
@@ -75,6 +79,7 @@ def scale(
         "version": version,
         "replicas": replicas,
         "gpus": gpus,
+        "machines": machines,
         "runtime": runtime,
         "max_surge": max_surge,
         "max_unavailable": max_unavailable,
@@ -83,6 +88,8 @@ def scale(
         "canary": canary,
     }
     changes: dict[str, Any] = {field: value for field, value in given.items() if value is not None}
+    if same:
+        changes["same"] = None if same == "none" else same
     if param:
         changes["params"] = _edits("--param", param)
     if label:

@@ -25,7 +25,7 @@ from weightline.client import Client
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
 from weightline.records.units import format_bytes, parse_bytes
-from weightline.records.views import Page, StartView
+from weightline.records.views import MemberView, Page, ProgressView, Same, StartView
 
 SHOWN_ENDED = 100
 
@@ -41,6 +41,8 @@ def start(
     label: LabelOption = None,
     with_: WithOption = None,
     machine: str | None = None,
+    machines: int | None = None,
+    same: Same | None = None,
     key: str | None = None,
     no_wait: Flag = False,
     cluster: ClusterOption = None,
@@ -51,9 +53,11 @@ def start(
     Args:
         version: NAME:TAG.
         replicas: How many.
-        gpus: GPUs for each replica. Default: the version's.
+        gpus: GPUs on each machine of a replica. Default: the version's.
         runtime: A runtime from the agents' configuration. Default: each machine's.
         machine: Only this machine.
+        machines: How many machines each replica spans. Default: the version's.
+        same: What all machines of one replica must share.
         key: For a day, the same key returns the same starts.
         no_wait: Return as soon as the starts are queued.
     """
@@ -69,6 +73,8 @@ def start(
         key=key,
         with_versions=parse_pairs("--with", split_commas(with_)),
         machine=machine,
+        machines=machines,
+        same=same,
     )
     try:
         if not no_wait and sys.stderr.isatty() and not json:
@@ -156,12 +162,13 @@ def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fal
     if json:
         return print_json(explanation)
     it = explanation.start
-    lines = [f"{it.id}: {it.version} is {it.state}" + (f" on {it.machine}" if it.machine else "")]
+    lines = [f"{it.id}: {it.version} is {it.state}" + (f" on {_where(it)}" if it.machine else "")]
     if detail := _detail(it):
         lines.append(f"  {detail}")
     if it.source:
         lines.append(f"  Its copy came from: {it.source}")
     sections = {
+        "Members": list(map(_member_line, it.members)),
         "Decisions": explanation.decisions,
         "Time": [f"{step:<10} {format_seconds(taken)}" for step, taken in explanation.seconds.items()],
         "Held up": [
@@ -179,14 +186,15 @@ def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fal
     return print(printable("\n".join(lines)))
 
 
-def logs(id: str, /, *, tail: str = "64KiB", cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def logs(id: str, /, *, tail: str = "64KiB", rank: int = 0, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Print the end of a server's output.
 
     Args:
         id: The start.
         tail: How much, up to 1MiB.
+        rank: Which member, if the replica spans several machines.
     """
-    found = Client.from_file(cluster).logs(id, parse_bytes(tail))
+    found = Client.from_file(cluster).logs(id, parse_bytes(tail), rank=rank)
     if json:
         print_json(found)
     else:
@@ -203,7 +211,7 @@ def print_starts(found: Iterable[StartView], json: bool) -> None:
             ["ID", *[each.id for each in rows]],
             ["VERSION", *[each.version for each in rows]],
             ["STATE", *[each.state for each in rows]],
-            ["MACHINE", *[each.machine or "-" for each in rows]],
+            ["MACHINE", *[_where(each) for each in rows]],
             ["GPUS", *[listed(each.gpus) for each in rows]],
             ["AGE", *[format_seconds(max(0, now - each.created_at)) for each in rows]],
             ["DETAIL", *[_detail(each) or "-" for each in rows]],
@@ -211,15 +219,29 @@ def print_starts(found: Iterable[StartView], json: bool) -> None:
     )
 
 
+def _where(it: StartView) -> str:
+    return (it.machine or "-") + (f"+{len(it.members) - 1}" if it.members else "")
+
+
+def _member_line(it: MemberView) -> str:
+    gpus = f", GPUs {','.join(map(str, it.gpus))}" if it.gpus else ""
+    progress = f"; {_progress_text(it.progress)}" if it.progress else ""
+    return f"rank {it.rank}: {it.state} on {it.machine or 'no machine'}{gpus}{progress}"
+
+
+def _progress_text(progress: ProgressView) -> str:
+    text = str(progress.phase)
+    if 0 < progress.done_bytes < progress.total_bytes:
+        text += f" {format_bytes(progress.done_bytes)} of {format_bytes(progress.total_bytes)}"
+    if progress.sources:
+        text += f" from {', '.join(progress.sources)}"
+    return text + (f", {format_seconds(progress.eta_s)} left" if progress.eta_s else "")
+
+
 def _detail(it: StartView) -> str:
     parts = [f"Pod {it.owner.namespace}/{it.owner.name}"] if it.owner else []
-    if progress := it.progress:
-        text = str(progress.phase)
-        if 0 < progress.done_bytes < progress.total_bytes:
-            text += f" {format_bytes(progress.done_bytes)} of {format_bytes(progress.total_bytes)}"
-        if progress.sources:
-            text += f" from {', '.join(progress.sources)}"
-        parts.append(text + (f", {format_seconds(progress.eta_s)} left" if progress.eta_s else ""))
+    if it.progress:
+        parts.append(_progress_text(it.progress))
     if it.endpoint and it.state is State.RUNNING:
         parts.append(it.endpoint)
     if it.reason:

@@ -113,6 +113,9 @@ class StartSpec(Data):
         if any("\0" in value for value in self.params.values()):
             message = "`params` become a server's arguments, so cannot hold a NUL"
             raise WeightlineError(Code.BAD_REQUEST, message)
+        if self.machine and (self.machines or 1) > 1:
+            message = f"a replica of {self.machines} machines cannot run on {self.machine} alone"
+            raise WeightlineError(Code.BAD_REQUEST, message)
         for name in self.with_versions:
             if not _WITH_NAME.fullmatch(name):
                 message = (

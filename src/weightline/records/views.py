@@ -1,6 +1,6 @@
 """What the HTTP API takes and gives. Outside programs rely on these names."""
 
-from typing import Annotated, Generic, TypeVar, dataclass_transform
+from typing import Annotated, Generic, Literal, TypeVar, dataclass_transform
 
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
@@ -13,6 +13,8 @@ Item = TypeVar("Item")
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Gpus = Annotated[int, Meta(ge=0, le=MAX_GPUS)]
+Machines = Annotated[int, Meta(ge=1, le=MAX_MEMBERS)]
+Same = Literal["rack"]
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 Size = Annotated[int, Meta(ge=0, le=2**60)]
 Names = Annotated[tuple[Name, ...], Meta(max_length=MAX_PAGE_ITEMS)]
@@ -47,8 +49,22 @@ class ProgressView(View):
     sources: tuple[str, ...] = ()
 
 
+class MemberView(View):
+    """One machine of a replica that spans several."""
+
+    rank: int
+    machine: str | None
+    gpus: tuple[int, ...]
+    state: State
+    progress: ProgressView | None
+    model_dir: str | None
+
+
 class StartView(View):
-    """One replica of a version. Times are Unix seconds."""
+    """One replica of a version. Times are Unix seconds.
+
+    Only one of several machines has `members`. Its `machine`, `gpus` and `endpoint` are then rank 0's.
+    """
 
     id: str
     version: str
@@ -74,6 +90,7 @@ class StartView(View):
     source: CopySource | None = None
     part: int | None = None
     """The rank, if a Pod mounts only that part of `version`."""
+    members: tuple[MemberView, ...] = ()
 
 
 class StartsBody(Body):
@@ -88,6 +105,8 @@ class StartsBody(Body):
     key: Name | None = None
     with_versions: dict[str, Name] | None = field(name="with", default=None)
     machine: Name | None = None
+    machines: Machines | None = None
+    same: Same | None = None
 
 
 class StopBody(Body):
@@ -284,6 +303,8 @@ class DeploymentBody(Body):
     with_versions: dict[str, Name] | None = field(name="with", default=None)
     min_ready_s: MinReady | None = None
     canary: Canary | None = None
+    machines: Machines | None = None
+    same: Same | None = None
 
 
 class DeploymentPatch(Body):
@@ -302,6 +323,8 @@ class DeploymentPatch(Body):
     with_versions: dict[str, Name | None] | UnsetType | None = field(name="with", default=UNSET)
     min_ready_s: MinReady | UnsetType | None = UNSET
     canary: Canary | UnsetType | None = UNSET
+    machines: Machines | UnsetType | None = UNSET
+    same: Same | UnsetType | None = UNSET
 
 
 class DeploymentView(View):
@@ -338,6 +361,8 @@ class DeploymentView(View):
     """The good release's while any of that serves, and otherwise that of most replicas. None if none has."""
     previous_version: str | None = None
     """Where `rollback` goes."""
+    machines: int = 1
+    same: str | None = None
 
 
 class ReleaseView(View):
@@ -357,6 +382,8 @@ class ReleaseView(View):
     retired: bool
     """One of its versions is, so it can never be set again."""
     with_versions: dict[str, str] = field(name="with", default_factory=dict)
+    machines: int = 1
+    same: str | None = None
 
 
 class ScrapeTarget(View):

@@ -22,8 +22,8 @@ from weightline.agent.launcher.keeper_record import (
     LaunchSpec,
 )
 from weightline.agent.launcher.mount_table import within
-from weightline.agent.launcher.processes import START_VARIABLE
-from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, WITH, Runtime, fill
+from weightline.agent.launcher.processes import MEMBER_VARIABLE, START_VARIABLE
+from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, OF_GROUPS, WITH, Runtime, fill
 from weightline.common.config import JOIN_TOKEN_NAME, AgentConfig, OriginAccess
 from weightline.common.light_python import light_python
 from weightline.records.base import Data
@@ -88,6 +88,10 @@ class Launched(Data):
     """Its keeper acts on an agent's notes, unlike that of an unconfined server or of release 0.6.0."""
     holds_reads: bool = False
     """It cannot read past the page cache before the agent has confirmed its copies."""
+    listens: bool = True
+    """It is expected to open its port, unlike most members of a group."""
+    head_port: int = 0
+    """If that is on this machine."""
 
 
 class Allotment(NamedTuple):
@@ -107,6 +111,7 @@ class Allotment(NamedTuple):
     by_bus: bool = False
     may_hold_reads: bool = False
     """Its copies are unconfirmed, and this machine can hold direct reads."""
+    head_port: int = 0
 
 
 class LaunchSpecBuilder:
@@ -164,19 +169,22 @@ class LaunchSpecBuilder:
             **{key: os.environ[key] for key in INHERITED if key in os.environ},
             **order_variable(given.by_bus),
             "PYTHONUNBUFFERED": "1",
+            **{f"WEIGHTLINE_{key.upper()}": str(value) for key, value in self._of_group(start, given).items()},
             **{variable: fill(value, values) for variable, value in runtime.env.items()},
             "WEIGHTLINE_MODEL_DIR": seen_at[start.spec.copy],
             "WEIGHTLINE_SCRATCH_DIR": SCRATCH,
             "WEIGHTLINE_VERSION": start.spec.version,
             "WEIGHTLINE_MACHINE": self._config.name,
             "CUDA_VISIBLE_DEVICES": ",".join(given.devices),
-            START_VARIABLE: start.name,
+            START_VARIABLE: start.replica_id,
+            **({MEMBER_VARIABLE: start.name} if start.member else {}),
         }
+        ready_text = runtime.ready.stdout if start.rank == 0 or runtime.ready.ranks != "head" else None
         launched = Launched(
             start,
             given.port,
             runtime.ready.http,
-            runtime.ready.stdout is not None,
+            ready_text is not None,
             runtime.ready_timeout_s,
             given.log_bytes,
             runtime.unhealthy_timeout_s,
@@ -190,6 +198,8 @@ class LaunchSpecBuilder:
             and confined
             and not runtime.daemon
             and runtime.direct_io is None,
+            listens=start.rank == 0 or runtime.ready.ranks == "all",
+            head_port=0 if start.rank else given.head_port,
         )
         if daemon := runtime.daemon:
             stop, check = (
@@ -213,7 +223,7 @@ class LaunchSpecBuilder:
             stdin=b"",
             exposure=vars(exposure) if confined else None,
             holds_direct_reads=launched.holds_reads,
-            ready_text=(runtime.ready.stdout or "").encode(),
+            ready_text=(ready_text or "").encode(),
             stop_grace_s=runtime.stop_grace_s,
             files=given.log_files,
             log_bytes=given.log_bytes,
@@ -250,14 +260,21 @@ class LaunchSpecBuilder:
             "host": given.listen,
             "gpus": len(start.gpus),
             "gpu_devices": ",".join(given.devices),
-            "start_id": start.name,
+            "start_id": start.replica_id,
             "version": spec.version,
             "deployment": start.deployment or spec.version.rpartition(":")[0],
             "machine": self._config.name,
+            **self._of_group(start, given),
             **further,
             **runtime.params,
             **spec.params,
         }
+
+    def _of_group(self, start: Start, given: Allotment) -> dict[str, object]:
+        """A replica of one machine is a group of one, so the same runtime serves any number."""
+        hosts = start.member.hosts if start.member else (self._config.host,)
+        values = start.rank, len(hosts), hosts[0], given.head_port, ",".join(hosts)
+        return dict(zip(OF_GROUPS, values, strict=True))
 
 
 def _cloud_key_files(origin: OriginAccess) -> list[str | None]:

@@ -19,6 +19,8 @@ from weightline.policy.agent import layout
 from weightline.records.reasons import Code, WeightlineError
 
 START_VARIABLE = "WEIGHTLINE_START_ID"
+MEMBER_VARIABLE = "WEIGHTLINE_MEMBER_ID"
+"""A member's own id. Its START_VARIABLE is its replica's."""
 RECORD_VARIABLE = "WEIGHTLINE_CHARTER_FD"
 """Tells a keeper the descriptor of its record."""
 OWNER_VARIABLE = "WEIGHTLINE_AGENT_HOME"
@@ -53,8 +55,8 @@ def survivors(root: Path, owner: str | None = None) -> Survivors:
     for pid in pids():
         if not (environment := _environment(pid, root)) or _is_neighbours(pid, root, owner):
             continue
-        if START_VARIABLE in environment:
-            found.starts[environment[START_VARIABLE]] = environment.get("CUDA_VISIBLE_DEVICES", "")
+        if start_id := _start_in(environment):
+            found.starts[start_id] = environment.get("CUDA_VISIBLE_DEVICES", "")
         elif RECORD_VARIABLE in environment:
             if OWNER_VARIABLE not in environment:
                 found.outdated.append(pid)
@@ -108,7 +110,7 @@ async def kill_strays(root: Path, start_id: str, session: int | None = None) -> 
         if pid == session or (its_session := session_of(pid)) is None:
             return False
         return its_session == session or (
-            _environment(pid, root).get(START_VARIABLE) == start_id and not _is_neighbours(pid, root, None)
+            _start_in(_environment(pid, root)) == start_id and not _is_neighbours(pid, root, None)
         )
 
     def kill() -> bool:
@@ -192,6 +194,10 @@ def session_of(pid: int) -> int | None:
     """A process's session, or None if it has ended. A zombie has not, as long as it has other threads."""
     fields = _read_proc(pid, "stat").rpartition(b")")[2].split()
     return None if not fields or (fields[0] in b"ZX" and int(fields[17]) <= 1) else int(fields[3])
+
+
+def _start_in(environment: dict[str, str]) -> str | None:
+    return environment.get(MEMBER_VARIABLE) or environment.get(START_VARIABLE)
 
 
 def _environment(pid: int, root: Path) -> dict[str, str]:

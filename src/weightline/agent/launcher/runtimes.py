@@ -6,7 +6,7 @@ import os
 import re
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, field, json
 from msgspec.structs import replace
@@ -25,6 +25,8 @@ log = logging.getLogger(__name__)
 
 CHECKSUM = "checksum"
 PIN_ONLY, PIN_DIRECT = PIN_RUNTIMES
+OF_GROUPS = ("rank", "machines", "head_host", "head_port", "hosts")
+"""These are variables too."""
 PLACEHOLDERS = (
     "model_dir",
     "scratch_dir",
@@ -37,11 +39,12 @@ PLACEHOLDERS = (
     "version",
     "deployment",
     "machine",
+    *OF_GROUPS,
 )
 WITH = "with."
 MIN_GRACE_S = 10.0
-_NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment"}
-"""Runtimes written for release 0.3.0 may have params of these names, which then take their place."""
+_NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment", *OF_GROUPS}
+"""Runtimes written for earlier releases may have params of these names, which then take their place."""
 _PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_][\w.-]*)\}")
 _LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
 _LOOK_EVERY_S = 0.5
@@ -56,6 +59,8 @@ class Readiness(Config, kw_only=True):
 
     http: Text | None = None
     stdout: Text | None = None
+    ranks: Literal["head", "all"] | None = None
+    """Which members of a group must show it. By default all print the text, and only rank 0 listens."""
 
     def __post_init__(self) -> None:
         if self.http and self.stdout:
@@ -195,7 +200,7 @@ class Runtime(Config, kw_only=True):
             if name in known or re.fullmatch(rf"{re.escape(WITH)}[\w.-]+", name):
                 continue
             meant = [each for each in known if _letters(each) == _letters(name)]
-            if not is_code or (meant and not name.isupper()):
+            if not is_code or (meant and not name.isupper() and meant[0] not in OF_GROUPS):
                 fix = f"give it a default in `params`, or use one of {', '.join(PLACEHOLDERS)}, {WITH}NAME"
                 fix = f"did you mean {{{meant[0]}}}?" if meant else fix
                 raise ValueError(f"{match[0]} is not a placeholder; {fix}")

@@ -21,7 +21,7 @@ from weightline.agent.launcher.keeper_record import MODELS, PIN_BOOK, LaunchSpec
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
 from weightline.agent.launcher.pin_book import Entry, PinBook
-from weightline.agent.launcher.runtimes import Runtime, RuntimesWatcher
+from weightline.agent.launcher.runtimes import BUILT_IN, Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
 from weightline.common.config import AgentConfig
@@ -30,6 +30,7 @@ from weightline.policy.agent import events, layout
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reports import Meeting
 from weightline.records.starts import PIN_RUNTIMES, Start
 
 log = logging.getLogger(__name__)
@@ -76,6 +77,8 @@ class Servers:
         self._caches = Caches(builder.caches, config.cache_bytes)
         self._spares: dict[str, NewKeeper | asyncio.TimerHandle] = {}
         self._preparations: dict[str, _Preparation] = {}
+        self._head_ports: dict[str, ports.Port] = {}
+        """Set aside from a pin of rank 0 until its launch."""
         self._supervisors: dict[str, Supervisor] = {}
         self._devices: dict[str, tuple[str, ...]] = {}
         """The GPUs of every start that runs and has any."""
@@ -164,6 +167,8 @@ class Servers:
                 keeper.record(json.encode(start))
             else:
                 self._book.put(start.name, Entry(json.encode(start)))
+        if start.member:
+            self._emit(events.MeetingChosen(start.name, start.attempt, self._meeting(start)))
 
     def prepare_launch(self, start: Start) -> None:
         preparation = self._preparations[start.name] = _Preparation()
@@ -174,6 +179,7 @@ class Servers:
             preparation.task.cancel()
             preparation.held.close()
         self._void_pin(start_id)
+        self._release_head_port(start_id)
         if keeper := self._take_spare(start_id):
             self._dismiss(keeper)
 
@@ -240,9 +246,9 @@ class Servers:
 
     def _hold_again(self, launched: Launched) -> ExitStack:
         held = ExitStack()
-        if launched.port:
+        for number in filter(None, (launched.port, launched.head_port)):
             with suppress(OSError):
-                held.callback(ports.Port(launched.port).release)
+                held.callback(ports.Port(number).release)
         self._hold_devices(launched.start.name, self.gpus.as_busy(launched.devices, launched.by_bus), held)
         if launched.cache_dir:
             self._hold_cache(launched.cache_dir, held)
@@ -279,6 +285,32 @@ class Servers:
         if found := self._pins_before.pop(start_id, None):
             found[1].void()
             self._tasks.create_task(found[1].close())
+
+    def _meeting(self, start: Start) -> Meeting | Reason:
+        """The port is chosen at the pin, since every member must know it at its launch."""
+        if start.rank:
+            return Meeting(self._config.host)
+        self._release_head_port(start.name)
+        try:
+            port = self._head_ports[start.name] = ports.Port.choose()
+        except (WeightlineError, OSError) as error:
+            return _cannot_launch(error)
+        return Meeting(self._config.host, port.number)
+
+    def _release_head_port(self, start_id: str) -> None:
+        if port := self._head_ports.pop(start_id, None):
+            port.release()
+
+    def _hold_head_port(self, start: Start, held: ExitStack) -> int:
+        port = self._head_ports.pop(start.name, None)
+        if start.member is None:
+            port = ports.Port.choose()
+        elif start.rank:
+            return start.member.head_port
+        elif port is None:  # An earlier agent chose it.
+            port = ports.Port(start.member.head_port)
+        held.callback(port.release)
+        return port.number
 
     def _may_have_spare(self, start: Start) -> bool:
         has_server = (start.spec.runtime or self._config.default_runtime) not in PIN_RUNTIMES
@@ -370,6 +402,7 @@ class Servers:
                 staged,
                 self.gpus.by_bus,
                 unconfirmed and self._can_hold_reads,
+                self._hold_head_port(start, held) if start.member or name not in BUILT_IN else 0,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:

@@ -60,7 +60,8 @@ class Supervisor:
         self._root = root
         self._logs = logs
         self._emit = emit
-        self._probe = Probe(host, launched.port, launched.ready_http) if launched.port else None
+        port = launched.port if launched.listens else None
+        self._probe = Probe(host, port, launched.ready_http) if port else None
         self._has_listened = self._unhealthy = keeper.notes.unhealthy
         self._said_ready = asyncio.Event()
         self._ending = asyncio.Event()

@@ -155,6 +155,10 @@ class Api:
             await self._indexed_more.wait()
 
     async def read_starts(self, ids: Sequence[str]) -> list[Start]:
+        """Clients know replicas, so a member's id names nothing."""
+        return [start for start in await self.read_records(ids) if not start.member]
+
+    async def read_records(self, ids: Sequence[str]) -> list[Start]:
         """Those that exist, in order, once each.
 
         The transaction that takes a start out of the mirror also stores its last form, which never
@@ -189,7 +193,8 @@ class Api:
             start_metrics.count(transitions, ended)
         self.names.update(transitions)
         self._tally.touch(machines_in(transitions, (Machine, Inventory)))
-        starts = [new for _, new in transitions if type(new) is Start] + ended
+        starts = [new for _, new in transitions if type(new) is Start and not new.member]
+        starts += (start for start in ended if not start.member)
         for start in starts:
             self.starts.put(start)
         self.events.append(revision, starts)
@@ -253,11 +258,11 @@ class Api:
 
     def _index_if_new(self, record: EndedStart) -> None:
         # If it is indexed already, the mirror is following it.
-        if record.name not in self.starts:
+        if record.name not in self.starts and not record.start.member:
             self.starts.put(record.start)
 
     def _index_live(self, id: str) -> None:
-        if start := self.state.starts.get(id):
+        if (start := self.state.starts.get(id)) and not start.member:
             self.starts.put(start)
 
 
@@ -268,7 +273,7 @@ def token_of(request: web.Request) -> str | None:
 
 def _starts_among(records: Sequence[Record]) -> list[Start]:
     starts = (record.start if isinstance(record, EndedStart) else record for record in records)
-    return [start for start in starts if isinstance(start, Start)]
+    return [start for start in starts if isinstance(start, Start) and not start.member]
 
 
 def check_could_exist(version: str) -> None:

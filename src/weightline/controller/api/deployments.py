@@ -132,6 +132,8 @@ async def _check_upgraded(api: Api, body: DeploymentBody | DeploymentPatch) -> N
     """A leader of 0.6.0 would drop these settings, and roll every replica at once."""
     if body.canary or body.min_ready_s:
         await api.require_upgrade("`canary` and `min_ready_s`")
+    if (body.machines or 1) > 1 or body.same:
+        await api.require_upgrade("`machines` and `same`")
 
 
 async def _write(
@@ -173,7 +175,7 @@ def _refuse_if_unknowable(api: Api, name: str) -> None:
         return bool(enrolment and record and enrolment.credential is None and not record.dead)
 
     starts = state.starts_of_deployment.get(name, {}).values()
-    hosts = [start.machine for start in starts if start.machine and start.state is State.RUNNING]
+    hosts = [machine for start in starts if start.state is State.RUNNING for machine in start.machines]
     # Replicas that were started since the backup may be on any machine.
     may_be_anywhere = not hosts and (known is None or known.restored or known.replicas > 0)
     keyless = [each for each in (state.machines if may_be_anywhere else hosts) if is_keyless(each)]

@@ -5,6 +5,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import islice
 
 from sortedcontainers import SortedList
@@ -54,7 +55,7 @@ class StartSummary(Data):
 
     state: State
     version: str
-    machine: str | None
+    machines: tuple[str, ...]
     deployment: str | None
     pod: str | None
     code: str | None
@@ -67,16 +68,24 @@ class StartSummary(Data):
     """When it was refused, failed or lost."""
 
     def text(self) -> str:
-        words = (self.state, self.version, self.machine, self.deployment, self.pod, self.code)
+        words = (self.state, self.version, *self.machines, self.deployment, self.pod, self.code)
         return " ".join(filter(None, words)).lower()
+
+    def has(self, field: str, value: str | None) -> bool:
+        return value in self.machines if field == "machine" else bool(getattr(self, field) == value)
 
     def terms(self) -> list[Term]:
         terms = [_EVERY_START, ("version", self.version)]
-        if self.machine:
-            terms.append(("machine", self.machine))
+        terms += [("machine", machine) for machine in self.machines]
         if self.deployment:
             terms.append(("deployment", self.deployment))
         return terms
+
+
+@lru_cache(maxsize=20_000)
+def _shared(machines: tuple[str, ...]) -> tuple[str, ...]:
+    """One object for all the starts that a machine has ever had."""
+    return machines
 
 
 @dataclass
@@ -131,7 +140,7 @@ class StartIndex:
         summary = StartSummary(
             start.state,
             sys.intern(start.spec.version),
-            start.machine and sys.intern(start.machine),
+            _shared(start.machines),
             start.deployment and sys.intern(start.deployment),
             f"{start.owner.namespace}/{start.owner.name}" if start.owner else None,
             start.reason.code if start.reason else None,
@@ -188,7 +197,7 @@ class StartIndex:
         ids: Iterable[str] = heapq.merge(*ranges, reverse=reverse)
         if len(terms) > 1:
             ids = (
-                id for id in ids if all(getattr(self._summaries[id], key) == value for key, value in terms)
+                id for id in ids if all(self._summaries[id].has(key, value) for key, value in terms)
             )
         return list(islice(ids, limit))
 

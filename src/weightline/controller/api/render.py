@@ -15,13 +15,15 @@ from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import part_names
 from weightline.records.reasons import Reason
-from weightline.records.reports import Presence
+from weightline.records.reports import Phase, Presence
 from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
 from weightline.records.versions import Version
 from weightline.records.views import MachineState
 
 LIVE_STATES = tuple(state for state in State if state not in ENDED_STATES)
 _UNDER_WAY = (State.QUEUED, State.PLACED)
+_SLOWEST_FIRST = (Phase.FETCHING, Phase.VERIFYING, *Phase)
+_News = tuple[Progress | None, Reason | None]
 
 
 class Renderer:
@@ -36,28 +38,28 @@ class Renderer:
         self._sizes: dict[str, int] = {}
 
     def start(self, start: Start) -> views.StartView:
-        progress, reason = None, start.reason
-        if start.state in _UNDER_WAY:
-            seen, reason = self.progress(start)
-            if seen:
-                progress = views.ProgressView(
-                    seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources
-                )
-        if reason is None and start.state in (State.PLACED, State.STOPPING):
-            reason = self._core.telemetry.unreported(self._state.machines.get(start.machine or ""))
-        # An event may be rendered long after its start has moved on.
-        if reason is None and start.state is State.PLACED and self._state.starts.get(start.name) == start:
-            reason = self._core.telemetry.overdue(start, self._core.now())
+        members: tuple[views.MemberView, ...] = ()
+        if group := start.group:
+            by_rank = self._news_of_members(start)
+            progress, reason = _together(start, by_rank)
+            members = tuple(
+                views.MemberView(rank, seat.machine, seat.gpus, seat.state, _shown(seen), seat.model_dir)
+                for rank, seat in enumerate(group.seats)
+                for seen, _ in [by_rank.get(rank, (None, None))]
+            )
+        else:
+            progress, reason = self._news(start)
+        head = group.seats[0] if group else start
         # By position, which is twice as fast for a long list.
         return views.StartView(
-            start.name,
+            start.replica_id,
             start.spec.version,
             start.state,
-            start.machine,
+            head.machine,
             start.attempt,
-            start.gpus,
+            head.gpus,
             start.endpoint,
-            progress,
+            _shown(progress),
             reason,
             start.spec.runtime,
             start.deployment,
@@ -73,9 +75,31 @@ class Renderer:
             start.owner,
             start.source,
             start.spec.part,
+            members,
         )
 
-    def progress(self, start: Start) -> tuple[Progress | None, Reason | None]:
+    def _news(self, start: Start) -> _News:
+        progress, reason = self.progress(start) if start.state in _UNDER_WAY else (None, start.reason)
+        telemetry = self._core.telemetry
+        if reason is None and start.state in (State.PLACED, State.STOPPING):
+            reason = telemetry.unreported(self._state.machines.get(start.machine or ""))
+        # An event may be rendered long after its start has moved on.
+        if reason is None and start.state is State.PLACED and self._state.starts.get(start.name) == start:
+            is_ready = progress and progress.phase is Phase.READY
+            reason = None if is_ready else telemetry.overdue(start, self._core.now())
+        return progress, reason
+
+    def _news_of_members(self, replica: Start) -> dict[int, _News]:
+        by_rank = {}
+        for member in self._state.bookings(replica):
+            if member.state is replica.state is not State.RUNNING:
+                progress, reason = self._news(member)
+                by_rank[member.rank] = progress, reason and member.of_rank(reason)
+        return by_rank
+
+    def progress(self, start: Start) -> _News:
+        if start.group:
+            return _together(start, self._news_of_members(start))
         total_bytes = sum(map(self._size, filter(None, map(self._state.holdable, start.spec.versions))))
         return self._core.telemetry.progress(start, total_bytes, self._core.monotonic())
 
@@ -150,7 +174,7 @@ class Renderer:
         pins: dict[str, tuple[str, ...]] = {}
         for start in self._state.starts_on.get(machine, {}).values():
             for version in start.spec.versions if start.placed_at is not None else ():
-                pins[version] = (*pins.get(version, ()), start.name)
+                pins[version] = (*pins.get(version, ()), start.replica_id)
         leases = self._state.leases_on.get(machine, {}).values()
         leased = {lease.version for lease in leases if lease.purpose is Purpose.KEEP}
         starts = self._state.starts_on.get(machine, {}).values()
@@ -217,6 +241,8 @@ class Renderer:
             canary=deployment.canary,
             serving_version=_serving_version(deployment, serving),
             previous_version=previous.version if previous else None,
+            machines=spec.machines or 1,
+            same=spec.same,
         )
 
     def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:
@@ -240,6 +266,8 @@ class Renderer:
                 current=release is current,
                 previous=release.served and spec == previous,
                 retired=self._is_retired(spec),
+                machines=spec.machines or 1,
+                same=spec.same,
             )
             serving = [other for other in serving if other != spec]
             previous = None if release.served and spec == previous else previous
@@ -256,10 +284,13 @@ class Renderer:
         if start.state is State.QUEUED:
             return False
         # A placed start's trouble is not committed.
-        trouble = self._core.telemetry.trouble(start) if start.state is State.PLACED else start.reason
-        return is_out_of_reach(deployment, start, trouble)
+        trouble, bookings = self._core.telemetry.trouble, self._state.bookings(start)
+        troubles = (trouble(each) if each.state is State.PLACED else each.reason for each in bookings)
+        return any(is_out_of_reach(deployment, start, each) for each in troubles)
 
     def _is_outdated(self, start: Start) -> bool:
+        if start.group:
+            return any(map(self._is_outdated, self._state.bookings(start)))
         machine = self._state.machines.get(start.machine or "")
         return machine is not None and runs_outdated_runtime(machine, self._core.telemetry.holding(start))
 
@@ -267,6 +298,25 @@ class Renderer:
         if version.name not in self._sizes:
             self._sizes[version.name] = (version.archived or version.manifest).bytes
         return self._sizes[version.name]
+
+
+def _shown(seen: Progress | None) -> views.ProgressView | None:
+    return seen and views.ProgressView(seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources)
+
+
+def _together(replica: Start, by_rank: dict[int, _News]) -> _News:
+    """A group has all its members' bytes, and the phase of the slowest."""
+    steps = [progress for progress, _ in by_rank.values() if progress]
+    reason = replica.reason or next((reason for _, reason in by_rank.values() if reason), None)
+    if replica.state not in _UNDER_WAY:
+        return None, reason
+    progress = Progress(
+        min((step.phase for step in steps), key=_SLOWEST_FIRST.index, default=Phase.WAITING),
+        sum(step.done_bytes for step in steps),
+        sum(step.total_bytes for step in steps),
+        max((step.eta_s for step in steps if step.eta_s), default=None),
+    )
+    return progress, reason
 
 
 def _serving_version(deployment: Deployment, serving: list[Start]) -> str | None:

@@ -211,7 +211,7 @@ class _Survey:
         view = self._api.render.machine(record)
         starts = self._state.starts_on.get(name, {}).values()
         states = [start.state for start in starts]
-        running = sum(map(self._api.render.is_serving, starts))
+        running = sum(map(self._api.render.is_serving, map(self._state.replica_of, starts)))
         report = self._api.core.telemetry.reports.get(name)
         heard = report and view.state not in (MachineState.SILENT, MachineState.DEAD)
         work = []
@@ -247,6 +247,8 @@ class _Survey:
         )
 
     def count(self, start: Start) -> None:
+        if start.member:
+            return
         is_serving = self._api.render.is_serving(start)
         for version in set(map(version_of, start.spec.versions)):
             if is_serving:
@@ -335,19 +337,19 @@ class _Survey:
         return VersionFocus(
             version=version,
             holders=list({name: None for copy in copies for name in self._state.live_holders(copy)}),
-            serving=[start.machine for start in activity.running if start.machine],
-            waiting=[start.machine for start in activity.waiting if start.machine],
+            serving=[machine for start in activity.running for machine in start.machines],
+            waiting=[machine for start in activity.waiting for machine in start.machines],
         )
 
     def detail(self, name: str) -> MachineDetail | None:
         if (machine := self._state.machines.get(name)) is None:
             return None
-        render = self._api.render
+        render, starts = self._api.render, self._state.starts_on.get(name, {}).values()
         copies = list(render.copies(name, None))
         return MachineDetail(
             name=name,
             labels=machine.spec.labels,
-            starts=[render.start(start) for start in self._state.starts_on.get(name, {}).values()],
+            starts=[render.start(self._state.replica_of(start)) for start in starts],
             versions=[copy.version for copy in copies],
             parts=[copy.part for copy in copies],
         )

@@ -35,12 +35,12 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start]) -> None:
             and new.running_at
             and new.source in _WAIT_BY_SOURCE
             and type(old) is Start
-            and not old.running_at
+            and not (old.running_at or new.member)
         ):
             _WAIT_BY_SOURCE[new.source].observe(max(0.0, new.running_at - new.created_at))
             for phase, seconds in new.seconds(new.running_at).items():
                 if phase != "running":
                     _PHASE_BY_NAME[phase].observe(seconds)
     for start in ended:
-        if start.state in _UNSERVED and start.reason:
+        if start.state in _UNSERVED and start.reason and not start.member:
             UNSERVED.labels(start.state, start.reason.code).inc()

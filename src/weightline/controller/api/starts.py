@@ -20,7 +20,7 @@ from weightline.records import views
 from weightline.records.commands import CreateStarts
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import ENDED_STATES, Start, State
+from weightline.records.starts import ENDED_STATES, Start, State, member_id
 from weightline.records.views import Page, StartView
 
 MAX_LOG_BYTES = 1024 * 1024
@@ -43,6 +43,7 @@ class StartsQuery(PageQuery):
 
 class LogsQuery(views.Body):
     max_bytes: Annotated[int, Meta(ge=1, le=MAX_LOG_BYTES)] = 65_536
+    rank: Annotated[int, Meta(ge=0)] = 0
 
 
 @routes("POST /v1/starts", "start", Lane.WRITE)
@@ -53,6 +54,8 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
     with the same key.
     """
     check_could_exist(body.version)
+    if (body.machines or 1) > 1 or body.same:
+        await api.require_upgrade("`machines` and `same`")
     command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
     outcome = await api.core.submit(command, key, backlog)
     notice = notice_of_unused(api.state, command.spec)
@@ -90,7 +93,8 @@ async def look_up_starts(api: Api, body: views.LookupBody) -> Page[StartView]:
 async def explain_start(api: Api, id: str) -> views.Explanation:
     """Tell why a start went where it did, where its seconds went, and how other machines compare now."""
     [start] = await known_starts(api, [id])
-    fleet = [name for name in api.state.machines if name != start.machine]
+    its_own = set(start.machines)
+    fleet = [name for name in api.state.machines if name not in its_own]
     machines: defaultdict[str, list[str]] = defaultdict(list)
     for first in range(0, len(fleet), EXPLAIN_BATCH):
         batch = fleet[first : first + EXPLAIN_BATCH]
@@ -102,19 +106,25 @@ async def explain_start(api: Api, id: str) -> views.Explanation:
         for why, names in sorted(machines.items(), key=lambda each: -len(each[1]))[:EXPLAINED_REASONS]
     ]
     seconds = start.seconds(api.core.now())
-    return views.Explanation(api.render.start(start), start.decisions, seconds, tuple(others), start.delays)
+    members = await api.read_records([each.name for each in start.new_members()]) if start.group else []
+    decisions = tuple(f"rank {each.rank}: {why}" for each in members for why in each.decisions)
+    return views.Explanation(api.render.start(start), decisions or start.decisions, seconds, tuple(others), start.delays)
 
 
 @routes("GET /v1/starts/{id}/logs", "read", Lane.READ)
 async def read_logs(api: Api, id: str, query: LogsQuery) -> views.Logs:
-    """Read the end of a server's output, from its machine."""
+    """Read the end of a server's output, from its machine. `rank` chooses among a replica's members."""
     [start] = await known_starts(api, [id])
-    if start.machine is None or start.placed_at is None:
+    if not start.machines or start.placed_at is None:
         raise WeightlineError(Code.CONFLICT, f"{id} has no logs: it is {start.state} and was never launched")
-    answer = await api.core.ask(start.machine, ReadLogs(id, query.max_bytes))
+    if query.rank >= len(start.machines):
+        message = f"{id} has no rank {query.rank}; its highest is {len(start.machines) - 1}"
+        raise WeightlineError(Code.BAD_REQUEST, message)
+    machine, server = start.machines[query.rank], member_id(id, query.rank) if start.group else id
+    answer = await api.core.ask(machine, ReadLogs(server, query.max_bytes))
     if answer.refusal:
         raise WeightlineError.of(answer.refusal)
-    return views.Logs(id, start.machine, answer.text)
+    return views.Logs(id, machine, answer.text)
 
 
 async def known_starts(api: Api, ids: Sequence[str]) -> list[Start]:

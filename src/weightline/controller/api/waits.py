@@ -151,7 +151,7 @@ def _matching(api: Api, batch: list[tuple[str, StartSummary]], search: str) -> l
     for word in search.split():
         name, _, value = word.partition("=")
         if value and name in _EXACT:
-            batch = [(id, start) for id, start in batch if getattr(start, name) == value]
+            batch = [(id, start) for id, start in batch if start.has(name, value)]
         else:
             part = word.lower()
             batch = [(id, start) for id, start in batch if part in id or part in start.text()]

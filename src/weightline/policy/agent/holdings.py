@@ -19,7 +19,7 @@ from weightline.policy.agent.actions import (
     RecordPin,
     StopServer,
 )
-from weightline.policy.agent.events import Booted, LaunchPrepared, ServerExited, ServerLaunched, ServerTrouble
+from weightline.policy.agent.events import Booted, LaunchPrepared, MeetingChosen, ServerExited, ServerLaunched, ServerTrouble
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.layout import copy_path
 from weightline.policy.agent.pins import Hold
@@ -183,6 +183,14 @@ class Holdings:
                 else:
                     self._end(hold, Phase.REJECTED, reason)
 
+    def meeting_chosen(self, event: MeetingChosen) -> None:
+        hold = self.holds.get(event.start_id)
+        if hold and hold.phase is Phase.PINNED and hold.start.attempt == event.attempt:
+            if isinstance(event.outcome, Reason):
+                self._end(hold, Phase.REJECTED, event.outcome)
+            else:
+                hold.meeting = event.outcome
+
     def prepared(self, event: LaunchPrepared) -> None:
         if (hold := self.holds.get(event.start_id)) and hold.phase is Phase.PINNED:
             hold.preparing, hold.prepared, hold.trouble = False, True, None
@@ -272,6 +280,8 @@ class Holdings:
                 cache_dir=hold.cache_dir,
                 runtime_digest=hold.runtime_digest,
                 unchecked=hold.unchecked,
+                member=start.member if alive else None,
+                meeting=hold.meeting,
             )
 
     def _watch(self, hold: Hold, damaged: str | None, now: float) -> None:

@@ -5,7 +5,7 @@ from math import inf
 from typing import NamedTuple
 
 from weightline.records.reasons import Reason
-from weightline.records.reports import Phase
+from weightline.records.reports import Meeting, Phase
 from weightline.records.starts import Owner, Start
 
 
@@ -55,6 +55,7 @@ class Hold:
     """Since when its server has stood still for that."""
     unchecked: bool = False
     endpoint: str | None = None
+    meeting: Meeting | None = None
     reason: Reason | None = None
     trouble: Reason | None = None
     """What is wrong with its live server at present, or what holds up its launch."""

@@ -15,6 +15,7 @@ const GRID = [0.01, 0.1, 1, 10, 60, 600, 3600, 86400, 604800];
 const state = (start) => el("span.state", dot(STATE_COLOURS[start.state] ?? "held"), start.state);
 const waited = (start, now) => Math.max(0, (start.running_at ?? start.ended_at ?? now) - start.created_at);
 const holder = ({ owner, deployment }) => (owner ? `Pod ${owner.namespace}/${owner.name}` : deployment && `Deployment ${deployment}`);
+const where = ({ machine, members }) => `${machine ?? ""}${members.length ? ` +${members.length - 1}` : ""}`;
 const reasonText = ({ code, message }) => `${message} [${code}]`;
 
 export function figures({ overall, reasons }) {
@@ -67,7 +68,7 @@ export function list({ items, more, now }) {
       : el("span.note.dim", progress ? `${progress.phase} ${percent(progress.done_bytes, progress.total_bytes)}` : SOURCES[start.source] ?? "");
     return marked(link({ start: start.id }, "item.start",
       dim(clock(byFailure ? start.ended_at : start.created_at)), el("div", name(start.version), el("span.note.dim", holder(start) || start.id)), state(start),
-      name(start.machine ?? ""), el("span", start.state === "refused" ? "" : seconds(waited(start, now))), note), start.id === chosen.start);
+      name(where(start)), el("span", start.state === "refused" ? "" : seconds(waited(start, now))), note), start.id === chosen.start);
   };
   const pages = [chosen.before && link({ before: "" }, "", "Newest"), more && link({ before: items.at(-1)?.id ?? "" }, "", "Older")];
   return [
@@ -75,6 +76,13 @@ export function list({ items, more, now }) {
     ...orElse(items.map(item), "No start matches."),
     el(".pages", ...pages.filter(Boolean)),
   ];
+}
+
+function member(each) {
+  const { rank, machine, progress } = each;
+  return row(
+    el("span", dim(`Rank ${rank} `), machine && link({ view: "fleet", machine }, "", machine)),
+    progress && dim(`${progress.phase} ${percent(progress.done_bytes, progress.total_bytes)}`), state(each));
 }
 
 export function explanation({ start, decisions, seconds: taken, others, delays }) {
@@ -94,6 +102,7 @@ export function explanation({ start, decisions, seconds: taken, others, delays }
       fact("Machine", start.machine && link({ view: "fleet", machine: start.machine }, "", start.machine)),
       fact("Copy was", SOURCES[start.source]), fact("Runtime", start.runtime), fact("Endpoint", start.endpoint),
       fact("Now", progress && `${progress.phase}, ${bytes(progress.done_bytes)} of ${bytes(progress.total_bytes)}`)),
+    start.members.length > 0 && section("Members", ...start.members.map(member)),
     phases.length > 0 && section(`${title} ${seconds(total)}`,
       bar(total, ...phases.map(([phase, spent]) => [spent, colour(phase)])),
       ...phases.map(([phase, spent]) => row(el("span.state", dot(colour(phase)), phase), el("span", seconds(spent))))),
