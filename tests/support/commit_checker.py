@@ -32,6 +32,21 @@ class CommitChecker:
         for machine, starts in self.state.starts_on.items():
             gpus = [gpu for start in starts.values() for gpu in start.gpus]
             assert len(gpus) == len(set(gpus)), f"a GPU of {machine} is booked twice"
+        for name in {*self.state.members, *(each.name for each in changes if getattr(each, "group", None))}:
+            self.check_group(name, self.state.starts.get(name), self.state.members.get(name, {}))
+
+    def check_group(self, name: str, replica: Start | None, members: dict[int, Start]) -> None:
+        assert members, f"{name} has outlived its members"
+        if replica is None or len(members) < replica.spec.machines:
+            stopped = all(each.state is State.STOPPING and not each.stop_at for each in members.values())
+            awaited = replica and replica.group.adopted and replica.state is State.PLACED
+            assert stopped or awaited, f"a part of {name} is left holding GPUs"
+            assert awaited or not replica or replica.state is State.STOPPING, f"a part of {name} is offered"
+        else:
+            assert {each.state for each in members.values()} == {replica.state}, f"{name} is not of one state"
+            assert replica.reason or not any(each.reason for each in members.values()) or replica.group.fate
+        machines = [each.machine for each in members.values() if each.machine]
+        assert len(set(machines)) == len(machines), f"two members of {name} share a machine"
 
     def check_version(self, old: Version, new: Version) -> None:
         """A purged version may lose its manifest, but can only ever get the first one back."""

@@ -18,7 +18,7 @@ from weightline.records.machines import Inventory
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Phase, Report
+from weightline.records.reports import Meeting, Phase, Report
 from weightline.records.starts import Start
 
 CHUNK_BYTES = 1 << 20
@@ -169,6 +169,9 @@ class FakeAgent:
                     assert self.pins.setdefault(action.start.name, action.start) is action.start, (
                         "two records"
                     )
+                    if (start := action.start).member:
+                        meeting = Meeting(self.name, 0 if start.rank else next(self._moments))
+                        launched.append(events.MeetingChosen(start.name, start.attempt, meeting))
                 case actions.PrepareLaunch():
                     prepared = events.LaunchPrepared(action.start.name)
                     (launched if self.slow_preparations is None else self.slow_preparations).append(prepared)

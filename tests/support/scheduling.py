@@ -17,7 +17,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Holding, Phase, Presence, Report
+from weightline.records.reports import Holding, Meeting, Phase, Presence, Report
 from weightline.records.starts import Start, StartSpec, State
 
 TICK_S = 0.25
@@ -185,4 +185,5 @@ class Fleet:
 
 
 def holding(start: Start, phase: Phase, reason: Reason | None = None) -> Holding:
-    return Holding(start.name, start.attempt, start.spec, start.gpus, phase, reason=reason)
+    held = Holding(start.name, start.attempt, start.spec, start.gpus, phase, reason=reason)
+    return replace(held, member=start.member, meeting=Meeting(start.machine, 15_000)) if start.member else held

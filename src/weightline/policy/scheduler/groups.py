@@ -20,10 +20,11 @@ from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.telemetry import holding_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
-from weightline.records.starts import DAEMON_NOT_STOPPED, UNKILLABLE, Member, Start, State
+from weightline.records.starts import DAEMON_NOT_STOPPED, LEFTOVER_CAUSES, UNKILLABLE, Member, Start, State
 
 SILENT_S = 15.0
 """A member that is silent for so long before its group runs ends it, since the others wait on their GPUs."""
+_AWAITED = {State.QUEUED: Phase.PINNED, State.PLACED: Phase.READY}
 
 
 class Groups:
@@ -74,17 +75,25 @@ class Groups:
 
     def _advance(self, replica: Start, members: Sequence[Start]) -> None:
         state = members[0].state
-        if state not in (State.QUEUED, State.PLACED):
+        if state is State.STOPPING:
             return
-        for member in () if roster.group_of(replica).adopted else members:
-            if self._liveness.silent_for(member.machine or "", SILENT_S):
-                message = f"machine {member.machine} stopped answering before the replica ran"
-                roster.doom(self._cache, member, State.FAILED, Reason(Code.MACHINE_SILENT, message))
+        arrived = []
+        for member in members:
+            held = self._holding(member)
+            if reason := _why_ending(member, held) if held else self._silence(replica, member):
+                roster.doom(self._cache, member, State.FAILED, reason)
                 return
-        phase = Phase.PINNED if state is State.QUEUED else Phase.READY
-        holdings = [held for held in map(self._holding, members) if held and held.phase is phase]
-        if len(holdings) == len(members):
-            (self._place if state is State.QUEUED else self._run)(list(zip(members, holdings, strict=True)))
+            if held and held.phase is _AWAITED.get(state):
+                arrived.append((member, held))
+        if len(arrived) == len(members):
+            (self._place if state is State.QUEUED else self._run)(arrived)
+
+    def _silence(self, replica: Start, member: Start) -> Reason | None:
+        """One that was adopted has most likely run, whatever its record says."""
+        has_run = member.state is State.RUNNING or roster.group_of(replica).adopted
+        if has_run or not self._liveness.silent_for(member.machine or "", SILENT_S):
+            return None
+        return Reason(Code.MACHINE_SILENT, f"machine {member.machine} stopped answering before all were ready")
 
     def _place(self, pinned: list[tuple[Start, Holding]]) -> None:
         meetings = [held.meeting for _, held in pinned if held.meeting]
@@ -160,3 +169,12 @@ class Groups:
             self._unsteady.setdefault(new.name, self._cache.working_s)
         else:
             self._unsteady.pop(start.name, None)
+
+
+def _why_ending(member: Start, held: Holding) -> Reason | None:
+    """Its server is done for, although its processes may take long to go."""
+    if held.reason and held.reason.cause in LEFTOVER_CAUSES:
+        return replace(held.reason, code=Code.SERVER_EXITED)
+    if held.phase is not Phase.STOPPING:
+        return None
+    return held.reason or Reason(Code.SERVER_EXITED, f"the server on {member.machine} is ending")

@@ -42,6 +42,8 @@ class Health:
             if held and held.endpoint not in (None, start.endpoint) and held.phase is Phase.READY:
                 cache.write(replace(start, endpoint=held.endpoint))
             (self.unchecked.add if held and held.unchecked else self.unchecked.discard)(name)
+            if start.member and (name in self.unchecked) != (start.member.group in self.unchecked):
+                self._sum_up(start)
             trouble, outdated = trouble_of(start, silent, held), runs_outdated_runtime(machine, held)
             if not (trouble or outdated or start.reason or name in self.troubles or name in self.outdated):
                 continue
@@ -51,6 +53,7 @@ class Health:
                     self.troubles[name] = trouble
                 if outdated:
                     self.outdated.add(name)
+                self._sum_up(start)
                 self.on_change(start)
             if _kind(trouble) != _kind(start.reason):
                 self._unwritten[name] = None
@@ -71,15 +74,29 @@ class Health:
         if start.reason != trouble:
             self._cache.write(replace(start, reason=trouble))
 
+    def _sum_up(self, start: Start) -> None:
+        """A replica has whatever one of its members has."""
+        if (replica := self._cache.state.replica_of(start)) is start:
+            return
+        self._forget(replica.name)
+        self.unchecked.discard(replica.name)
+        for member in self._cache.state.bookings(replica):
+            if trouble := self.troubles.get(member.name):
+                self.troubles.setdefault(replica.name, member.of_rank(trouble))
+            for marked in (self.outdated, self.unchecked):
+                if member.name in marked:
+                    marked.add(replica.name)
+
     def _forget(self, name: str) -> None:
         self.troubles.pop(name, None)
         self.outdated.discard(name)
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
-        if old and not (new and new.running_at is not None):
+        if old and not (new and (new.running_at is not None or new.group)):
             self._forget(old.name)
             self.unchecked.discard(old.name)
             self._unwritten.pop(old.name, None)
+            self._sum_up(old)
 
 
 def _kind(reason: Reason | None) -> tuple[str, str | None] | None:

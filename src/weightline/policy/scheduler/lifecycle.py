@@ -34,7 +34,7 @@ class Lifecycle:
         self._waiting = waiting
         self._faulty = faulty
         self.on_member_news: Callable[[Start], None] = lambda _: None
-        """A member is pinned or ready. Its group takes the step."""
+        """A member takes no step alone, but to its end."""
         self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
         """The sender of an adoption checks the history, but a start can end while the command travels."""
         cache.end_listeners.append(lambda start: self._lately_ended.append(start.name))
@@ -54,6 +54,8 @@ class Lifecycle:
                 self._follow_queued(machine, start, holding, busy_gpus)
             elif start.state is not running or holding.phase is not ready:
                 self._follow_placed(machine, start, holding)
+            if start.member:
+                self.on_member_news(start)
         draining = machine.duty is Duty.DRAINING
         for start in list(live.values()):
             if start.state is queued:
@@ -168,9 +170,7 @@ class Lifecycle:
         elif holding.phase is Phase.PINNED and (start.claimed or machine.duty is not Duty.DRAINING):
             if not self._starts.still_suits(start, machine):
                 self._waiting.move_off(start)
-            elif start.member:
-                self.on_member_news(start)
-            elif _has_its_gpus(start, busy_gpus):
+            elif not start.member and _has_its_gpus(start, busy_gpus):
                 self.place(start, holding)
         elif holding.phase in (Phase.REJECTED, Phase.EXITED):
             reason = holding.reason or Reason(Code.STALLED, f"machine {machine.name} gave up the attempt")
@@ -185,9 +185,7 @@ class Lifecycle:
     def _follow_placed(self, machine: Machine, start: Start, holding: Holding) -> None:
         cache = self._cache
         if holding.phase is Phase.READY and start.state is State.PLACED:
-            if start.member:
-                self.on_member_news(start)
-            else:
+            if not start.member:
                 self.run(start, holding)
         elif holding.phase in (Phase.EXITED, Phase.REJECTED):
             if start.state is State.STOPPING or _is_released(holding, start):

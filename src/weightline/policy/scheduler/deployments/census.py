@@ -64,7 +64,7 @@ class Census:
             self._conditions[start.name] = self._examine(start)
             if start.state is State.STOPPING:
                 self.stopping.append(start)
-            elif start.machine is None or self._liveness.silent_for(start.machine, REPLACE_AFTER_S):
+            elif self._is_away(start):
                 (self.stranded if start.state is State.QUEUED else self.absent).append(start)
             elif start.name in deployment.stuck:
                 self.absent.append(start)
@@ -82,6 +82,11 @@ class Census:
 
     def condition(self, start: Start) -> Condition:
         return self._conditions.get(start.name, Condition.QUEUED)
+
+    def _is_away(self, start: Start) -> bool:
+        if start.group:
+            return any(map(self._is_away, self._cache.state.bookings(start)))
+        return start.machine is None or self._liveness.silent_for(start.machine, REPLACE_AFTER_S)
 
     def _is_wanted(self, start: Start) -> bool:
         is_new = start.name == self._deployment.retry if self.plan.is_retry else start.spec == self.plan.new
@@ -105,6 +110,8 @@ class Census:
 
     def is_drained(self, start: Start) -> bool:
         """Whether a drain must replace it. In a drain, a queued start moves away and a pin stays."""
+        if start.group:
+            return any(map(self.is_drained, self._cache.state.bookings(start)))
         machine = self._cache.state.machines.get(start.machine or "")
         if machine is None or machine.duty is not Duty.DRAINING or start.state is State.QUEUED:
             return False
@@ -121,7 +128,7 @@ class Census:
 
     def is_awaited(self, start: Start) -> bool:
         """Whether its machine is not silent, but has yet to report to this scheduler."""
-        silent = self._liveness.is_silent(start.machine or "")
+        silent = any(map(self._liveness.is_silent, start.machines))
         return self.condition(start) is Condition.UNREACHABLE and not silent
 
     def starting(self, starts: list[Start]) -> list[Start]:
@@ -190,12 +197,20 @@ class Census:
     @property
     def leaving(self) -> list[Start]:
         """The stopping replicas whose GPUs will soon be free."""
-        return [
-            start
-            for start in self.stopping
-            if not self._liveness.is_silent(start.machine or "")
-            and not is_out_of_reach(self._deployment, start, self._health.troubles.get(start.name))
-        ]
+        return list(filter(self._is_leaving, self.stopping))
+
+    @property
+    def broken(self) -> list[Start]:
+        """The groups that have lost a member, and whose others are stopping."""
+        return [s for s in self.stopping if s.group and s.group.fate not in (None, State.STOPPED)]
+
+    def _is_leaving(self, start: Start) -> bool:
+        if start.group and start.name not in self._deployment.stuck:
+            return any(map(self._is_leaving, self._cache.state.bookings(start)))
+        return not (
+            self._liveness.is_silent(start.machine or "")
+            or is_out_of_reach(self._deployment, start, self._health.troubles.get(start.name))
+        )
 
     def current_by_worth(self) -> list[Start]:
         """Those to keep come first: by condition, then so that they stay spread, then the oldest."""
@@ -204,10 +219,11 @@ class Census:
         in_rack: Counter[str | None] = Counter()
         worth = {}
         for start in sorted(self.current, key=lambda start: (self.condition(start), start.name)):
-            machine = self._cache.state.machines.get(start.machine or "")
+            first = start.group.seats[0].machine if start.group else start.machine
+            machine = self._cache.state.machines.get(first or "")
             rack = machine.spec.rack if machine else None
-            crowds = on_machine[start.machine] >= share, in_rack[rack] >= share
-            on_machine[start.machine] += 1
+            crowds = on_machine[first] >= share, in_rack[rack] >= share
+            on_machine[first] += 1
             in_rack[rack] += 1
             # Of unreachable ones, only the catalog's last word is known.
             doubts = start.state is not State.RUNNING, start.reason is not None
@@ -218,9 +234,10 @@ class Census:
     def _examine(self, start: Start) -> Condition:
         if start.state is State.QUEUED:
             return Condition.QUEUED
-        machine = self._cache.state.machines.get(start.machine or "")
-        if machine is None or self._liveness.is_silent(machine.name) or not self._cache.report_of(machine):
-            return Condition.UNREACHABLE
+        for name in start.machines:
+            machine = self._cache.state.machines.get(name)
+            if machine is None or self._liveness.is_silent(name) or not self._cache.report_of(machine):
+                return Condition.UNREACHABLE
         if start.state is State.PLACED:
             return Condition.LOADING
         if start.name in self._health.troubles:

@@ -163,7 +163,7 @@ class Deployments:
             start
             for start in replicas
             if start.state is State.QUEUED
-            or (start.state is State.PLACED and not context.liveness.is_silent(start.machine or ""))
+            or (start.state is State.PLACED and not any(map(context.liveness.is_silent, start.machines)))
         ]
         unready = [start for start in loading if start.spec != deployment.spec]
         kept = [start for start in unready if start.spec == deployment.last_good]
@@ -231,13 +231,15 @@ class Deployments:
 
     def _ended(self, start: Start) -> None:
         known = self._cache.state.deployments.get(start.deployment or "")
-        if known is None or start.name in known.stuck:
+        if known is None or start.replica_id in known.stuck:
             return
         # A roll may have freed a failed replica's room, and needs it for another try or to go back.
         is_rolling = known.last_good not in (None, known.spec)
-        if start.state is State.STOPPED or (start.state is State.FAILED and is_rolling):
+        # A group can be replaced only once its last member has gone, so it keeps the room of the first.
+        is_kept = start.state is State.FAILED and (is_rolling or start.member)
+        if start.machine and (start.state is State.STOPPED or is_kept):
             Room(self._context, known).note_freed(start)
-        if start.state is State.FAILED:
+        if start.state is State.FAILED and not start.member:
             deployment = self._failed(known, start)
             if deployment != known:
                 self._cache.write(deployment)

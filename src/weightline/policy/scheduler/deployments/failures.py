@@ -77,6 +77,9 @@ class Failures:
 
     def record(self, deployment: Deployment, start: Start) -> Deployment:
         """The deployment after this replica of it has failed."""
+        if start.group:
+            seat = start.group.seats[start.group.culprit]
+            start = replace(start, machine=seat.machine, incarnation=seat.incarnation)
         reason, ran_s, now_s = start.reason, self._ages.ran_s(start), self._cache.working_s
         is_steady = ran_s >= max(STEADY_AFTER_S, deployment.limits.min_ready_s or 0.0)
         if reason is None or is_steady or self._is_fault_of_machine(start, reason):
@@ -104,9 +107,9 @@ class Failures:
 
     def lift_halt(self, deployment: Deployment) -> Deployment:
         """The deployment once its retry has served. What failed before is put down to the machines."""
-        sound = self._cache.state.starts[deployment.retry or ""].machine
+        sound = self._cache.state.starts[deployment.retry or ""].machines
         unsound = [
-            name for name in dict.fromkeys((*deployment.unsound, *deployment.failed_on)) if name != sound
+            name for name in dict.fromkeys((*deployment.unsound, *deployment.failed_on)) if name not in sound
         ]
         self.of_new = BackOff()
         return replace(without_halt(deployment), unsound=tuple(unsound[-MACHINES_REMEMBERED:]))
@@ -165,7 +168,7 @@ class Failures:
         """Whether the latest rounds all failed. Replicas from before them do not show that one can start."""
         failed_on = deployment.failed_on
         starting = [s for s in self._live(deployment, deployment.spec) if s.name not in healthy_s]
-        if 0 < len(failed_on) < HALT_AFTER_FAILURES and any(s.machine not in failed_on for s in starting):
+        if 0 < len(failed_on) < HALT_AFTER_FAILURES and any(failed_on.keys().isdisjoint(s.machines) for s in starting):
             # Only those machines may be at fault.
             return False
         if not healthy_s:
@@ -211,7 +214,7 @@ class Failures:
         machines, failed_on = self._cache.state.machines, deployment.failed_on
         tried = {*failed_on, *deployment.unsound}
         live = self._live(deployment, deployment.spec)
-        if not any(start.machine not in tried and start.reason is None for start in live) and isinstance(
+        if not any(tried.isdisjoint(start.machines) and start.reason is None for start in live) and isinstance(
             self._context.starts.find_spot(deployment.spec, tried, deployment.name), Reason
         ):
             return 0

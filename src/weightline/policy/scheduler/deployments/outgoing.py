@@ -95,6 +95,8 @@ class Outgoing:
 
     def _is_warm(self, start: Start, spec: StartSpec) -> bool:
         """Whether its machine has each version of the release, or will not get it while it stays."""
+        if start.group:
+            return all(self._is_warm(each, spec) for each in self._context.cache.state.bookings(start))
         return spec != self._census.plan.new or all(self._has(start, version) for version in spec.versions)
 
     def _has(self, start: Start, version: str) -> bool:

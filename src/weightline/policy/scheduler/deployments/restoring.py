@@ -38,10 +38,8 @@ def check_guesses(context: Context, deployment: Deployment) -> Deployment:
     replicas = state.starts_of_deployment[deployment.name]
 
     def is_heard(start: Start) -> bool:
-        machine = state.machines.get(start.machine or "")
-        return start.state in (State.PLACED, State.RUNNING) and bool(
-            machine and context.cache.report_of(machine)
-        )
+        machines = filter(None, map(state.machines.get, start.machines))
+        return start.state in (State.PLACED, State.RUNNING) and any(map(context.cache.report_of, machines))
 
     guessed = tuple(name for name in deployment.guessed if name in replicas)
     stale = deployment.stale or any(s.spec != deployment.target and is_heard(s) for s in replicas.values())

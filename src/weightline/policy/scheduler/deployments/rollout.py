@@ -6,7 +6,7 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
    Fewer than `replicas` are left only to make room for a new one, or to drain a machine.
    In a roll, a new replica counts only once it has served for `min_ready_s`.
 2. Silence. A replica on a machine that does not answer counts as neither serving nor failed. It is stopped
-   only when the count is met without it.
+   only when the count is met without it. A group also goes if that gives its replacement room.
 3. Surge. No replica is added beyond `replicas + max_surge`, leaving aside those that are silent or stuck.
 4. Count. While a new release cannot be placed, has yet to serve or is halted, the last good one stands in.
 5. Retirement. No replica of a retired version is started, and no roll goes back to one.
@@ -26,6 +26,8 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments.ages import Ages
+from weightline.policy.scheduler.deployments.broken_groups import BrokenGroups
+from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGroups
 from weightline.policy.scheduler.deployments.census import Census, Condition
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.explaining import reason_for
@@ -66,6 +68,7 @@ class Rollout:
         self._warming_since_s, self._warming_for = context.cache.working_s, deployment.canary
         self._scaled_down: dict[str, int] = {}
         """The count for which each surplus replica was stopped, until it has gone."""
+        self._broken = BrokenGroups(context)
 
     def advance(self, deployment: Deployment) -> Deployment:
         """Makes one pass, and returns the deployment's record as it should now be."""
@@ -76,6 +79,8 @@ class Rollout:
         for start in list(census.stranded):
             # Asking again for its replacement gives the deployment a reason, and its turn for room.
             census.stop(start, census.stranded)
+        if isinstance(self._outgoing, OutgoingGroups):
+            self._broken.review(census, self._outgoing)
         self._stop_surplus()
         self._stop_replaced()
         refusal = None if deployment.stale else self._start_missing()
@@ -100,7 +105,10 @@ class Rollout:
             self._warming_since_s, self._warming_for = now_s, deployment.canary
         awaits_warming = not deployment.halted and now_s - self._warming_since_s <= WARM_GRACE_S
         self._room = Room(context, deployment)
-        self._outgoing = Outgoing(context, census, self._room, awaits_warming)
+        replicas = self._cache.state.starts_of_deployment[deployment.name].values()
+        spans = any(spec and (spec.machines or 1) > 1 for spec in (plan.new, plan.good))
+        outgoing = OutgoingGroups if spans or any(start.group for start in replicas) else Outgoing
+        self._outgoing = outgoing(context, census, self._room, awaits_warming)
         stopping = {start.name for start in census.stopping}
         self._scaled_down = {name: count for name, count in self._scaled_down.items() if name in stopping}
         self.unfinished = False
@@ -229,7 +237,8 @@ class Rollout:
             return
         if good := self._stand_in:
             # The planner spreads each release apart, and the old replicas may be of several.
-            groups = by_machine(census.staying_old).items()
+            bookings = self._cache.state.bookings
+            groups = by_machine(each for start in census.staying_old for each in bookings(start)).items()
             crowded = [name for name, group in groups if 2 * len(group) >= deployment.replicas]
             # Room that it has kept is safer than a machine where the new release has failed.
             doubtful = deployment.failed_on if self._room.claimed.keys() - deployment.failed_on.keys() else ()
@@ -262,6 +271,7 @@ class Rollout:
         """Avoids each of `ranks` in turn, for as long as that leaves room, and always avoids `never`."""
         context, name = self._context, self._deployment.name
         stands_in = spec != self._plan.new or self._lacking_stand_ins > 0
+        count -= self._broken.awaited(spec)
         if (count := min(count, self._census.headroom(stands_in=stands_in))) <= 0:
             spot = context.starts.find_spot(spec, never, name)
             return spot if isinstance(spot, Reason) else None
@@ -354,9 +364,9 @@ class Rollout:
     def _warm_ahead(self) -> None:
         """A canary warms only as many machines as it may yet need, and a halted release none."""
         census, plan = self._census, self._plan
-        machines = [start.machine or "" for start in census.serving_old if not census.is_drained(start)]
+        replicas = [start for start in census.serving_old if not census.is_drained(start)]
         most = (0 if plan.is_retry else max(0, census.missing)) if plan.is_partial else None
-        self.to_warm = machines[:most]
+        self.to_warm = [machine for start in replicas[:most] for machine in start.machines]
 
     # Concluding
 

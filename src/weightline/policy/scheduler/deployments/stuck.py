@@ -30,6 +30,8 @@ class Stuck:
         return found
 
     def _why_ending(self, start: Start) -> Reason | None:
+        if start.group:
+            return next(filter(None, map(self._why_ending, self._cache.state.bookings(start))), None)
         if start.state is State.QUEUED or (start.state is not State.PLACED and start.reason is None):
             return None
         held = holding_of(self._cache.reports.get(start.machine or ""), start)

@@ -1,0 +1,41 @@
+"""Groups that have lost a member. Their other machines have the copies, so the replacement should go there."""
+
+from weightline.policy.scheduler import roster
+from weightline.policy.scheduler.deployments.census import REPLACE_AFTER_S, Census
+from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.outgoing import Lack
+from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGroups
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import StartSpec, State
+
+AWAIT_SURVIVORS_S = 15.0
+"""A replacement waits no longer for them to stop. It is a little over the default `stop_grace`."""
+
+
+class BrokenGroups:
+    def __init__(self, context: Context) -> None:
+        self._cache, self._liveness = context.cache, context.liveness
+        self._since: dict[str, tuple[float, StartSpec]] = {}
+
+    def review(self, census: Census, outgoing: OutgoingGroups) -> None:
+        """Ends each group with a member that has long been silent, unless it could not be replaced.
+
+        Its machine may come back with the server still running, which is then the only hope.
+        """
+        cache, is_silent = self._cache, self._liveness.is_silent
+        for start in [each for each in census.absent if each.group and not census.is_spared(each)]:
+            members = cache.state.bookings(start)
+            silent = [member for member in members if is_silent(member.machine or "")]
+            if not 0 < len(silent) < len(members):
+                continue
+            fitting = outgoing.fitting(Lack(start.spec, 1), [*census.broken, start])
+            if census.is_replaced or fitting > len(census.broken):
+                message = f"machine {silent[0].machine} stopped answering"
+                roster.doom(cache, silent[0], State.FAILED, Reason(Code.MACHINE_SILENT, message))
+                census.stop(start, census.absent)
+        self._since = {s.name: self._since.get(s.name, (cache.working_s, s.spec)) for s in census.broken}
+
+    def awaited(self, spec: StartSpec) -> int:
+        """How many replicas of this release should wait for survivors to leave their GPUs."""
+        since_s, live = self._cache.working_s - AWAIT_SURVIVORS_S, self._cache.state.starts
+        return sum(name in live and its == spec and at_s > since_s for name, (at_s, its) in self._since.items())
