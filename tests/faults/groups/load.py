@@ -1,0 +1,81 @@
+"""Groups of every size that contend for the same machines, among lone starts and beside deployments."""
+
+import asyncio
+import json
+import time
+from random import Random
+
+from tests.faults.load import DEPLOYMENTS, Load
+from tests.faults.local import Local, hash_folder
+from tests.faults.record import Entry
+
+RUNTIME = "member"
+
+
+class GroupLoad(Load):
+    def __init__(self, local: Local, *arguments: object) -> None:
+        super().__init__(*arguments)
+        self._local = local
+
+    async def play(self) -> None:
+        machines = self._local.machines
+        await asyncio.gather(
+            *(self._ask(self._random(f"client {index}")) for index in range(len(machines))),
+            *(self._deploy(name, self._random(name)) for name in DEPLOYMENTS),
+            self._replay_keys(self._random("keys")),
+            self._operate(machines, self._random("operator")),
+            self._witness_launches(),
+        )
+
+    async def _ask(self, rng: Random) -> None:
+        while self.running:
+            body = {
+                "version": self._popular(rng),
+                "replicas": rng.choice([1, 1, 2]),
+                "machines": rng.randint(1, len(self._local.machines) - 1),
+                "gpus": rng.choice([1, 2, 4]),
+                "runtime": RUNTIME,
+                "key": self.new_key(),
+            }
+            starts = (await self.caller.insist("POST", "/v1/starts", body))["reply"].get("items", [])
+            ids = [start["id"] for start in starts if start["state"] != "refused"]
+            self._settled += [body] * bool(starts)
+            self.held.update(ids)
+            await self.wait_until_served(ids, patience_s=rng.choices([0.05, 0.5, 120], [1, 1, 8])[0])
+            await asyncio.sleep(rng.choice([0.3, 1, 4]))
+            await self.caller.insist("POST", "/v1/stops", {"ids": ids})
+            self.held.difference_update(ids)
+
+    async def _deploy(self, name: str, rng: Random) -> None:
+        body = {"runtime": RUNTIME, "drain_s": 0.5}
+        while self.running:
+            if "version" not in body or rng.random() < 0.4:
+                body |= {"version": self._popular(rng), "machines": rng.choice([2, 3])}
+            body["replicas"] = rng.randint(1, 2)
+            await self.caller.insist("PUT", f"/v1/deployments/{name}", body, key=self.new_key())
+            await asyncio.sleep(rng.uniform(2, 10))
+        await self.caller.insist("PUT", f"/v1/deployments/{name}", body, key=self.new_key())
+
+    async def _witness_launches(self) -> None:
+        """As soon as a group's first server has begun, it looks at the disk of every member."""
+        seen = set()
+        with (self.caller.recorder.folder / "members.jsonl").open("a+") as lines:
+            lines.seek(0)
+            while self.running:
+                for entry in map(json.loads, lines.readlines()):
+                    if entry["start"] not in seen:
+                        seen.add(entry["start"])
+                        self.caller.spawn(self._witness(entry))
+                await asyncio.sleep(0.02)
+
+    async def _witness(self, began: Entry) -> None:
+        folder, disks = began["version"].replace(":", "@"), self._local.disks
+        files = {file["path"]: file["sha256"] for file in self.models[began["version"]].files}
+
+        def holders() -> list[str]:
+            places = ("staging", "copies")
+            return [m for m in disks if any(hash_folder(disks[m] / each / folder) == files for each in places)]
+
+        whole_on, looked_at = await asyncio.to_thread(holders), time.time()
+        start = (await self.caller.insist("GET", f"/v1/starts/{began['start']}"))["reply"]
+        self.caller.recorder.note("launch_seen", start=start, whole_on=whole_on, looked_at=looked_at)

@@ -1,0 +1,56 @@
+"""One member of a group: it locks its GPUs, hashes its files, meets the others, and notes all of that.
+
+It does not end when a peer does, so only Weightline can have ended it.
+"""
+
+import fcntl
+import hashlib
+import json
+import os
+import socket
+import sys
+import time
+from pathlib import Path
+
+RECORD = Path(sys.argv[1])
+START, MACHINE, VERSION, HOST = (
+    os.environ[f"WEIGHTLINE_{name}"] for name in ("START_ID", "MACHINE", "VERSION", "HEAD_HOST")
+)
+RANK, SIZE, PORT = (int(os.environ[f"WEIGHTLINE_{name}"]) for name in ("RANK", "MACHINES", "HEAD_PORT"))
+LOG = os.open(RECORD / "members.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+
+
+def note(kind: str, **facts: object) -> None:
+    entry = {"kind": kind, "at": time.time(), "start": START, "rank": RANK, "machine": MACHINE, **facts}
+    os.write(LOG, json.dumps(entry).encode() + b"\n")
+
+
+def meet() -> None:
+    if RANK == 0:
+        with socket.create_server((HOST, PORT)) as door:
+            note("member_met", size=SIZE, peers=[door.accept()[0].recv(200).decode() for _ in range(SIZE - 1)])
+        return
+    while True:
+        with socket.socket() as head:
+            if head.connect_ex((HOST, PORT)) == 0:
+                head.sendall(f"{START} {RANK}".encode())
+                return
+        note("member_alive")
+        time.sleep(0.1)
+
+
+note("member_began", version=VERSION)
+for gpu in os.environ["CUDA_VISIBLE_DEVICES"].split(","):
+    try:
+        fcntl.flock(os.open(RECORD / f"gpu-{MACHINE}-{gpu}", os.O_CREAT), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        note("member_shares_gpu", gpu=gpu)
+os.chdir(os.environ["WEIGHTLINE_MODEL_DIR"])
+files = {str(path): hashlib.sha256(path.read_bytes()).hexdigest() for path in Path().rglob("*") if path.is_file()}
+note("member_read", version=VERSION, files=files)
+meet()
+time.sleep(0.3)  # So that faults can land while it loads.
+print("ready", flush=True)
+while True:
+    note("member_alive")
+    time.sleep(0.25)
