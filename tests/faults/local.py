@@ -52,6 +52,7 @@ class Local:
         self.disks: dict[str, Path] = {}
         self.not_upgraded: list[str] = []
         self.origin_turn = asyncio.Lock()
+        self.more_runtimes = ""
         self.crowd = 0
         """How many more clients call during a `stampede`."""
         self.quota_bytes = 0
@@ -69,7 +70,7 @@ class Local:
     async def up(self) -> None:
         await self._build_clock_library()
         runtimes = self.folder / "runtimes.toml"
-        runtimes.write_text(runtimes_toml(self.folder / "record"))
+        runtimes.write_text(runtimes_toml(self.folder / "record") + self.more_runtimes)
         options = (
             f"--machines {len(self.machines)} --controllers {len(self.controllers)} --disk {DISK_BYTES} "
             f"--link {self.link} --origin-rate 20MB/s --dead-after {DEAD_AFTER_S}"

@@ -118,11 +118,12 @@ async def play(
     seed: int,
     disturb: Callable[[Load], Awaitable[None]],
     inspect: Callable[[Load], Awaitable[None]] | None = None,
+    make_load: Callable[[Caller, Path, int], Load] = Load,
 ) -> None:
     """`disturb` returns when the faults are over. `inspect` looks at the cluster once it has converged."""
     recorder = Recorder(folder / "record" / "clients.jsonl")
     caller = Caller(cluster_file, recorder, Random(seed))
-    load = Load(caller, folder / "models", seed)
+    load = make_load(caller, folder / "models", seed)
     try:
         await load.prepare()
         async with asyncio.TaskGroup() as tasks:

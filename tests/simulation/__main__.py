@@ -13,6 +13,7 @@ from multiprocessing import Pool
 
 from tests.simulation.contests import simulate_contest
 from tests.simulation.disasters import simulate_disasters
+from tests.simulation.groups import simulate_groups
 from tests.simulation.losses import simulate_losses
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
@@ -38,6 +39,7 @@ def main() -> None:
     for option, play, about in (
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
+        ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),

@@ -1,13 +1,14 @@
 """The invariants that join the catalog with what the agents do, checked after each commit and agent step."""
 
 import asyncio
+from collections.abc import Callable
 
 from tests.support.commit_checker import CommitChecker
 from tests.support.fake_agent import FakeAgent
 from weightline.policy.telemetry import Progress
-from weightline.records.reasons import Reason
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Report
-from weightline.records.starts import Start, State
+from weightline.records.starts import Start, State, member_id
 from weightline.records.versions import Version
 
 
@@ -17,6 +18,8 @@ class Referee(CommitChecker):
         self.agents: dict[str, FakeAgent] = {}
         self.harmed: set[str] = set()
         """Machines that suffered a fault which can end a server."""
+        self.on_step: Callable[[Start], None] = lambda _: None
+        """A replica of several machines has reached another state."""
         self._shown: dict[tuple[object, str], tuple[tuple, float, float]] = {}
         self._pins: set[tuple[str, int, str, int]] = set()
         self._told_to_stop: set[str] = set()
@@ -42,6 +45,11 @@ class Referee(CommitChecker):
     def check_servers(self, machine: str) -> None:
         for name, server in self.agents[machine].servers.items():
             assert self.placed_on.get(name) == machine, f"{name} runs on {machine} without being placed there"
+            if member := server.start.member:
+                peers = [self.placed_on.get(member_id(member.group, r)) for r in range(len(member.hosts))]
+                assert peers == list(member.hosts) and len(peers) == server.start.spec.machines, (
+                    f"{name} was launched before all were pinned"
+                )
             if server.stopping and name not in self._told_to_stop and name not in self._distrusted:
                 start = self.state.starts.get(name)
                 owned = start is not None and not start.deployment and start.state is State.RUNNING
@@ -57,7 +65,9 @@ class Referee(CommitChecker):
 
     def check_start(self, old: Start | None, new: Start) -> None:
         super().check_start(old, new)
-        if new.state is State.QUEUED:
+        if new.group and not (old and old.state is new.state):
+            self.on_step(new)
+        if new.state is State.QUEUED or new.group:
             return
         pin = new.name, new.attempt, new.machine, new.incarnation
         assert pin in self._pins, f"{new.name} was placed without a pin"
@@ -71,7 +81,8 @@ class Referee(CommitChecker):
     def check_end(self, start: Start) -> None:
         super().check_end(start)
         if start.state is State.FAILED and start.placed_at:
-            assert start.machine in self.harmed, f"{start.name} failed with no cause: {start.reason}"
+            is_given_up = start.group and start.reason.code is Code.MACHINE_SILENT
+            assert self.harmed.intersection(start.machines) or is_given_up, f"{start.name} failed with no cause: {start.reason}"
         if start.state is State.LOST:
             self._told_to_stop.add(start.name)
         if start.machine:

@@ -44,6 +44,7 @@ class World:
         self._answers: dict[str, tuple[str, ...]] = {}
         self._afflicted: set[str] = set()
         self._wanted_replicas = 0
+        self.storm: asyncio.TaskGroup | None = None
 
     async def run(self) -> None:
         self.controllers = [Controller(member.name, self.rng, self.consensus) for member in MEMBERS]
@@ -57,6 +58,9 @@ class World:
             storm.create_task(self._repeat(storm, self._read, 0.2))
             storm.create_task(self._repeat(storm, self._request, self.rng.uniform(0.1, 0.6)))
             storm.create_task(self._repeat(storm, self._fault, self.rng.uniform(0.5, 3.0)))
+            self.storm = storm
+            await asyncio.sleep(STORM_S)
+            self.storm = None
         self.consensus.is_flaky = False
         await self._converge()
 
@@ -97,9 +101,14 @@ class World:
         known = self.referee.state.starts.keys() | self.referee.ended.keys()
         assert known >= set(ids), "an acknowledged start is not in the catalog"
 
+    def _requested(self) -> StartSpec:
+        return StartSpec(self.rng.choice(MANIFESTS).version, self.rng.choice([1, 1, 2]))
+
+    def _deployed(self) -> tuple[StartSpec, int]:
+        return StartSpec(self.rng.choice(["a:1", "a:2"])), self.rng.randint(0, 3)
+
     async def _request(self) -> None:
-        rng = self.rng
-        spec = StartSpec(rng.choice(MANIFESTS).version, rng.choice([1, 1, 2]))
+        rng, spec = self.rng, self._requested()
         outcome = await self._insist(commands.CreateStarts(rng.randbytes(8).hex(), spec, rng.randint(1, 3)))
         await asyncio.sleep(rng.expovariate(1 / 1.5))
         if rng.random() < 0.97:
@@ -121,23 +130,23 @@ class World:
             with suppress(WeightlineError):
                 await core.barrier()
                 assert core.catalog.revision >= committed, f"{controller.name} answered from a stale mirror"
-                for start in core.catalog.state.starts.values():
+                for start in (each for each in core.catalog.state.starts.values() if not each.group):
                     self.referee.shown(process, start, *core.telemetry.progress(start, 1, core.monotonic()))
 
         process.spawn(read()).add_done_callback(asyncio.Task.result)
 
     async def _autoscale(self) -> None:
         for _ in range(4):
-            spec, self._wanted_replicas = StartSpec(self.rng.choice(["a:1", "a:2"])), self.rng.randint(0, 3)
+            spec, self._wanted_replicas = self._deployed()
             await self._insist(
                 commands.SetDeployment("chat", spec, self._wanted_replicas, RollLimits(drain_s=1.0))
             )
             await asyncio.sleep(self.rng.uniform(0, STORM_S / 2))
 
-    async def _fault(self) -> None:
+    async def _fault(self, node: Machine | Controller | None = None) -> None:
         rng, network = self.rng, self.network
         leader = [each for each in self.controllers if each.name == self.consensus.fence.leader]
-        node = rng.choice(rng.choice([self.machines, self.machines, self.controllers, leader]))
+        node = node or rng.choice(rng.choice([self.machines, self.machines, self.controllers, leader]))
         kinds = ["crash", "power", "pause", "cut", "sever", "reset", "no quorum"]
         kind = rng.choice(
             kinds + (["rot", "exit", "disk", "drain", "declare"] if node in self.machines else [])
@@ -211,7 +220,7 @@ class World:
             "no start waits", lambda: all(s.state is State.RUNNING for s in state.starts.values())
         )
         await self._until("catalog, servers and disks agree", self._agree)
-        plain = [start for start in (*state.starts.values(), *ended.values()) if not start.deployment]
+        plain = [s for s in (*state.starts.values(), *ended.values()) if not (s.deployment or s.member)]
         assert {start.name for start in plain} == {name for ids in self._answers.values() for name in ids}
 
         await self._insist(commands.StopStarts(tuple(start.name for start in plain)))
@@ -219,7 +228,7 @@ class World:
         assert deployment.replicas == self._wanted_replicas, "a late copy of a command undid a newer one"
         running = [State.RUNNING] * deployment.replicas
         await self._until(
-            "only the deployment runs", lambda: [s.state for s in state.starts.values()] == running
+            "only the deployment runs", lambda: [s.state for s in state.starts.values() if not s.member] == running
         )
         await self._insist(commands.DeleteDeployment("chat"))
         await self._until("everything stops", lambda: not state.starts and self._agree())

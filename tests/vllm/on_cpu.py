@@ -15,8 +15,8 @@ SHIPPED = Path(__file__).parents[2] / "deploy/runtimes.toml"
 PROMPT = "The capital of France is"
 
 
-def runtime(*arguments: str, threads: int = 1) -> dict[str, Any]:
-    shipped = tomllib.loads(SHIPPED.read_text().replace("/opt/vllm", str(FOLDER)))["runtimes"]["vllm"]
+def runtime(*arguments: str, threads: int = 1, name: str = "vllm") -> dict[str, Any]:
+    shipped = tomllib.loads(SHIPPED.read_text().replace("/opt/vllm", str(FOLDER)))["runtimes"][name]
     shipped["command"] += arguments
     # On a CPU, `gpu_share` is a share of the machine's memory.
     shipped["params"] |= {"gpu_share": "0.02", "max_len": "2048"}

@@ -74,8 +74,9 @@ def check(record: Path) -> int:
     violations, coverage = judge(read_record(record))
     for name, value in coverage.items():
         print(f"{name}: {json.dumps(value)}")
-    for kind, detail in violations:
-        print(f"VIOLATION {kind}: {detail}")
+    for kind in dict(violations):
+        details = [detail for its_kind, detail in violations if its_kind == kind]
+        print(f"VIOLATION {kind} ({len(details)}): {'; '.join(details[:5])}")
     return 1 if violations else 0
 
 

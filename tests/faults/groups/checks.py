@@ -57,7 +57,7 @@ def launches(run: Run) -> Iterator[Violation]:
         start = seen["start"]
         for member in start["members"] if start.get("state") in ("placed", "running") else ():
             if member["machine"] not in seen["whole_on"] and not any(
-                fault["action"] in ("wipe", "old-disk")
+                fault["action"] in ("wipe", "old_disk")
                 and member["machine"] in fault["nodes"]
                 and fault["began"] < seen["looked_at"]
                 and start["created_at"] < fault["at"]

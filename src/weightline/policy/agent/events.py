@@ -11,7 +11,7 @@ from weightline.records.guidance import Guidance
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Reason
-from weightline.records.reports import CopyWork
+from weightline.records.reports import Meeting, CopyWork
 from weightline.records.starts import Owner, Start, StartSpec
 
 
@@ -254,6 +254,14 @@ class LookedElsewhere(Data):
     """For how long the read counts. Until then a repeat takes only a quick look."""
 
 
+class MeetingChosen(Data):
+    """Answers the RecordPin of a group's member."""
+
+    start_id: str
+    attempt: int
+    outcome: Meeting | Reason
+
+
 class LaunchPrepared(Data):
     start_id: str
     failure: Reason | None = None
@@ -414,6 +422,7 @@ Event = (
     | CopyMissed
     | Confirming
     | LookedElsewhere
+    | MeetingChosen
     | LaunchPrepared
     | ServerLaunched
     | ReadsWaiting
