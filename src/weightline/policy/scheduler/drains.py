@@ -25,8 +25,8 @@ class Drains:
 
     def end(self, start: Start) -> None:
         self._cache.write(replace(start, stop_at=None))
-        for member in self._cache.state.bookings(start) if start.group else ():
-            self.end(member)
+        if head := self._cache.state.members.get(start.name, {}).get(0):
+            self.end(head)
 
     def continue_from(self, earlier: "Drains") -> None:
         shift_s = self._cache.working_s - earlier._cache.working_s
@@ -40,7 +40,8 @@ class Drains:
             self.end(cache.state.starts[name])
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
-        if new and new.stop_at is not None:
+        # The other members of a group drain until rank 0 has gone.
+        if new and new.stop_at is not None and not new.rank:
             if new.name not in self._spans:
                 began_s = self._cache.working_now_s
                 self._spans[new.name] = began_s, began_s + self._length_s(new)

@@ -3,6 +3,7 @@
 1. They are `placed` once each is pinned, for its current attempt and by its machine's current agent.
 2. They are `running` once each is ready.
 3. Once one has ended, the others are stopped. Each keeps its GPUs until its own report or death frees them.
+   So a stop of a running group need only reach rank 0, which can finish its requests with the others' help.
 4. The replica ends with its last member. If it has failed, it does not wait for those that are out of reach.
 
 Nothing is remembered between steps but which groups to look at, so a new leader simply looks at all.
@@ -76,6 +77,8 @@ class Groups:
     def _advance(self, replica: Start, members: Sequence[Start]) -> None:
         state = members[0].state
         if state is State.STOPPING:
+            if members[0].stop_at is None and self._is_out_of_reach(members[0]):
+                self._stop_at_once(members)
             return
         arrived = []
         for member in members:
@@ -114,12 +117,7 @@ class Groups:
     def _wind_up(self, name: str) -> None:
         cache = self._cache
         roster.give_up_unheard(cache, name)
-        for member in self._state.bookings(self._state.starts[name]):
-            if member.state is State.QUEUED:
-                cache.end(member, State.STOPPED, None)
-            elif member.state is not State.STOPPING or member.stop_at is not None:
-                # What is left of a group answers no request, so there is nothing to drain.
-                cache.write(replace(member, state=State.STOPPING, stop_at=None))
+        self._stop_at_once(self._state.bookings(self._state.starts[name]))
         replica = roster.refresh(cache, name)
         left, fate = self._state.bookings(replica), roster.group_of(replica).fate or State.FAILED
         if not left or fate is State.STOPPED or not all(map(self._is_out_of_reach, left)):
@@ -131,6 +129,13 @@ class Groups:
             roster.doom(cache, silent, fate, Reason(Code.MACHINE_SILENT, message))
             replica = self._state.starts[name]
         cache.end(replica, fate, replica.reason)
+
+    def _stop_at_once(self, members: Sequence[Start]) -> None:
+        for member in members:
+            if member.state is State.QUEUED:
+                self._cache.end(member, State.STOPPED, None)
+            elif member.state is not State.STOPPING or member.stop_at is not None:
+                self._cache.write(replace(member, state=State.STOPPING, stop_at=None))
 
     def _holding(self, member: Start) -> Holding | None:
         machine = self._state.machines.get(member.machine or "")

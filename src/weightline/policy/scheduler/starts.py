@@ -180,6 +180,8 @@ class Starts:
         cache = self._cache
         if start.state is State.QUEUED:
             return cache.end(start, State.STOPPED, None)
+        if start.rank and start.state is State.STOPPING:
+            return start
         if deployment := cache.state.deployments.get(start.deployment or ""):
             drain_s = deployment.limits.drain_s
         elif start.deployment and start.drain_s is not None:
@@ -188,7 +190,7 @@ class Starts:
         if start.state is State.STOPPING and (drain_s or start.stop_at is None):
             return start
         stopping = replace(start, state=State.STOPPING, stop_at=None)
-        if drain_s and start.state is State.RUNNING:
+        if (drain_s or start.rank) and start.state is State.RUNNING:
             stopping = replace(stopping, stop_at=cache.now + drain_s, drain_s=drain_s)
         cache.write(stopping)
         return stopping
