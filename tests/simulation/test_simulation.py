@@ -8,6 +8,7 @@ import pytest
 SEEDS = 240
 DISASTER_SEEDS = 40
 LOSS_SEEDS = 24
+GROUP_SEEDS = 60
 
 BREAKAGES = {
     "the fence is not compared": """
@@ -26,6 +27,15 @@ from weightline.controller.leader.term import Term
 apply_once = Term._apply_once
 Term._apply_once = lambda self, submit, used, changes: apply_once(self, submit, {}, [])
 """,
+}
+
+GROUP_BREAKAGES = {
+    "was placed without a pin": """
+holding = Groups._holding
+Groups._holding = lambda self, member: holding(self, self._state.bookings(self._state.replica_of(member))[0])
+""",
+    "is left holding GPUs": "Groups._stop_at_once = lambda self, members: None",
+    "is not of one state": "Groups._run = lambda self, ready: self._lifecycle.run(*ready[0])",
 }
 
 LOSS_BREAKAGES = {
@@ -78,6 +88,19 @@ def test_no_invariant_breaks_and_every_run_converges():
     assert counts["seeds"] == SEEDS
     # The runs reach the rare paths that they are meant for.
     assert min(counts["lost"], counts["failed"], counts["terms"] - SEEDS) > SEEDS / 2
+
+
+def test_groups_stay_whole_while_members_and_leaders_fail_at_every_step():
+    counts, failures = run("--groups", "--seeds", GROUP_SEEDS)
+    assert "failures" not in counts, failures
+    for step in ("queued", "placed", "running", "stopping"):
+        assert min(counts[f"member hit {step}"], counts[f"leader hit {step}"]) >= 5
+
+
+@pytest.mark.parametrize("invariant", GROUP_BREAKAGES)
+def test_the_simulation_of_groups_notices(invariant):
+    before = f"from weightline.policy.scheduler.groups import *\n{GROUP_BREAKAGES[invariant]}"
+    assert invariant in run("--groups", "--seeds", 6, before=before)[1]
 
 
 def test_no_last_sound_bytes_are_given_up():
