@@ -143,7 +143,7 @@ def test_a_deployment_rolls_its_groups_and_rebuilds_one_around_the_survivors(clu
         (("--machines", 0), "machines"),
         (("--machines", 65), "64"),
         (("--machines", 5), "5"),
-        (("--machines", 2, "--machine", "m0"), "m0 alone"),
+        (("--machines", 2, "--machine", "m0"), "cannot name one"),
         (("--machines", 2, "--same", "room"), "rack"),
     ],
 )

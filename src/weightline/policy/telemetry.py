@@ -221,11 +221,12 @@ class Telemetry:
             return Progress(Phase.WAITING, 0, total_bytes), start.reason
         silent = self.presence(start.machine) is Presence.SILENT
         if start.state is State.PLACED:
-            reason = trouble_of(start, silent, self.holding(start))
-            return Progress(Phase.STARTING, total_bytes, total_bytes), reason
+            reason = trouble_of(start, silent, held := self.holding(start))
+            awaits_others = start.member and held and held.phase is Phase.READY
+            return Progress(Phase.READY if awaits_others else Phase.STARTING, total_bytes, total_bytes), reason
         reason = trouble_of(start, silent, None) if silent else None
         if (
-            (start.owner or start.awaited_gpus)
+            (start.owner or start.awaited_gpus or start.member)
             and (held := self.holding(start))
             and held.phase is Phase.PINNED
         ):

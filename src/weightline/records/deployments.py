@@ -215,6 +215,8 @@ class DeploymentChanges(Data):
     with_versions: dict[str, str | None] | UnsetType | None = UNSET
     min_ready_s: float | UnsetType | None = UNSET
     canary: int | UnsetType | None = UNSET
+    machines: int | UnsetType | None = UNSET
+    same: str | UnsetType | None = UNSET
     priority: int | UnsetType | None = UNSET
     preemptible: bool | UnsetType | None = UNSET
 
@@ -224,12 +226,13 @@ class DeploymentChanges(Data):
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, message)
         return self.applied_to(Desired(name, StartSpec(self.version), 0, RollLimits(), 0.0), None)
 
-    def applied_to(self, before: Desired, default_gpus: int | None) -> Desired:
-        """The whole desired state afterwards. `default_gpus` is the old version's."""
+    def applied_to(self, before: Desired, default_gpus: int | None, default_machines: int = 1) -> Desired:
+        """The whole desired state afterwards. The defaults are the old version's."""
         old, limits = before.spec, before.limits
         version, defaults = _changed(old.version, self.version, old.version), RollLimits()
         # If the old version's default applied, so does the new version's.
         gpus = None if version != old.version and old.gpus == default_gpus else old.gpus
+        machines = None if version != old.version and old.machines == default_machines else old.machines
         runtime = _changed(old.runtime, self.runtime, None)
         # Params belong to a runtime, so those that come with another runtime are all that it gets.
         params = {} if self.params and runtime != old.runtime else old.params
@@ -237,6 +240,8 @@ class DeploymentChanges(Data):
             old,
             version=version,
             gpus=_changed(gpus, self.gpus, None),
+            machines=_changed(machines, self.machines, None),
+            same=_changed(old.same, self.same, None),
             runtime=runtime,
             priority=_changed(old.priority, self.priority, 0),
             preemptible=_changed(old.preemptible, self.preemptible, False),
@@ -253,7 +258,7 @@ class DeploymentChanges(Data):
         spec.check()
         limits.check()
         # A canary belongs to its release, so another release goes to all replicas unless it says otherwise.
-        is_same = replace(spec, gpus=default_gpus if spec.gpus is None else spec.gpus).ranked_as(old) == old
+        is_same = spec.with_defaults(default_gpus, default_machines).ranked_as(old) == old
         canary = _changed(before.canary if is_same else None, self.canary, None)
         replicas = _changed(before.replicas, self.replicas, 0)
         return replace(before, spec=spec, replicas=replicas, limits=limits, canary=canary)

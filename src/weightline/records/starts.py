@@ -105,6 +105,16 @@ class StartSpec(Data):
     def ranked_as(self, other: "StartSpec") -> "StartSpec":
         return replace(self, priority=other.priority, preemptible=other.preemptible)
 
+    def with_defaults(self, gpus: int | None, machines: int) -> "StartSpec":
+        """A replica of one machine has no `machines` unless that overrides its version's, as before groups."""
+        size = self.machines or machines
+        return replace(
+            self,
+            gpus=gpus if self.gpus is None else self.gpus,
+            machines=None if size == machines == 1 else size,
+            same=self.same if size > 1 else None,
+        )
+
     def check(self) -> None:
         size = len(json.encode([self.params, self.labels, *self.with_versions.items()]))
         if size > MAX_SPEC_BYTES:
@@ -112,9 +122,6 @@ class StartSpec(Data):
             raise WeightlineError(Code.TOO_LARGE, message)
         if any("\0" in value for value in self.params.values()):
             message = "`params` become a server's arguments, so cannot hold a NUL"
-            raise WeightlineError(Code.BAD_REQUEST, message)
-        if self.machine and (self.machines or 1) > 1:
-            message = f"a replica of {self.machines} machines cannot run on {self.machine} alone"
             raise WeightlineError(Code.BAD_REQUEST, message)
         for name in self.with_versions:
             if not _WITH_NAME.fullmatch(name):

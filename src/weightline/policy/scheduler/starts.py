@@ -30,19 +30,12 @@ class Starts:
         self._created = 0
 
     def resolve(self, spec: StartSpec) -> StartSpec:
-        """With the version's defaults. A replica of one machine has no `machines`, as before groups."""
         if spec.runtime == POD_RUNTIME:
             raise WeightlineError(Code.BAD_REQUEST, f"the runtime {POD_RUNTIME} is only for Kubernetes Pods")
         version, *_ = map(self._cache.version, spec.versions)
-        size = spec.machines or version.terms.machines
-        if spec.machine and size > 1:
+        spec = spec.with_defaults(version.gpus, version.terms.machines)
+        if spec.machine and (size := spec.machines or 1) > 1:
             raise WeightlineError(Code.BAD_REQUEST, f"a replica of {size} machines cannot name one `machine`")
-        spec = replace(
-            spec,
-            gpus=version.gpus if spec.gpus is None else spec.gpus,
-            machines=None if size == version.terms.machines == 1 else size,
-            same=spec.same if size > 1 else None,
-        )
         require_format(self._cache.format, spec.level, "groups and priorities")
         return spec
 
@@ -54,7 +47,7 @@ class Starts:
         avoid: Collection[str] = (),
         prefer: Sequence[Mapping[int, str]] = (),
     ) -> tuple[list[Start], Reason | None]:
-        """Books as many whole replicas as there is room for. Returns their first ranks, and why not more.
+        """Books as many whole replicas as there is room for. Returns them, and why not more.
 
         `prefer` gives, for each of the first replicas, the machines of a group that it replaces, by rank.
         """

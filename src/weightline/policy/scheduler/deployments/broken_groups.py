@@ -6,16 +6,22 @@ from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.outgoing import Lack
 from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGroups
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import StartSpec, State
+from weightline.records.starts import Start, StartSpec, State
 
 AWAIT_SURVIVORS_S = 15.0
 """A replacement waits no longer for them to stop. It is a little over the default `stop_grace`."""
+VACATED_REMEMBERED = 1_000
 
 
 class BrokenGroups:
     def __init__(self, context: Context) -> None:
         self._cache, self._liveness = context.cache, context.liveness
         self._since: dict[str, tuple[float, StartSpec]] = {}
+        self.vacated: list[dict[int, str]] = []
+        """The machines of those that have ended and are yet to be replaced, by rank and newest first."""
+
+    def ended(self, replica: Start) -> None:
+        self.vacated = [dict(enumerate(replica.machines)), *self.vacated[: VACATED_REMEMBERED - 1]]
 
     def review(self, census: Census, outgoing: OutgoingGroups) -> None:
         """Ends each group with a member that has long been silent, unless it could not be replaced.

@@ -239,6 +239,8 @@ class Deployments:
         is_kept = start.state is State.FAILED and (is_rolling or start.member)
         if start.machine and (start.state is State.STOPPED or is_kept):
             Room(self._context, known).note_freed(start)
+        if start.group and start.placed_at and start.state is not State.STOPPED:
+            self._rollout(known).broken.ended(start)
         if start.state is State.FAILED and not start.member:
             deployment = self._failed(known, start)
             if deployment != known:

@@ -46,8 +46,9 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
             )
             raise WeightlineError(Code.CONFLICT, message, "halted")
         return replace(known.desired, canary=None)
-    saved = cache.state.versions.get(known.spec.version)
-    return command.changes.applied_to(known.desired, saved.gpus if saved else None)
+    if saved := cache.state.versions.get(known.spec.version):
+        return command.changes.applied_to(known.desired, saved.gpus, saved.terms.machines)
+    return command.changes.applied_to(known.desired, None)
 
 
 def updated(cache: SchedulerCache, asked: Desired) -> Deployment:

@@ -68,7 +68,7 @@ class Rollout:
         self._warming_since_s, self._warming_for = context.cache.working_s, deployment.canary
         self._scaled_down: dict[str, int] = {}
         """The count for which each surplus replica was stopped, until it has gone."""
-        self._broken = BrokenGroups(context)
+        self.broken = BrokenGroups(context)
 
     def advance(self, deployment: Deployment) -> Deployment:
         """Makes one pass, and returns the deployment's record as it should now be."""
@@ -80,7 +80,7 @@ class Rollout:
             # Asking again for its replacement gives the deployment a reason, and its turn for room.
             census.stop(start, census.stranded)
         if isinstance(self._outgoing, OutgoingGroups):
-            self._broken.review(census, self._outgoing)
+            self.broken.review(census, self._outgoing)
         self._stop_surplus()
         self._stop_replaced()
         refusal = None if deployment.stale else self._start_missing()
@@ -271,14 +271,15 @@ class Rollout:
         """Avoids each of `ranks` in turn, for as long as that leaves room, and always avoids `never`."""
         context, name = self._context, self._deployment.name
         stands_in = spec != self._plan.new or self._lacking_stand_ins > 0
-        count -= self._broken.awaited(spec)
+        count -= self.broken.awaited(spec)
         if (count := min(count, self._census.headroom(stands_in=stands_in))) <= 0:
             spot = context.starts.find_spot(spec, never, name)
             return spot if isinstance(spot, Reason) else None
         for avoid in (*filter(None, ranks), ()):
             admitted, refusal = context.starts.admit(
-                spec, min(count, STARTS_PER_STEP), name, [*avoid, *never]
+                spec, min(count, STARTS_PER_STEP), name, [*avoid, *never], self.broken.vacated
             )
+            del self.broken.vacated[: len(admitted)]
             self.unfinished |= len(admitted) == STARTS_PER_STEP < count
             if admitted:
                 context.planner.requested(spec, len(admitted), self._cache.now)

@@ -52,9 +52,12 @@ class Room:
             self._deployment, turn=entry.turn, room_due={**entry.kept}, room_awaited={**entry.awaited}
         )
 
+    def slots(self, spec: StartSpec, machine: str, leaving: Sequence[Start]) -> int:
+        return self._context.planner.slots(spec, machine, leaving, self._name)
+
     def gain(self, spec: StartSpec, machine: str, leaving: Sequence[Start], more: Sequence[Start]) -> int:
         """How many more replicas the machine could take if `more` ended too."""
-        return self._slots(spec, machine, [*leaving, *more]) - self._slots(spec, machine, leaving)
+        return self.slots(spec, machine, [*leaving, *more]) - self.slots(spec, machine, leaving)
 
     def note_freed(self, start: Start) -> None:
         if start.machine and not start.yields_to and not start.awaited_gpus:
@@ -74,7 +77,8 @@ class Room:
         context, claimed = self._context, self.claimed
         replicas = context.cache.state.starts_of_deployment[self._name].values()
         stuck, failed_on = self._deployment.stuck, self._deployment.failed_on
-        stopping = by_machine(s for s in replicas if s.state is State.STOPPING and s.name not in stuck)
+        leaving = (s for s in replicas if s.state is State.STOPPING and s.name not in stuck)
+        stopping = by_machine(each for start in leaving for each in context.cache.state.bookings(start))
         machines = sorted(dict.fromkeys([*claimed, *stopping]), key=lambda name: failed_on.get(name, 0))
         gpus: dict[str, int] = {}
         disks = set()
@@ -82,7 +86,7 @@ class Room:
             count = lacking * (spec.machines or 1)
             for machine in machines:
                 if count > 0:
-                    kept, replicas_kept = self._kept_on(machine, spec, count, stopping[machine])
+                    kept, replicas_kept = self._kept_on(machine, spec, min(count, lacking), stopping[machine])
                     gpus[machine] = max(gpus.get(machine, 0), kept)
                     count -= replicas_kept
                     if replicas_kept and not context.planner.has_disk_room(spec, machine):
@@ -99,8 +103,5 @@ class Room:
             return (min(free, most * width) if record and not record.dead else 0), 0
         coming = sum(map(gpus_of, stopping))
         paid_for = -(-(free + coming) // width) if width else len(stopping)
-        replicas = min(most, paid_for, self._slots(spec, machine, stopping))
+        replicas = min(most, paid_for, self.slots(spec, machine, stopping))
         return max(min(free, replicas * width), replicas * width - coming), replicas
-
-    def _slots(self, spec: StartSpec, machine: str, leaving: Sequence[Start]) -> int:
-        return self._context.planner.slots(spec, machine, leaving, self._name)
