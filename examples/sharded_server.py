@@ -14,7 +14,9 @@ import torch
 from safetensors.torch import load_file
 from torch import distributed
 
-RANK, MACHINES, HEAD_PORT = (int(os.environ[f"WEIGHTLINE_{name}"]) for name in ("RANK", "MACHINES", "HEAD_PORT"))
+RANK, MACHINES, HEAD_PORT = (
+    int(os.environ[f"WEIGHTLINE_{name}"]) for name in ("RANK", "MACHINES", "HEAD_PORT")
+)
 ROWS = load_file(f"{os.environ['WEIGHTLINE_MODEL_DIR']}/layer-rank-{RANK}.safetensors")["weight"]
 
 
@@ -28,7 +30,9 @@ def multiply(vector: torch.Tensor) -> torch.Tensor:
 
 class Handler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
-        vector = torch.tensor(json.loads(self.rfile.read(int(self.headers["Content-Length"]))), dtype=ROWS.dtype)
+        vector = torch.tensor(
+            json.loads(self.rfile.read(int(self.headers["Content-Length"]))), dtype=ROWS.dtype
+        )
         if vector.shape != ROWS.shape[1:]:
             self.send_error(400, f"send {ROWS.shape[1]} numbers")
             return
@@ -40,7 +44,9 @@ class Handler(BaseHTTPRequestHandler):
 
 store = distributed.TCPStore(os.environ["WEIGHTLINE_HEAD_HOST"], HEAD_PORT, MACHINES, is_master=RANK == 0)
 # The other ranks wait in a broadcast for as long as no request comes.
-distributed.init_process_group("gloo", store=store, rank=RANK, world_size=MACHINES, timeout=timedelta(days=365))
+distributed.init_process_group(
+    "gloo", store=store, rank=RANK, world_size=MACHINES, timeout=timedelta(days=365)
+)
 if RANK == 0:
     HTTPServer((sys.argv[1], int(sys.argv[2])), Handler).serve_forever()
 while True:

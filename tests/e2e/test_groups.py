@@ -8,7 +8,14 @@ import pytest
 import tomli_w
 
 from tests.conftest import Up
-from tests.support.clusters import eventually, publish, restart_agent, run_replicas, weightline, weightline_json
+from tests.support.clusters import (
+    eventually,
+    publish,
+    restart_agent,
+    run_replicas,
+    weightline,
+    weightline_json,
+)
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
 from weightline.records.views import StartView
@@ -47,7 +54,9 @@ http.server.HTTPServer((host, int(port)), Handler).serve_forever()
 
 @pytest.fixture(scope="module")
 def cluster(shared_up: Up, tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
-    words = [f"{{{name}}}" for name in ("rank", "machines", "head_host", "head_port", "hosts", "host", "port")]
+    words = [
+        f"{{{name}}}" for name in ("rank", "machines", "head_host", "head_port", "hosts", "host", "port")
+    ]
     runtimes = {
         "ring": {"command": [sys.executable, "-c", SERVER, *words], "ready": {"http": "/"}},
         "own": {
@@ -56,7 +65,9 @@ def cluster(shared_up: Up, tmp_path_factory: pytest.TempPathFactory) -> LocalClu
             "ready": {"stdout": "ready", "ranks": "head"},
         },
     }
-    (file := tmp_path_factory.mktemp("runtimes") / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
+    (file := tmp_path_factory.mktemp("runtimes") / "runtimes.toml").write_text(
+        tomli_w.dumps({"runtimes": runtimes})
+    )
     cluster = shared_up(machines=4, gpus=2, runtimes=str(file))
     for version in ("big:1", "big:2"):
         publish(cluster, version, warm=0)
@@ -91,8 +102,12 @@ def test_clients_see_one_replica_whose_members_meet_and_end_together(cluster: Lo
     assert (client.status().starts["running"], client.status().free_gpus) == (1, 2)
     last = start.members[2].machine
     assert [each.id for each in client.starts(machine=last, version="big:1", state="live")] == [start.id]
-    assert eventually(lambda: [copy.pins for copy in client.copies(machine=last) if copy.pins]) == [(start.id,)]
-    eventually(lambda: weightline("logs", start.id, "--rank", 2, cluster=cluster).stdout == "this is rank 2\n")
+    assert eventually(lambda: [copy.pins for copy in client.copies(machine=last) if copy.pins]) == [
+        (start.id,)
+    ]
+    eventually(
+        lambda: weightline("logs", start.id, "--rank", 2, cluster=cluster).stdout == "this is rank 2\n"
+    )
     assert "has no rank 3" in weightline("logs", start.id, "--rank", 3, cluster=cluster).stderr
     explained = weightline("explain", start.id, cluster=cluster).stdout
     assert f"rank 2: running on {last}" in explained and f"rank 2: {last} " in explained
@@ -122,7 +137,9 @@ def test_one_runtime_serves_any_size_and_its_own_params_win(cluster: LocalCluste
         run_replicas(cluster, "big:1", machines=2, gpus=0, runtime=runtime)
 
 
-def test_a_deployment_rolls_its_groups_and_rebuilds_one_around_the_survivors(cluster: LocalCluster, client: Client):
+def test_a_deployment_rolls_its_groups_and_rebuilds_one_around_the_survivors(
+    cluster: LocalCluster, client: Client
+):
     words = "--replicas", 1, "--machines", 3, "--gpus", 2, "--runtime", "ring", "--drain-seconds", 0
     weightline_json("scale", "big", "--version", "big:1", *words, "--wait", cluster=cluster)
     words = "--version", "big:2", "--max-unavailable", 1, "--wait"

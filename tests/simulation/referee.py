@@ -82,7 +82,9 @@ class Referee(CommitChecker):
         super().check_end(start)
         if start.state is State.FAILED and start.placed_at:
             is_given_up = start.group and start.reason.code is Code.MACHINE_SILENT
-            assert self.harmed.intersection(start.machines) or is_given_up, f"{start.name} failed with no cause: {start.reason}"
+            assert self.harmed.intersection(start.machines) or is_given_up, (
+                f"{start.name} failed with no cause: {start.reason}"
+            )
         if start.state is State.LOST:
             self._told_to_stop.add(start.name)
         if start.machine:

@@ -228,7 +228,8 @@ class World:
         assert deployment.replicas == self._wanted_replicas, "a late copy of a command undid a newer one"
         running = [State.RUNNING] * deployment.replicas
         await self._until(
-            "only the deployment runs", lambda: [s.state for s in state.starts.values() if not s.member] == running
+            "only the deployment runs",
+            lambda: [s.state for s in state.starts.values() if not s.member] == running,
         )
         await self._insist(commands.DeleteDeployment("chat"))
         await self._until("everything stops", lambda: not state.starts and self._agree())

@@ -186,4 +186,6 @@ class Fleet:
 
 def holding(start: Start, phase: Phase, reason: Reason | None = None) -> Holding:
     held = Holding(start.name, start.attempt, start.spec, start.gpus, phase, reason=reason)
-    return replace(held, member=start.member, meeting=Meeting(start.machine, 15_000)) if start.member else held
+    return (
+        replace(held, member=start.member, meeting=Meeting(start.machine, 15_000)) if start.member else held
+    )

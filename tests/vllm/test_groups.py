@@ -46,7 +46,9 @@ def test_a_torch_distributed_server_answers_with_every_ranks_rows_also_after_a_l
     with cluster.client() as client:
 
         def product(other_than: str = ""):
-            (start,) = eventually(lambda: [s for s in client.endpoints("layer") if s.id != other_than], READY_S)
+            (start,) = eventually(
+                lambda: [s for s in client.endpoints("layer") if s.id != other_than], READY_S
+            )
             with urllib.request.urlopen(f"http://{start.endpoint}", b"[1, 0, 0, 2]", timeout=60) as reply:
                 assert json.load(reply) == [12 * row + 6 for row in range(6)]
             return start

@@ -186,7 +186,9 @@ def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fal
     return print(printable("\n".join(lines)))
 
 
-def logs(id: str, /, *, tail: str = "64KiB", rank: int = 0, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def logs(
+    id: str, /, *, tail: str = "64KiB", rank: int = 0, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
     """Print the end of a server's output.
 
     Args:

@@ -122,10 +122,13 @@ class Client:
         key: str | None = None,
         with_versions: Mapping[str, str] | None = None,
         machine: str | None = None,
+        machines: int | None = None,
+        same: views.Same | None = None,
     ) -> list[StartView]:
         """Returns once every replica is committed, as queued or refused.
 
         `with_versions` names further versions to pin for each server, and `machine` the only one to use.
+        Each replica spans `machines` machines, with `gpus` on each.
         """
         key = _new_key() if key is None else key
         body = views.StartsBody(
@@ -138,6 +141,8 @@ class Client:
             key,
             dict(with_versions or {}) or None,
             machine,
+            machines,
+            same,
         )
         try:
             self._given_up.settle()
@@ -205,8 +210,9 @@ class Client:
     def explain(self, start_id: str) -> views.Explanation:
         return self.call("GET", f"/v1/starts/{_segment(start_id)}/explanation", views.Explanation)
 
-    def logs(self, start_id: str, max_bytes: int = 65_536) -> views.Logs:
-        return self.call("GET", f"/v1/starts/{_segment(start_id)}/logs?max_bytes={max_bytes}", views.Logs)
+    def logs(self, start_id: str, max_bytes: int = 65_536, *, rank: int = 0) -> views.Logs:
+        query = f"max_bytes={max_bytes}" + (f"&rank={rank}" if rank else "")
+        return self.call("GET", f"/v1/starts/{_segment(start_id)}/logs?{query}", views.Logs)
 
     # Versions and copies
 
@@ -342,6 +348,8 @@ class Client:
         with_versions: Mapping[str, str] | None = None,
         min_ready_s: float = 0.0,
         canary: int | None = None,
+        machines: int | None = None,
+        same: views.Same | None = None,
     ) -> views.DeploymentView:
         """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`."""
         body = views.DeploymentBody(
@@ -356,6 +364,8 @@ class Client:
             drain_s=drain_s,
             min_ready_s=min_ready_s or None,
             canary=canary,
+            machines=machines,
+            same=same,
             with_versions=dict(with_versions or {}) or None,
         )
         path = f"/v1/deployments/{_segment(name)}"

@@ -223,7 +223,9 @@ class Telemetry:
         if start.state is State.PLACED:
             reason = trouble_of(start, silent, held := self.holding(start))
             awaits_others = start.member and held and held.phase is Phase.READY
-            return Progress(Phase.READY if awaits_others else Phase.STARTING, total_bytes, total_bytes), reason
+            return Progress(
+                Phase.READY if awaits_others else Phase.STARTING, total_bytes, total_bytes
+            ), reason
         reason = trouble_of(start, silent, None) if silent else None
         if (
             (start.owner or start.awaited_gpus or start.member)

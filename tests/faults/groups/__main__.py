@@ -51,7 +51,9 @@ def run(
     print(f"seed {seed}, in {folder}", flush=True)
     local = Local(folder, machines, 3, link)
     command = [sys.executable, "-I", str(Path(__file__).with_name("member.py")), str(record)]
-    local.more_runtimes = tomli_w.dumps({"runtimes": {RUNTIME: {"command": command, "ready": {"stdout": "ready"}}}})
+    local.more_runtimes = tomli_w.dumps(
+        {"runtimes": {RUNTIME: {"command": command, "ready": {"stdout": "ready"}}}}
+    )
     faults = partial(disturb, local, seed=seed, seconds=seconds, disasters=disasters)
 
     async def live() -> None:

@@ -113,8 +113,12 @@ def bookings(run: Run) -> Iterator[Violation]:
         if entry["start"]["state"] in ENDED:
             del live[entry["start"]["id"]]
         if "id" in following and following["id"].split("-")[:2] != entry["id"].split("-")[:2]:
-            holders = (m for start in live.values() for m in start["members"] or [start] if m["state"] in ON_GPUS)
-            for (machine, gpu), count in Counter((m["machine"], g) for m in holders for g in m["gpus"]).items():
+            holders = (
+                m for start in live.values() for m in start["members"] or [start] if m["state"] in ON_GPUS
+            )
+            for (machine, gpu), count in Counter(
+                (m["machine"], g) for m in holders for g in m["gpus"]
+            ).items():
                 if count > 1:
                     yield "gpu_shared", f"GPU {gpu} of {machine} is booked twice at {entry['id']}"
 
@@ -151,7 +155,9 @@ def answers(run: Run) -> Iterator[Violation]:
 def judge(record: list[Entry]) -> tuple[list[Violation], dict[str, object]]:
     """The violations, and what the run has covered."""
     run = Run(record)
-    found = [each for check in (launches, servers, wholeness, bookings, waits, answers) for each in check(run)]
+    found = [
+        each for check in (launches, servers, wholeness, bookings, waits, answers) for each in check(run)
+    ]
     groups = {start["id"]: start for _, _, start in sorted(run.views, key=lambda v: v[1]) if start["members"]}
     return list(dict.fromkeys(found)), {
         "groups": Counter(start["state"] for start in groups.values()),

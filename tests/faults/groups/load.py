@@ -74,7 +74,9 @@ class GroupLoad(Load):
 
         def holders() -> list[str]:
             places = ("staging", "copies")
-            return [m for m in disks if any(hash_folder(disks[m] / each / folder) == files for each in places)]
+            return [
+                m for m in disks if any(hash_folder(disks[m] / each / folder) == files for each in places)
+            ]
 
         whole_on, looked_at = await asyncio.to_thread(holders), time.time()
         start = (await self.caller.insist("GET", f"/v1/starts/{began['start']}"))["reply"]

@@ -28,7 +28,9 @@ def note(kind: str, **facts: object) -> None:
 def meet() -> None:
     if RANK == 0:
         with socket.create_server((HOST, PORT)) as door:
-            note("member_met", size=SIZE, peers=[door.accept()[0].recv(200).decode() for _ in range(SIZE - 1)])
+            note(
+                "member_met", size=SIZE, peers=[door.accept()[0].recv(200).decode() for _ in range(SIZE - 1)]
+            )
         return
     while True:
         with socket.socket() as head:
@@ -46,7 +48,9 @@ for gpu in os.environ["CUDA_VISIBLE_DEVICES"].split(","):
     except BlockingIOError:
         note("member_shares_gpu", gpu=gpu)
 os.chdir(os.environ["WEIGHTLINE_MODEL_DIR"])
-files = {str(path): hashlib.sha256(path.read_bytes()).hexdigest() for path in Path().rglob("*") if path.is_file()}
+files = {
+    str(path): hashlib.sha256(path.read_bytes()).hexdigest() for path in Path().rglob("*") if path.is_file()
+}
 note("member_read", version=VERSION, files=files)
 meet()
 time.sleep(0.3)  # So that faults can land while it loads.

@@ -37,7 +37,9 @@ async def disturb(local: Local, load: Load, *, seed: int, seconds: float, disast
             await asyncio.sleep(rng.uniform(0, 4))
             leader = await lane._leader()
             start, hit = await group_at(step, nodes)
-            load.caller.recorder.note("aimed", step=step, start=start["id"], at_a="member" if hit else "leader")
+            load.caller.recorder.note(
+                "aimed", step=step, start=start["id"], at_a="member" if hit else "leader"
+            )
             await getattr(lane, rng.choice(kinds))(rng.choice(hit or [leader]))
             if not hit:
                 await all_controllers_vote(load.caller)

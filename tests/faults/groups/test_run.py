@@ -13,5 +13,7 @@ def test_no_promise_to_a_group_breaks_while_members_and_leaders_fail_at_every_st
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     coverage = {k: json.loads(v) for k, v in (line.split(": ", 1) for line in result.stdout.splitlines()[1:])}
-    assert set(coverage["faults by step"]) == {f"{who} {step}" for who in ("member", "leader") for step in STEPS}
+    assert set(coverage["faults by step"]) == {
+        f"{who} {step}" for who in ("member", "leader") for step in STEPS
+    }
     assert coverage["groups that ran"] and coverage["launches witnessed"]

@@ -50,7 +50,9 @@ def test_it_is_placed_once_all_are_pinned_and_runs_once_all_are_ready():
     fleet.loads = lambda start: start.rank == 1
     fleet.run(10)
     assert fleet.latest(replica).state is State.PLACED
-    assert {(m.member.hosts, m.member.head_port) for m in map(fleet.latest, members)} == {(replica.machines, 15_000)}
+    assert {(m.member.hosts, m.member.head_port) for m in map(fleet.latest, members)} == {
+        (replica.machines, 15_000)
+    }
     fleet.loads = lambda _: False
     fleet.run(1)
     assert fleet.latest(replica).state is State.RUNNING
@@ -102,7 +104,10 @@ def test_a_member_that_is_silent_before_running_ends_the_group_but_keeps_its_own
     fleet.run(14)
     assert fleet.latest(replica).state is State.PLACED
     fleet.run(3)
-    assert (fleet.latest(replica).state, fleet.latest(replica).reason.code) == (State.FAILED, Code.MACHINE_SILENT)
+    assert (fleet.latest(replica).state, fleet.latest(replica).reason.code) == (
+        State.FAILED,
+        Code.MACHINE_SILENT,
+    )
     assert list(fleet.catalog.starts) == [members[rank].name]
     fleet.restore(members[rank].machine)
     fleet.run(1)
@@ -127,7 +132,10 @@ def test_a_running_group_is_doubted_while_a_member_is_silent_and_lost_with_its_m
     fleet.run(1)
     fleet.silence(members[1].machine)
     fleet.run(30)
-    assert (fleet.latest(replica).state, fleet.latest(replica).reason.code) == (State.RUNNING, Code.MACHINE_SILENT)
+    assert (fleet.latest(replica).state, fleet.latest(replica).reason.code) == (
+        State.RUNNING,
+        Code.MACHINE_SILENT,
+    )
     fleet.restore(members[1].machine)
     fleet.run(0.5)
     assert fleet.latest(replica).reason is None

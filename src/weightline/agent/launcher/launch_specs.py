@@ -169,7 +169,9 @@ class LaunchSpecBuilder:
             **{key: os.environ[key] for key in INHERITED if key in os.environ},
             **order_variable(given.by_bus),
             "PYTHONUNBUFFERED": "1",
-            **{f"WEIGHTLINE_{key.upper()}": str(value) for key, value in self._of_group(start, given).items()},
+            **{
+                f"WEIGHTLINE_{key.upper()}": str(value) for key, value in self._of_group(start, given).items()
+            },
             **{variable: fill(value, values) for variable, value in runtime.env.items()},
             "WEIGHTLINE_MODEL_DIR": seen_at[start.spec.copy],
             "WEIGHTLINE_SCRATCH_DIR": SCRATCH,

@@ -196,9 +196,7 @@ class StartIndex:
         ranges = (each.irange(low, high, inclusive=(False, False), reverse=reverse) for each in lists)
         ids: Iterable[str] = heapq.merge(*ranges, reverse=reverse)
         if len(terms) > 1:
-            ids = (
-                id for id in ids if all(self._summaries[id].has(key, value) for key, value in terms)
-            )
+            ids = (id for id in ids if all(self._summaries[id].has(key, value) for key, value in terms))
         return list(islice(ids, limit))
 
     def _sorted(self, state: State, term: Term) -> "SortedList[str]":

@@ -301,7 +301,9 @@ class Renderer:
 
 
 def _shown(seen: Progress | None) -> views.ProgressView | None:
-    return seen and views.ProgressView(seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources)
+    return seen and views.ProgressView(
+        seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources
+    )
 
 
 def _together(replica: Start, by_rank: dict[int, _News]) -> _News:

@@ -11,7 +11,9 @@ def spec_of(body: StartsBody | DeploymentBody) -> StartSpec:
     labels = dict(sorted((body.labels or {}).items()))
     further = dict(sorted((body.with_versions or {}).items()))
     machine = body.machine if isinstance(body, StartsBody) else None
-    spec = StartSpec(body.version, body.gpus, body.runtime, params, labels, further, machine, body.machines, body.same)
+    spec = StartSpec(
+        body.version, body.gpus, body.runtime, params, labels, further, machine, body.machines, body.same
+    )
     spec.check()
     for version in further.values():
         check_could_exist(version)

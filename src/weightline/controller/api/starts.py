@@ -108,7 +108,9 @@ async def explain_start(api: Api, id: str) -> views.Explanation:
     seconds = start.seconds(api.core.now())
     members = await api.read_records([each.name for each in start.new_members()]) if start.group else []
     decisions = tuple(f"rank {each.rank}: {why}" for each in members for why in each.decisions)
-    return views.Explanation(api.render.start(start), decisions or start.decisions, seconds, tuple(others), start.delays)
+    return views.Explanation(
+        api.render.start(start), decisions or start.decisions, seconds, tuple(others), start.delays
+    )
 
 
 @routes("GET /v1/starts/{id}/logs", "read", Lane.READ)

@@ -11,7 +11,7 @@ from weightline.records.guidance import Guidance
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Reason
-from weightline.records.reports import Meeting, CopyWork
+from weightline.records.reports import CopyWork, Meeting
 from weightline.records.starts import Owner, Start, StartSpec
 
 

@@ -19,7 +19,14 @@ from weightline.policy.agent.actions import (
     RecordPin,
     StopServer,
 )
-from weightline.policy.agent.events import Booted, LaunchPrepared, MeetingChosen, ServerExited, ServerLaunched, ServerTrouble
+from weightline.policy.agent.events import (
+    Booted,
+    LaunchPrepared,
+    MeetingChosen,
+    ServerExited,
+    ServerLaunched,
+    ServerTrouble,
+)
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.layout import copy_path
 from weightline.policy.agent.pins import Hold

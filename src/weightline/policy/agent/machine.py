@@ -40,6 +40,7 @@ ROUTINE = (
     events.Inspected,
     events.Confirming,
     events.LookedElsewhere,
+    events.MeetingChosen,
     events.LaunchPrepared,
     events.ServerLaunched,
     events.ServerReady,
@@ -314,6 +315,8 @@ class AgentState:
                 self.verifier.look_for(event.version, now)
             case events.LookedElsewhere() | events.Confirming():
                 self.store.looked_elsewhere(event, now)
+            case events.MeetingChosen():
+                self.holdings.meeting_chosen(event)
             case events.LaunchPrepared():
                 self.holdings.prepared(event)
             case events.ServerLaunched():

@@ -354,6 +354,9 @@ class Planner:
         awaited = sum(host.gpu_users.get(gpu, 0) > 1 for start in leaving for gpu in start.booked_gpus)
         return (free + sum(map(gpus_of, leaving)) - awaited) // need.gpus
 
+    def with_free_gpus(self, gpus: int) -> list[str]:
+        return [self._fleet.hosts[index].name for index in members(self._fleet.with_free_gpus(gpus))]
+
     def has_disk_room(self, spec: StartSpec, machine: str) -> bool:
         need, host = self._need(spec), self._fleet.by_name.get(machine)
         return isinstance(need, Need) and host is not None and self._fleet.has_room(host, need.versions)

@@ -96,7 +96,9 @@ class Groups:
         has_run = member.state is State.RUNNING or roster.group_of(replica).adopted
         if has_run or not self._liveness.silent_for(member.machine or "", SILENT_S):
             return None
-        return Reason(Code.MACHINE_SILENT, f"machine {member.machine} stopped answering before all were ready")
+        return Reason(
+            Code.MACHINE_SILENT, f"machine {member.machine} stopped answering before all were ready"
+        )
 
     def _place(self, pinned: list[tuple[Start, Holding]]) -> None:
         meetings = [held.meeting for _, held in pinned if held.meeting]

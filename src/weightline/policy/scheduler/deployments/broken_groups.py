@@ -1,7 +1,7 @@
 """Groups that have lost a member. Their other machines have the copies, so the replacement should go there."""
 
 from weightline.policy.scheduler import roster
-from weightline.policy.scheduler.deployments.census import REPLACE_AFTER_S, Census
+from weightline.policy.scheduler.deployments.census import Census
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.outgoing import Lack
 from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGroups
@@ -44,4 +44,6 @@ class BrokenGroups:
     def awaited(self, spec: StartSpec) -> int:
         """How many replicas of this release should wait for survivors to leave their GPUs."""
         since_s, live = self._cache.working_s - AWAIT_SURVIVORS_S, self._cache.state.starts
-        return sum(name in live and its == spec and at_s > since_s for name, (at_s, its) in self._since.items())
+        return sum(
+            name in live and its == spec and at_s > since_s for name, (at_s, its) in self._since.items()
+        )

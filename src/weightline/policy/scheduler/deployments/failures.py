@@ -168,7 +168,9 @@ class Failures:
         """Whether the latest rounds all failed. Replicas from before them do not show that one can start."""
         failed_on = deployment.failed_on
         starting = [s for s in self._live(deployment, deployment.spec) if s.name not in healthy_s]
-        if 0 < len(failed_on) < HALT_AFTER_FAILURES and any(failed_on.keys().isdisjoint(s.machines) for s in starting):
+        if 0 < len(failed_on) < HALT_AFTER_FAILURES and any(
+            failed_on.keys().isdisjoint(s.machines) for s in starting
+        ):
             # Only those machines may be at fault.
             return False
         if not healthy_s:
@@ -214,9 +216,9 @@ class Failures:
         machines, failed_on = self._cache.state.machines, deployment.failed_on
         tried = {*failed_on, *deployment.unsound}
         live = self._live(deployment, deployment.spec)
-        if not any(tried.isdisjoint(start.machines) and start.reason is None for start in live) and isinstance(
-            self._context.starts.find_spot(deployment.spec, tried, deployment.name), Reason
-        ):
+        if not any(
+            tried.isdisjoint(start.machines) and start.reason is None for start in live
+        ) and isinstance(self._context.starts.find_spot(deployment.spec, tried, deployment.name), Reason):
             return 0
         in_use = [
             count

@@ -43,9 +43,8 @@ class OutgoingGroups(Outgoing):
         for known, slots in self._free:
             if known == spec:
                 return slots
-        free, gpus = self._context.planner.free_gpu_count, spec.gpus or 0
-        usable = (name for name in self._context.liveness.usable if free(name) >= gpus)
-        self._free.append((spec, slots := {name: self._room.slots(spec, name, ()) for name in usable}))
+        roomy = self._context.planner.with_free_gpus(spec.gpus or 0)
+        self._free.append((spec, slots := {name: self._room.slots(spec, name, ()) for name in roomy}))
         return slots
 
     def _gain_by(self, lack: Lack, leaving: Sequence[Start], more: Sequence[Start]) -> int:

@@ -27,12 +27,12 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.broken_groups import BrokenGroups
-from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGroups
 from weightline.policy.scheduler.deployments.census import Census, Condition
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.explaining import reason_for
 from weightline.policy.scheduler.deployments.failures import Failures, fewest_first
 from weightline.policy.scheduler.deployments.outgoing import Lack, Outgoing
+from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGroups
 from weightline.policy.scheduler.deployments.plan import plan_for
 from weightline.policy.scheduler.deployments.room import Room, by_machine
 from weightline.records.deployments import UNPLACEABLE, Deployment
