@@ -1,4 +1,4 @@
-"""The whole system with replicas of several machines, and faults that are aimed at each step of their life."""
+"""The whole system with replicas of several machines, and faults aimed at each step of their life."""
 
 import contextvars
 from collections import Counter

@@ -1,4 +1,4 @@
-"""Real programs across the members of a group: a torch.distributed server, and vLLM under its shipped runtime."""
+"""Real programs across a group: a torch.distributed server, and vLLM under its shipped runtime."""
 
 import json
 import subprocess

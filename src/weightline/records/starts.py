@@ -106,7 +106,7 @@ class StartSpec(Data):
         return replace(self, priority=other.priority, preemptible=other.preemptible)
 
     def with_defaults(self, gpus: int | None, machines: int) -> "StartSpec":
-        """A replica of one machine has no `machines` unless that overrides its version's, as before groups."""
+        """A replica of one machine has no `machines` unless that overrides its version's default."""
         size = self.machines or machines
         return replace(
             self,

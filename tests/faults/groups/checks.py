@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from tests.faults.record import Entry
 
@@ -105,7 +106,7 @@ def bookings(run: Run) -> Iterator[Violation]:
     """The events of one commit come in the order of their ids, so it is judged as a whole."""
     live: dict[str, Entry] = {}
     stream = sorted(run.of["event"] + run.of["stream_began"], key=lambda entry: entry["at"])
-    for entry, following in zip(stream, stream[1:], strict=False):
+    for entry, following in pairwise(stream):
         if entry["kind"] == "stream_began":
             live.clear()
             continue

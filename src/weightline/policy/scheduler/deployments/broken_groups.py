@@ -1,4 +1,4 @@
-"""Groups that have lost a member. Their other machines have the copies, so the replacement should go there."""
+"""Groups that have lost a member. Their other machines have the copies, so the replacement goes there."""
 
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.deployments.census import Census
