@@ -4,12 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.deployments import change, chat, crash, rival, run_until
-from tests.support.scheduling import Fleet, holding
+from tests.support.scheduling import Fleet, holding, manifest
 from weightline.records import commands
+from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import Start, StartSpec, State
+from weightline.records.versions import Terms
 
 
 def fleet_of(machines: int, gpus: int = 1, racks: int = 1) -> Fleet:
@@ -257,6 +259,37 @@ def test_a_release_that_fails_on_one_rank_halts_after_three_replicas():
     failed = [each for each in fleet.ended.values() if each.group and each.state is State.FAILED]
     assert chat(fleet).failures == len(failed) >= 3
     assert [(each.spec.version, len(each.machines)) for each in serving(fleet)] == [("a:1", 3)] * 2
+
+
+def test_a_version_in_parts_brings_its_size_and_each_rank_keeps_to_its_own_part():
+    fleet = fleet_of(4)
+    for version in ("p:1", "p:2"):
+        files = tuple(
+            replace(manifest(f"{version}{rank}").files[0], path=f"rank-{rank}") for rank in range(3)
+        )
+        terms = Terms(3, tuple((file.path,) for file in files))
+        fleet.submit(commands.SaveVersion(replace(manifest(version), files=files), 1, 0, terms=terms))
+    fleet.scale("p:1", 1, max_unavailable=1, drain_s=0)
+    fleet.run(5)
+    (first,) = serving(fleet)
+    fleet.scheduler.submit(commands.ChangeDeployment("chat", DeploymentChanges(version="p:2")), fleet.now)
+    asked = {}
+    fleet.scheduler.planner.warm_on = asked.__setitem__
+    fleet.run(1)
+    assert asked == {f"p:2~{rank}": [machine] for rank, machine in enumerate(first.machines)}
+    fleet.run(15)
+    (old,) = serving(fleet)
+    assert old.spec.version == "p:2" and not any(asked.values())
+    fleet.submit(commands.DeclareDead((old.machines[1],)))
+    fleet.silence(old.machines[1])
+    fleet.run(3)
+    (new,) = serving(fleet)
+    assert [a == b for a, b in zip(old.machines, new.machines, strict=True)] == [True, False, True]
+    change(fleet, version="a:1")
+    assert chat(fleet).spec.machines is None
+    change(fleet, version="p:1", machines=1)
+    change(fleet, version="p:2")
+    assert chat(fleet).spec.machines == 1
 
 
 def restored(fleet: Fleet, members: list[Start]) -> Fleet:

@@ -156,7 +156,15 @@ class Lifecycle:
             return False
         group = Group(tuple(Seat(State.PLACED, name) for name in start.member.machines), adopted=True)
         self._cache.write(
-            replace(start, name=start.replica_id, machine=None, gpus=(), member=None, group=group)
+            replace(
+                start,
+                name=start.replica_id,
+                spec=start.spec.whole,
+                machine=None,
+                gpus=(),
+                member=None,
+                group=group,
+            )
         )
         return True
 

@@ -118,6 +118,7 @@ class Deployments:
         if deployment.restored:
             deployment = restoring.check_guesses(self._context, deployment)
         before, rollout = set(replicas), self._rollout(deployment)
+        warmed = rollout.to_warm
         deployment = replace(rollout.advance(deployment), unknown_since=0.0)
         started = [each for each in replicas if each not in before]
         if deployment.restored:
@@ -125,8 +126,8 @@ class Deployments:
         deployment = Room(self._context, deployment).recorded(rollout.waits_for_room, bool(started))
         if deployment != known:
             self._cache.write(deployment)
-        for version in rollout.spec.versions:
-            self._warm(name, version, rollout.to_warm)
+        for version in warmed | rollout.to_warm:
+            self._warm(name, version, rollout.to_warm.get(version, []))
 
     def _find(self, name: str) -> Deployment:
         if name not in self._cache.state.deployments:
@@ -216,7 +217,7 @@ class Deployments:
 
     def _drop(self, name: str) -> None:
         if rollout := self._rollouts.pop(name, None):
-            for version in rollout.spec.versions:
+            for version in rollout.to_warm:
                 self._warm(name, version, [])
 
     def _warm(self, deployment: str, version: str, machines: list[str]) -> None:

@@ -43,6 +43,14 @@ class Outgoing:
         groups = by_machine(self._census.leaving).items() if lack.count > 0 else ()
         return {name: group for name, group in groups if self._gain(lack, name, [], group)}
 
+    def to_warm(self, replicas: list[Start]) -> dict[str, list[str]]:
+        """By copy, the machines of these replicas that should fetch it ahead of the roll."""
+        machines: dict[str, list[str]] = {}
+        for start in (each for replica in replicas for each in self._context.cache.state.bookings(replica)):
+            for copy in self._needed_after(start):
+                machines.setdefault(copy, []).append(start.machine or "")
+        return machines
+
     def could_make_room(self, lack: Lack, budget: int) -> bool:
         groups = by_machine(self._census.old).items()
         return bool(self.clearing(lack)) or any(self._gain(lack, name, [], g[:budget]) for name, g in groups)
@@ -97,7 +105,14 @@ class Outgoing:
         """Whether its machine has each version of the release, or will not get it while it stays."""
         if start.group:
             return all(self._is_warm(each, spec) for each in self._context.cache.state.bookings(start))
-        return spec != self._census.plan.new or all(self._has(start, version) for version in spec.versions)
+        return spec != self._census.plan.new or all(self._has(start, v) for v in self._needed_after(start))
+
+    def _needed_after(self, start: Start) -> tuple[str, ...]:
+        """The copies that the new release would use on its machine. Of parts, each rank gets its own."""
+        new = self._census.plan.new
+        saved = self._context.cache.state.versions.get(new.version) if new.machines else None
+        own = new.for_rank(start.rank, saved.terms) if saved else new
+        return own.versions if own is new or (start.member and start.rank < (new.machines or 1)) else ()
 
     def _has(self, start: Start, version: str) -> bool:
         cache = self._context.cache

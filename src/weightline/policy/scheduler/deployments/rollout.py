@@ -57,8 +57,8 @@ class Rollout:
     def __init__(self, context: Context, ages: Ages, deployment: Deployment) -> None:
         self.spec = deployment.spec
         self.failures = Failures(context, ages, deployment)
-        self.to_warm: list[str] = []
-        """Machines that should fetch the new release while their old replicas still serve."""
+        self.to_warm: dict[str, list[str]] = {}
+        """By copy, the machines that should fetch the new release while their old replicas still serve."""
         self.waits_for_room = False
         self.unfinished = False
         """The last pass left replicas for the next to start."""
@@ -367,7 +367,7 @@ class Rollout:
         census, plan = self._census, self._plan
         replicas = [start for start in census.serving_old if not census.is_drained(start)]
         most = (0 if plan.is_retry else max(0, census.missing)) if plan.is_partial else None
-        self.to_warm = [machine for start in replicas[:most] for machine in start.machines]
+        self.to_warm = self._outgoing.to_warm(replicas[:most])
 
     # Concluding
 
