@@ -25,6 +25,7 @@ from weightline.controller.sessions.balancer import Balancer
 from weightline.controller.sessions.holders import Holders
 from weightline.controller.sessions.questions import Questions
 from weightline.controller.sessions.relay import Relay
+from weightline.controller.sessions.visitors import Visitors
 from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.controller.surroundings import Surroundings
 from weightline.net.channel import Channel
@@ -42,6 +43,7 @@ from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.starts import Start
 from weightline.sites import Sites
+from weightline.sites.feeding import Feeding
 from weightline.sites.home import Home
 from weightline.sites.messages import AboutSites
 
@@ -109,6 +111,12 @@ class Core:
         self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
         holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)
         self._sessions.on_giving_up = holders.answer
+        self._sessions.on_visited = Visitors(
+            self.sites, self._sessions.revocations, self.telemetry, self._questions
+        ).answer
+        self._feeding = Feeding(
+            self.sites, self._leadership.entrances, self.telemetry.flows, self._leadership.wake
+        )
         self._other_versions = holders.other_versions
         examiner = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         self.departures = Departures(
@@ -156,6 +164,7 @@ class Core:
         async with asyncio.TaskGroup() as tasks:
             for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
                 tasks.create_task(work())
+            tasks.create_task(self._feeding.run())
             tasks.create_task(self.sites.run())
 
     async def barrier(self) -> None:

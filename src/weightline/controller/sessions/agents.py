@@ -21,6 +21,7 @@ from weightline.policy.agent.line import stands_in_line
 from weightline.policy.orders import LargestVersion, adoption_for, custody_for, leases_changed, orders_for
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.messages import (
+    Admitted,
     Answer,
     Claim,
     ClaimRefused,
@@ -32,10 +33,12 @@ from weightline.protocol.messages import (
     Question,
     Rejection,
     ToAgent,
+    Visited,
     Welcome,
 )
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import AdoptServers, ClaimPod, Command, Outcome, RegisterAgent
+from weightline.records.crossings import Passage
 from weightline.records.custody import CustodyOrders
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL, too_old
@@ -111,6 +114,7 @@ class AgentSessions:
     ) -> None:
         self.on_answer: Callable[[str, Answer], None] = lambda *_: None
         self.on_giving_up: Callable[[str, GivingUp, Callable[[ToAgent], None]], Coroutine[None, None, None]]
+        self.on_visited: Callable[[str, Visited, Callable[[Passage], None]], Coroutine[None, None, None]]
         self._clock = clock
         self._catalog = catalog
         self._health = health
@@ -130,7 +134,7 @@ class AgentSessions:
         self._early_guidance: dict[str, Guidance] = {}
         self._directory: tuple[tuple[str, ...], ...] = ((), (), ())
         """The controllers' addresses, the barred ones and their URLs, as agents were last told."""
-        self._revocations = Revocations()
+        self.revocations = Revocations()
         self._largest = LargestVersion()
         self._has_custody = False
         self._tasks: set[asyncio.Task[None]] = set()
@@ -188,7 +192,7 @@ class AgentSessions:
     def catalog_changed(self, transitions: list[Transition]) -> None:
         for _, record in transitions:
             if isinstance(record, Enrolment):
-                self._revocations.note(record)
+                self.revocations.note(record)
         for machine, guidance in list(self._early_guidance.items()):
             self.guide(machine, guidance)
         changed = list(machines_in(transitions, (Machine,)))
@@ -253,7 +257,7 @@ class AgentSessions:
         self._announce_revocations()
 
     def _announce_revocations(self) -> None:
-        if change := self._revocations.update(self._clock.now()):
+        if change := self.revocations.update(self._clock.now()):
             framed = frame(change)
             for session in list(self._sessions.values()):
                 session.channel.send_framed(framed)
@@ -289,6 +293,13 @@ class AgentSessions:
                 self._spawn(self._claim(session, message))
             case GivingUp() if active:
                 self._spawn(self.on_giving_up(session.name, message, session.channel.send))
+            # A mirror that is behind may not know that the visitor's site has been removed.
+            case Visited(id=number) if active and self._health.still_s <= STALE_AFTER_S:
+                self._spawn(
+                    self.on_visited(
+                        session.name, message, lambda answer: session.channel.send(Admitted(number, answer))
+                    )
+                )
             case Answer():
                 session.open_questions.discard(message.id)
                 self.on_answer(session.name, message)
@@ -329,8 +340,8 @@ class AgentSessions:
             earlier.channel.close()
         self._announce_revocations()
         self._sessions[session.name] = session
-        if (hello.revoked_digest or 0) != self._revocations.digest:
-            session.channel.send(self._revocations.whole())
+        if (hello.revoked_digest or 0) != self.revocations.digest:
+            session.channel.send(self.revocations.whole())
         session.incarnation = machine.incarnation
         self._mark_heard(session.name)
         self._welcome(session)

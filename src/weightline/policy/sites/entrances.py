@@ -221,15 +221,8 @@ class Entrances:
         return site if may_hold(site, version.terms) and may_hold(self.own, version.terms) else None
 
     def _peers(self, entrance: _Entrance, outlets: tuple[Outlet, ...]) -> tuple[Peer, ...]:
-        need = entrance.need
-        lanes = max(min(LANES, need.total_bytes // LEAST_BYTES_A_LANE) // len(need.stripes), 1)
         return tuple(
-            Peer(
-                f"{site.name}/{outlet.gateway}",
-                f"{site.name}/",
-                outlet.address,
-                Crossing(site.name, outlet.gateway, site.authority, self.own.name, outlet.machine, lanes),
-            )
+            gateway_at(outlet, site, self.own, entrance.need.total_bytes)
             for outlet in dict.fromkeys(outlets)
             if (site := self._feeder(outlet.site, entrance.version))
         )
@@ -258,6 +251,13 @@ class Entrances:
             gateway = machine if machine in self.gateways else next(relays)
             outlets.append(Outlet(self.own.name, gateway, self.gateways[gateway], machine))
         return tuple(outlets)
+
+
+def gateway_at(outlet: Outlet, site: Site, home: Site, version_bytes: int, calling: bool = False) -> Peer:
+    """As a machine of `home` dials it, for one stripe of a version."""
+    lanes = max(min(LANES, version_bytes // LEAST_BYTES_A_LANE) // stripes_among_sites(version_bytes), 1)
+    crossing = Crossing(site.name, outlet.gateway, site.authority, home.name, outlet.machine, lanes, calling)
+    return Peer(f"{site.name}/{outlet.gateway}", f"{site.name}/", outlet.address, crossing)
 
 
 def _entering(tops: list[Receiver | None], stripe: int, count: int, size: int) -> StripeState:

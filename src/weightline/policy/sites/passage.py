@@ -12,7 +12,7 @@ from weightline.records.plans import Peer, site_of
 
 def permission(state: CatalogState, visit: Visit) -> Passage:
     """The refusal, or else the authority that must vouch for the visitor."""
-    site, version = state.sites.get(visit.site), state.versions.get(visit.version)
+    site, version = state.sites.get(visit.site), state.holdable(visit.version)
     if site is None or site.removed:
         return Passage(f"{shown(visit.site)} is not one of the sites")
     if version is None or version.purged:
@@ -25,16 +25,17 @@ def permission(state: CatalogState, visit: Visit) -> Passage:
 
 def passage(state: CatalogState, visit: Visit, gateway: str, answers: Callable[[str], bool]) -> Passage:
     """The permission, with the files and their source. Only a guest is given the origin."""
-    if (allowed := permission(state, visit)).refusal:
+    allowed, version = permission(state, visit), state.holdable(visit.version)
+    if allowed.refusal or version is None:
         return allowed
-    files = tuple(state.versions[visit.version].manifest.distinct_files().values())
+    files = tuple(version.manifest.distinct_files().values())
     if name := site_of(visit.machine):
         if (caller := state.sites.get(name)) is None or caller.guest or caller.own:
             return Passage(
                 f"{visit.site} asked for a call from {shown(name)}, which is no other trusted site"
             )
         return Passage("", allowed.authority, files, caller=name)
-    holders = state.holders.get(visit.version, {})
+    holders = state.sources(visit.version)
     if visit.machine in state.machines:
         senders = [visit.machine]
     else:
