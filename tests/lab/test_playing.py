@@ -56,7 +56,8 @@ def test_each_site_pulls_its_own_copy_through_its_own_link(play):
     assert (result["labels"]["near"]["replicas"], result["labels"]["near"]["not_ready"]) == (2, 0)
     assert 2 * MB <= far["versions"]["b:1"]["received_bytes"] <= far["received_bytes"]
     assert near["received_bytes"] < MB
-    assert origin["sent_bytes"] == near["received_bytes"] + far["received_bytes"]
+    assert sum(each["sent_bytes"] - each["received_bytes"] for each in (near, far, origin)) == 0
+    assert near["sent_bytes"] + far["sent_bytes"] < MB / 4, "they send only requests and summaries"
     assert origin["versions"]["b:1"]["sent_bytes"] >= far["versions"]["b:1"]["received_bytes"]
 
 
@@ -104,7 +105,6 @@ def test_each_breach_of_an_expectation_is_a_violation(play):
     ("change", "more", "field"),
     [
         ({"machines": 2}, [], "`machines`"),
-        ({"only_in": ["near"]}, [], "`only_in`"),
         ({}, [start(1, "a:1", anywhere=True)], "`anywhere`"),
         ({}, [event(1, "update", "a:1", of="first")], "`update`"),
         ({}, [event(1, "attach", "a:1", of="first", hold_s=1)], "`attach`"),

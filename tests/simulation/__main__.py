@@ -15,6 +15,7 @@ from tests.simulation.contests import simulate_contest
 from tests.simulation.disasters import simulate_disasters
 from tests.simulation.groups import simulate_groups
 from tests.simulation.losses import simulate_losses
+from tests.simulation.names import simulate_names
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.world import simulate
@@ -38,6 +39,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     for option, play, about in (
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
+        ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),

@@ -17,6 +17,7 @@ class Process:
     node: str
     credential: str = ""
     """In its certificate. By default that is its name."""
+    site: str = ""
     dead: bool = False
     paused: bool = False
     can_send: bool = True

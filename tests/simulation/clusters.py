@@ -26,6 +26,7 @@ from weightline.etcd.client import UnavailableError
 from weightline.etcd.gossip import Membership, Override, ReplicaNews, ReplicaPhase
 from weightline.etcd.supervisor import founding
 from weightline.etcd.supervisor.rejoin import Bootstrap
+from weightline.origin import layout
 from weightline.policy.state import CatalogState
 from weightline.records import commands
 from weightline.records.catalog import Fence
@@ -40,6 +41,8 @@ def simulate_surroundings(rng: Random) -> None:
         module.monotonic = lambda: asyncio.get_running_loop().time()
         module.time = lambda: EPOCH_S + asyncio.get_running_loop().time()
     lasting.secrets = SimpleNamespace(token_hex=lambda count: rng.randbytes(count).hex())
+    layout.time = SimpleNamespace(time_ns=lambda: int((EPOCH_S + asyncio.get_running_loop().time()) * 1e9))
+    layout.os = SimpleNamespace(urandom=Random(0).randbytes)
     operations._knock = lambda *_: asyncio.sleep(0, {})
 
 
@@ -194,6 +197,7 @@ class RecoveringController(Controller):
         self.core.origin.bucket._connect = lambda *_: self._cluster.store
         self.core.origin.bucket.hedged = lambda request, *_: request()
         self.process.spawn(self.core.recovery.run()).add_done_callback(asyncio.Task.result)
+        self._cluster.booted(self)
 
     def _config(self) -> ControllerConfig:
         members, folder = self._cluster.members, str(self.folder)
@@ -212,6 +216,9 @@ class Cluster:
         self.members, self.disks = members_of(number), Disks(network)
         self._rng, self._network = rng, network
         self.controllers = [RecoveringController(member.name, rng, self) for member in self.members]
+
+    def booted(self, controller: RecoveringController) -> None:
+        """Called before each run of a controller takes its first step."""
 
     async def open(self) -> None:
         await self.on_one(lambda core: core.replica.found(1, after_loss=False))

@@ -16,6 +16,7 @@ class Network:
     def __init__(self, rng: Random) -> None:
         self.rng = rng
         self.severed: set[tuple[str, str]] = set()
+        self.severed_sites: set[tuple[str, str]] = set()
         self.listeners: dict[str, tuple[Process, Callable[[], asyncio.Protocol]]] = {}
         self._ends: list[_End] = []
 
@@ -23,6 +24,8 @@ class Network:
         return self.rng.expovariate(500) if self.rng.random() < 0.995 else self.rng.uniform(0.05, 0.6)
 
     def passes(self, sender: Process, receiver: Process) -> bool:
+        if (sender.site, receiver.site) in self.severed_sites:
+            return False
         return sender.can_send and receiver.can_receive and (sender.node, receiver.node) not in self.severed
 
     async def serve(self, address: str, make: Callable[[], asyncio.Protocol]) -> None:
@@ -40,6 +43,7 @@ class Network:
             await asyncio.sleep(RETRY_S)
         near, far = _End(self, caller, make()), _End(self, server, accept())
         near.other, far.other = far, near
+        far.is_visited = bool(caller.site) and caller.site != server.site
         self._ends = [end for end in self._ends if not end.closing] + [near, far]
         server.call_soon(far.protocol.connection_made, far)
         return near, near.protocol
@@ -75,7 +79,7 @@ class _End:
     def __init__(self, network: Network, process: Process, protocol: asyncio.Protocol) -> None:
         self.process = process
         self.protocol = protocol
-        self.closing = False
+        self.closing = self.is_visited = False
         self.in_flight: deque[bytes | None] = deque()
         self._network = network
         self._moving = False
@@ -83,6 +87,8 @@ class _End:
     def get_extra_info(self, name: str) -> dict:
         node, credential = self.other.process.node, self.other.process.credential
         role = Role.CONTROLLER if node.startswith("c") else Role.AGENT
+        if self.is_visited:
+            role, credential = Role.VISITOR, self.other.process.site
         subject = {"organizationName": role, "commonName": node, "organizationalUnitName": credential or node}
         return {"subject": [(pair,) for pair in subject.items()]}
 

@@ -18,6 +18,7 @@ class MemoryStore:
     def __init__(self, on_write: Callable[[Process | None, str], None]) -> None:
         self.objects: dict[str, bytes] = {}
         self.is_away = False
+        self.is_cut_off: Callable[[], bool] = lambda: False
         self._on_write = on_write
 
     async def get_async(self, key: str, options: dict) -> SimpleNamespace:
@@ -46,6 +47,9 @@ class MemoryStore:
 
     async def _travel(self) -> None:
         await asyncio.sleep(0.002)
+        if self.is_cut_off():
+            await asyncio.sleep(3)
+            raise ConnectionResetError("the origin does not answer")
         if self.is_away:
             raise ConnectionRefusedError("the origin is away")
 

@@ -1,9 +1,16 @@
 """Driving a lab of several sites. `up(sites=3, controllers=1, machines=2)` makes one, already joined."""
 
-from tests.support.clusters import eventually
-from weightline.client import WeightlineError
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from tests.support.clusters import PATIENCE_S, eventually
+from weightline.client import Client, State, WeightlineError
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
+from weightline.records.reasons import Reason
+from weightline.records.views import StartView
 
 MIXED = (
     {"name": "paris", "region": "eu"},
@@ -35,3 +42,15 @@ def leader_of(lab: LocalCluster, site: str) -> str:
 
 def machines_of(lab: LocalCluster, site: str) -> list[str]:
     return [node.name for node in lab.layout.read_blueprint().in_site(site, Kind.AGENT)]
+
+
+def run_in(client: Client, version: str, **options: Any) -> StartView:
+    (start,) = client.wait(client.start(version, **options), PATIENCE_S)
+    assert start.state is State.RUNNING, start
+    return start
+
+
+def refusal_of(call: Callable[..., object], *arguments: object, **options: object) -> Reason:
+    with pytest.raises(WeightlineError) as refused:
+        call(*arguments, **options)
+    return refused.value.reason

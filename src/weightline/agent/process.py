@@ -278,7 +278,7 @@ class Agent:
                 self._emit(events.ClaimRefused(message.uid, message.reason))
             case messages.Admitted():
                 self._passages.hear(message)
-            case messages.Needed() | messages.Vouched():
+            case messages.Needed() | messages.Vouched() | messages.ProvingTurn():
                 self._confirmations.hear(message)
             case messages.Question(ask=messages.VerifyCopies(version, vouch_for)):
                 self._emit(events.VerifyAsked(message.id, version, vouch_for))

@@ -9,6 +9,7 @@ from cyclopts import Parameter, validators
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import print_json, printable
+from weightline.cli.versions import tell_of_unheard
 from weightline.client import Client
 from weightline.records.limits import MAX_GPUS
 from weightline.records.parts import Parts
@@ -189,7 +190,8 @@ def purge(
     version
         NAME:TAG. The name stays taken.
     force
-        Delete them although another cluster on the origin has the version, which it then loses.
+        Delete them although another site uses the version or cannot be asked, or another cluster on the
+        origin has it.
     """
     with Client.from_file(cluster) as client:
         purged = client.purge(version, force=force)
@@ -202,6 +204,7 @@ def purge(
         )
     else:
         print(f"Purged {purged.version}: {format_bytes(purged.freed_bytes)} freed at the origin.")
+    tell_of_unheard(purged.unheard)
 
 
 @contextmanager

@@ -1,6 +1,7 @@
 """Commands about versions and their copies."""
 
-from collections.abc import Iterable
+import sys
+from collections.abc import Sequence
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import print_json, print_table
@@ -11,12 +12,23 @@ from weightline.records.views import ORIGIN, CopyView, Page, VersionView
 
 
 def versions(
-    version: str | None = None, /, *, cluster: ClusterOption = None, json: JsonOption = False
+    version: str | None = None,
+    /,
+    *,
+    used_here: Flag = False,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
 ) -> None:
-    """List versions, or one version's files."""
+    """List versions, or one version's files.
+
+    Args:
+        version: NAME:TAG.
+        used_here: Leave out the versions that only other sites have used.
+    """
     client = Client.from_file(cluster)
     if version is None:
-        return print_json(Page(list(client.versions()))) if json else _table(client.versions(files=False))
+        listed = list(client.versions(files=json, used_here=used_here))
+        return print_json(Page(listed)) if json else _table(listed)
     found = client.get_version(version)
     _print_version(found, json)
     if not json:
@@ -75,13 +87,21 @@ def warm(
 def retire(
     version: str, /, *, force: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
 ) -> None:
-    """Refuse new starts of a version, for good. Running ones stay.
+    """Refuse new starts of a version, for good and in every site. Running ones stay.
 
     Args:
         version: NAME:TAG.
-        force: Retire it although a deployment needs it, which can then replace no replica.
+        force: Retire it although a deployment needs it, which can then replace no replica, or although
+            a site cannot be asked.
     """
-    _print_version(Client.from_file(cluster).retire(version, force=force), json)
+    retired = Client.from_file(cluster).retire(version, force=force)
+    _print_version(retired, json)
+    tell_of_unheard(retired.unheard or ())
+
+
+def tell_of_unheard(sites: Sequence[str]) -> None:
+    if sites:
+        print(f"These sites will obey once they can be reached: {', '.join(sites)}.", file=sys.stderr)
 
 
 def verify(
@@ -122,12 +142,22 @@ def _print_version(version: VersionView, json: bool) -> None:
         _table([version])
 
 
-def _table(found: Iterable[VersionView]) -> None:
+def _table(found: Sequence[VersionView]) -> None:
+    columns = 8 if any(each.only_in or each.allow_guest for each in found) else 6
     rows = (
-        (each.version, format_bytes(each.bytes), each.gpus, each.copies, each.keep or None, _state(each))
+        (
+            each.version,
+            format_bytes(each.bytes),
+            each.gpus,
+            each.copies,
+            each.keep or None,
+            _state(each),
+            ",".join(each.only_in),
+            ",".join(each.allow_guest),
+        )[:columns]
         for each in found
     )
-    print_table(("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE"), rows)
+    print_table(("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE", "ONLY IN", "GUESTS")[:columns], rows)
 
 
 def _state(version: VersionView) -> str:

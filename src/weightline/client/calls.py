@@ -216,8 +216,13 @@ class Client:
 
     # Versions and copies
 
-    def versions(self, *, files: bool = True) -> Iterator[views.VersionView]:
-        return self._pages("/v1/versions", Page[views.VersionView], {"files": str(files).lower()})
+    def versions(self, *, files: bool = True, used_here: bool = False) -> Iterator[views.VersionView]:
+        """Those of all sites, or with `used_here` only those that this site has saved or imported."""
+        return self._pages(
+            "/v1/versions",
+            Page[views.VersionView],
+            {"files": str(files).lower(), "used_here": "true" if used_here else None},
+        )
 
     def get_version(self, version: str) -> views.VersionView:
         return self.call("GET", f"/v1/versions/{_segment(version)}", views.VersionView)
@@ -309,7 +314,7 @@ class Client:
         return self._change("POST", f"/v1/versions/{_segment(version)}/warm", views.VersionView, body)
 
     def retire(self, version: str, *, force: bool = False) -> views.VersionView:
-        """Is refused while a deployment needs the version to replace replicas, unless forced."""
+        """Unless forced, it is refused while a deployment needs the version or a trusted site is silent."""
         path = f"/v1/versions/{_segment(version)}/retire" + ("?force=true" if force else "")
         return self._change("POST", path, views.VersionView)
 
@@ -559,7 +564,7 @@ class Client:
             )
         while True:
             reply = self.call("GET", f"{path}?{urlencode(query, errors='replace')}", page)
-            self._told(reply, "Nothing is listed")
+            self._told(reply, "Note" if reply.items else "Nothing is listed")
             yield from reply.items
             if reply.next is None:
                 return

@@ -43,9 +43,13 @@ from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.starts import Start
 from weightline.sites import Sites
+from weightline.sites.consent import Consents
 from weightline.sites.feeding import Feeding
 from weightline.sites.home import Home
 from weightline.sites.messages import AboutSites
+from weightline.sites.names import SharedNames
+from weightline.sites.proofs import Proofs
+from weightline.sites.rulings import Hearsay
 
 Subscriber = Callable[[list[Transition], list[Start], int], None]
 
@@ -71,7 +75,7 @@ class Core:
         self.catalog = catalog = surroundings.catalog
         self.replica = catalog.replica
         self.origin = Origin(config.origin, network)
-        self._origin_probe = OriginProbe(config.name, self.origin.bucket)
+        self._origin_probe = OriginProbe(config.name, self.origin.bucket, lambda: not self.names.is_guest)
         self.origin_tokens = OriginTokens(config.agent_origin, self.origin.bucket)
         self.telemetry = Telemetry(self._presence_changed)
         self._mesh = mesh = Mesh(config.name, surroundings.credentials, network, clock, self.replica, catalog)
@@ -129,6 +133,15 @@ class Core:
             self._submitter.submit,
         )
 
+        self._hearsay = Hearsay(self.sites)
+        self.names = SharedNames(self.sites, self.origin, self._hearsay)
+        self.consents = Consents(self.sites, self.recovery.secure, self.await_fleet, self.recovery.saver_ids)
+        for_guests = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
+        proofs = Proofs(self.sites, self.names, for_guests, self.audit.look_into)
+        self._submitter.prepare = self.names.prepare
+        self._sessions.on_proving = proofs.answer
+        self.audit.ask_trusted_site = proofs.damage_for_guest
+
         self.now = clock.now
         self.monotonic = clock.monotonic
         self.submit = self._submitter.submit
@@ -165,7 +178,8 @@ class Core:
             for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
                 tasks.create_task(work())
             tasks.create_task(self._feeding.run())
-            tasks.create_task(self.sites.run())
+            for work in (self.sites.run, self.names.run, self._hearsay.run):
+                tasks.create_task(work())
 
     async def barrier(self) -> None:
         """Waits until the mirror has every earlier commit, trying again through a failover."""
@@ -312,6 +326,7 @@ class Core:
         others = [pair for pair in transitions if type(pair[0] or pair[1]) is not Start]
         self.recovery.catalog_changed(others)
         self.sites.catalog_changed(others)
+        self._hearsay.catalog_changed(others)
         self.audit.catalog_changed(others)
         self.departures.catalog_changed(others)
         self._other_versions.catalog_changed(others)

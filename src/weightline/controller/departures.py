@@ -5,6 +5,7 @@ import math
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
+from weightline.catalog.archive import with_files
 from weightline.catalog.catalog import Catalog
 from weightline.controller.leader.audit import Audit
 from weightline.controller.sessions.holders import PATIENCE_S, SLOWEST_BYTES_PER_S, Holders
@@ -12,6 +13,7 @@ from weightline.origin.examiner import Examiner
 from weightline.origin.proof import Prover
 from weightline.origin.tasks import in_parallel
 from weightline.policy.scheduler.machines import check_idle, is_unheard, last_copy_refusal, stays
+from weightline.policy.sites.places import is_guest
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, EndCustody, Outcome
 from weightline.records.machines import Duty, Machine
@@ -211,12 +213,12 @@ class Departures:
                 f"{machine} has {name}, and the restored catalog is still reading which versions are saved"
             )
             return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
-        known = version and await self._holders.with_files(version)
+        known = version and await with_files(self._catalog, version)
         try:
             if (version := known or await self._holders.only_at_origin(name)) is None:
                 return None
             files = version.manifest.files
-            if version.purged:
+            if version.purged or version.barred:
                 files = await self._holders.needed_among({file.sha256 for file in files}, version)
         except WeightlineError as error:
             message = f"{machine} has {name}, and only the origin can say whether it is needed: {error}"
@@ -232,7 +234,10 @@ class Departures:
         if version.origin_broken:
             return last_copy_refusal(machine, version)
         try:
-            damage = await prover.look(files) or await prover.damage_in(files)
+            if is_guest(self._catalog.state.sites):
+                damage = await self._audit.ask_trusted_site(version)
+            else:
+                damage = await prover.look(files) or await prover.damage_in(files)
         except WeightlineError as error:
             departure.unconfirmed.add(name)
             message = (

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 from weightline.origin.bucket import Bucket
 from weightline.origin.listing import leave_witness
@@ -14,7 +15,8 @@ ANSWER_WITHIN_S = 10.0
 class OriginProbe:
     """Looks for the origin's witness every few seconds. Two failures in a row raise a notice."""
 
-    def __init__(self, controller: str, bucket: Bucket) -> None:
+    def __init__(self, controller: str, bucket: Bucket, is_needed: Callable[[], bool]) -> None:
+        self._is_needed = is_needed
         self._controller = controller
         self._bucket = bucket
         self._failures = 0
@@ -34,7 +36,8 @@ class OriginProbe:
         while True:
             try:
                 async with asyncio.timeout(ANSWER_WITHIN_S):
-                    await leave_witness(self._bucket)
+                    if self._is_needed():
+                        await leave_witness(self._bucket)
             except Exception as error:  # Nothing that the origin answers may stop the controller.
                 self._failures += 1
                 known = isinstance(error, WeightlineError)

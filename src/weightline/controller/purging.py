@@ -1,16 +1,80 @@
-"""Deleting a purged version's files, unless another cluster on the origin still has the version."""
+"""Retiring and purging a version, in every site, and deleting its files unless a cluster still has it."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
+from contextlib import AbstractAsyncContextManager, nullcontext
 
+from msgspec.structs import replace
+
+from weightline.catalog.archive import with_files
 from weightline.controller.core import Core
-from weightline.controller.recovery import savers_of
 from weightline.etcd.lasting import Lasting
+from weightline.policy.scheduler.versions import require_retired
+from weightline.policy.sites.places import unknown_version
 from weightline.publish.abandoned import abort_old_uploads
+from weightline.records.commands import PurgeVersion, RetireVersion
 from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Version
 from weightline.records.views import Purged
 
+Final = Callable[[], AbstractAsyncContextManager[None]]
+"""Surrounds the checks that come before a call's command, so that no late copy of a refused call lands."""
 
-async def delete_files(core: Core, manifest: Manifest, others: list[Manifest], force: bool) -> Purged:
+
+async def retire(
+    core: Core, name: str, force: bool, key: str | None = None, final: Final = nullcontext
+) -> tuple[str, ...]:
+    """Returns the trusted sites that have yet to hear of it. There are none unless it is forced."""
+    core.names.refuse_in_guest("retire a version")
+    await core.names.make_known([name])
+    command = RetireVersion(name, force, everywhere=core.names.are_shared)
+    if not command.everywhere:
+        await core.submit(command, key)
+        await core.recovery.secure()
+        return ()
+    if force:
+        await core.submit(command, key)
+        return await core.consents.announce(name)
+    async with core.consents.retiring(name) as collect_consents:
+        async with final():
+            _saved(core, name)
+            await collect_consents()
+        await core.submit(command, key)
+    return ()
+
+
+async def purge(
+    core: Core, name: str, force: bool, key: str | None = None, final: Final = nullcontext
+) -> Purged:
+    core.recovery.refuse_in_drill("purge a version")
+    core.names.refuse_in_guest("purge a version")
+    await core.names.make_known([name])
+    state, everywhere, consenting = core.catalog.state, core.names.are_shared, set[str]()
+    if everywhere and not force:
+        await core.barrier()
+        async with final():
+            require_retired(_saved(core, name))
+            if not (name in state.rulings and state.rulings[name].binding):
+                await retire(core, name, force=False)
+            consenting = await core.consents.to_purge(name)
+    await core.submit(PurgeVersion(name, everywhere, force and everywhere), key)
+    if not (version := _saved(core, name)).purged:
+        raise WeightlineError(Code.CONFLICT, f"{name} was published again meanwhile")
+    unheard = await core.consents.announce(name) if everywhere else ()
+    others = [each.manifest for each in state.versions.values() if not each.purged]
+    manifest = (await with_files(core.catalog, version)).manifest
+    return replace(await delete_files(core, manifest, others, force, consenting), unheard=unheard)
+
+
+def _saved(core: Core, name: str) -> Version:
+    if version := core.catalog.state.versions.get(name):
+        return version
+    raise WeightlineError.of(unknown_version(name, core.sites.me))
+
+
+async def delete_files(
+    core: Core, manifest: Manifest, others: list[Manifest], force: bool, consenting: Collection[str] = ()
+) -> Purged:
     """For a version that the catalog shows as purged, and with the `others` that it has. Safe to repeat.
 
     Each side writes before it looks. So of two clusters that purge at once, one sees that the other has. And
@@ -18,18 +82,18 @@ async def delete_files(core: Core, manifest: Manifest, others: list[Manifest], f
     """
     name = manifest.version
     await core.recovery.secure()
-    if not force and (users := await _other_users(core, name)):
+    if not force and (users := await _other_users(core, name, consenting)):
         return Purged(name, 0, users)
     await core.origin.announce_purge(name)
-    if not force and (users := await _other_users(core, name)):
+    if not force and (users := await _other_users(core, name, consenting)):
         return Purged(name, 0, users)
     freed = await core.origin.purge(manifest, others, core.now())
     await abort_old_uploads(core.origin.bucket.access, core.now())
     return Purged(name, freed)
 
 
-async def _other_users(core: Core, version: str) -> tuple[str, ...]:
-    own = savers_of(core.recovery.facts) | core.catalog.predecessors | {core.catalog.cluster}
+async def _other_users(core: Core, version: str, consenting: Collection[str]) -> tuple[str, ...]:
+    own = core.recovery.saver_ids().union(consenting)
     savers = await core.origin.savers_of(version)
     return users_of(version, savers, await core.recovery.lists_at_origin(but=own), own)
 

@@ -22,6 +22,7 @@ from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness, read_listed, whole_sizes
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
+from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
 from weightline.records.deployments import Deployment
@@ -152,6 +153,9 @@ class Recovery:
         known = reduce(Lasting.merged, self._unsaved, self._lasting)
         return known if known.cluster else known.merged(Lasting(self.cluster))
 
+    def saver_ids(self) -> set[str]:
+        return savers_of(self.facts) | self._catalog.predecessors | {self._catalog.cluster}
+
     def remember(self, facts: Lasting) -> None:
         self._unsaved.append(facts)
         self._saving.request()
@@ -185,9 +189,11 @@ class Recovery:
             await catalog.barrier()
             generation = catalog.generation
             self._origin.damaged_claims.clear()
-            await leave_witness(self._origin.bucket)
-            facts = await self._whole_facts()
-            beyond = await self._origin.saved_beyond(set(catalog.state.versions))
+            facts, beyond = self.facts, list[Saved]()
+            if not is_guest(catalog.state.sites):
+                await leave_witness(self._origin.bucket)
+                facts = await self._whole_facts()
+                beyond = await self._origin.saved_beyond(set(catalog.state.versions))
             own = savers_of(facts)
             await self._save([each for each in beyond if each.clusters & own], facts)
             foreign = [each for each in beyond if not each.clusters & own]
@@ -320,7 +326,7 @@ class Recovery:
         return True
 
     async def _write_to_origin(self) -> bool:
-        if (cluster := self._lasting.cluster) and not self.is_drill:
+        if (cluster := self._lasting.cluster) and not (self.is_drill or is_guest(self._catalog.state.sites)):
             try:
                 await self._upload(cluster)
             except (WeightlineError, Gone) as error:

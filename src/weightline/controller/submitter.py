@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from random import Random
 
@@ -23,6 +24,8 @@ class Submitter:
     """Sends commands to the leader, and sends them again when the leader changes."""
 
     def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh, health: Health, rng: Random) -> None:
+        self.prepare: Callable[[Command], Awaitable[None]] | None = None
+        """Imports the versions that a command names."""
         self._rng = rng
         self._clock = clock
         self._health = health
@@ -43,6 +46,8 @@ class Submitter:
     ) -> Outcome:
         """Returns once the change is committed and in this controller's mirror."""
         self._health.refuse_if_others_serve()
+        if self.prepare:
+            await self.prepare(command)
         name = ONCE_KEY_PREFIX + (key or self._rng.randbytes(12).hex())
         call = ONCE_KEY_PREFIX + unless_used if unless_used else ""
         try:

@@ -16,33 +16,41 @@ PATIENCE = (10.0, 100e6)
 
 @dataclass
 class SharedProof:
-    """One need for a proof. The caller looks at the origin itself, and this spares it only the long read."""
+    """One need for a proof. Another's read spares the caller the long read, but not its own last look."""
 
     files: Sequence[FileEntry]
     ask: Callable[[Attempt], Awaitable[Turn]]
     """It gives a plain Turn if nobody answers, and takes a moment before it says to wait."""
     tell: Callable[[Attempt], object]
-    read: Callable[[], Coroutine[None, None, Turn]]
-    """Gives what is lost, or for how long the read counts."""
-    read_bytes: Callable[[], int]
+    lost_among: Callable[[bool], Coroutine[None, None, tuple[str, ...]]]
+    """Looks at the origin, and if told to reads it too."""
+    counts_s: Callable[[], float]
+    progress: Callable[[], int]
     on_waiting: Callable[[int], object]
 
     async def run(self) -> Turn:
+        """Gives what is lost, or else for how long the proof counts."""
         name = blake3("".join(sorted({file.sha256 for file in self.files})).encode()).hexdigest(16)
         now = asyncio.get_running_loop().time
         began_at, patience_s = now(), PATIENCE[0] + sum(file.bytes for file in self.files) / PATIENCE[1]
         while (asked_at := now()) < began_at + patience_s:
             turn = await self.ask(Attempt(name, asked_at - began_at))
             if turn.counts_s is not None:
+                if lost := await self.lost_among(False):
+                    self.tell(Attempt(name, failed=True))
+                    return Turn(lost=lost)
                 return Turn(counts_s=max(0.0, turn.counts_s - (now() - asked_at)))
             if not turn.wait:
                 break
-            self.on_waiting(turn.read_bytes)
-        reading, outcome = asyncio.create_task(self.read()), Turn()
+            self.on_waiting(turn.progress)
+        return await self._read(name)
+
+    async def _read(self, name: str) -> Turn:
+        reading, outcome = asyncio.create_task(self.lost_among(True)), Turn()
         try:
             while not (await asyncio.wait([reading], timeout=RENEW_S))[0]:
-                self.tell(Attempt(name, read_bytes=self.read_bytes()))
-            outcome = reading.result()
+                self.tell(Attempt(name, progress=self.progress()))
+            outcome = Turn(lost=lost) if (lost := reading.result()) else Turn(counts_s=self.counts_s())
             return outcome
         finally:
             reading.cancel()

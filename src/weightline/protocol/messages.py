@@ -1,5 +1,7 @@
 """What agents and controllers say to each other."""
 
+from typing import Literal
+
 from weightline.records.base import Data
 from weightline.records.crossings import Passage, Visit
 from weightline.records.guidance import Guidance
@@ -7,6 +9,7 @@ from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.orders import Orders
 from weightline.records.plans import Peer
+from weightline.records.proofs import Attempt, Turn
 from weightline.records.reasons import Reason
 from weightline.records.reports import Report
 from weightline.records.starts import Owner, StartSpec
@@ -146,6 +149,9 @@ class GivingUp(Data, tag="giving_up"):
     """Their SHA-256s, if it knows them."""
 
 
+Provers = Literal["agent", "any_site", "trusted_site"]
+
+
 class Needed(Data, tag="needed"):
     """Those of the files that a saved version has. A controller that cannot tell sends only Vouched."""
 
@@ -155,6 +161,23 @@ class Needed(Data, tag="needed"):
     """For an agent that did not know it."""
     holders: int = 0
     """How many may be asked to vouch."""
+    proved_by: Provers = "agent"
+    """Whose read of the origin counts. For the last two, the agent goes on with Proving."""
+
+
+class Proving(Data, tag="proving"):
+    """Answered by ProvingTurn."""
+
+    id: int
+    version: str
+    attempt: Attempt
+
+
+class ProvingTurn(Data, tag="proving_turn"):
+    id: int
+    turn: Turn = Turn()
+    problem: str = ""
+    """Why no trusted site has proved a guest's files."""
 
 
 class HoldersReading(Data, tag="holders_reading"):
@@ -185,7 +208,7 @@ class Admitted(Data, tag="admitted"):
     passage: Passage
 
 
-FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim | GivingUp | Visited
+FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim | GivingUp | Proving | Visited
 ToAgent = (
     Welcome
     | Revoked
@@ -199,5 +222,6 @@ ToAgent = (
     | Needed
     | HoldersReading
     | Vouched
+    | ProvingTurn
     | Admitted
 )

@@ -10,7 +10,7 @@ class Attempt(Data):
     """A hash of their SHA-256s."""
     waited_s: float = 0.0
     """Since it first asked. A read that has ended meanwhile counts for it."""
-    read_bytes: int = 0
+    progress: int = 0
     counts_s: float | None = None
     """It has read them right, which counts for so long."""
     failed: bool = False
@@ -21,7 +21,7 @@ class Turn(Data):
     """With no field set, the asker is to read the files itself."""
 
     wait: bool = False
-    read_bytes: int = 0
+    progress: int = 0
     """How far the reader has got, for one that is to wait."""
     counts_s: float | None = None
     """Another's read counts for it, and for so much longer."""

@@ -173,6 +173,8 @@ class VersionView(View):
     """By rank, its own paths. Each rank also gets the files that none has."""
     part_copies: tuple[int, ...] = ()
     """By rank. One of each counts as one of `copies`."""
+    unheard: tuple[str, ...] | UnsetType = UNSET
+    """Sent only if a forced retirement has yet to reach these sites."""
 
 
 class VersionBody(Body):
@@ -210,6 +212,8 @@ class Purged(View):
     freed_bytes: int
     spared_for: tuple[str, ...] = ()
     """The other clusters on the origin that still have the version, for which its files were left."""
+    unheard: tuple[str, ...] = ()
+    """The trusted sites that have yet to hear of it."""
 
 
 class MachineState(OpenEnum):

@@ -4,11 +4,15 @@ import asyncio
 import itertools
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 
+from weightline.origin.turns import SharedProof
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
-from weightline.protocol.messages import GivingUp, Needed, Vouched
+from weightline.protocol.messages import GivingUp, Needed, Proving, ProvingTurn, Vouched
 from weightline.records.manifests import FileEntry
+from weightline.records.proofs import Attempt, Turn
+from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.origin_reader import OriginReader
 
 CONTROLLER_S = 5.0
@@ -17,22 +21,24 @@ PAUSE_S = 3.0
 """A question that was out while this process stood still for so long is put again. Its answer may be old."""
 _PURGED = "it was purged, and only a controller can tell whether another version needs its files"
 
+_Answer = Needed | Vouched | ProvingTurn
+
 
 class Confirmations:
     """Answers each ConfirmElsewhere. A controller says which files are needed, or else the origin does."""
 
     def __init__(
-        self, origin: OriginReader, send: Callable[[GivingUp], bool], emit: Callable[[Event], None]
+        self, origin: OriginReader, send: Callable[[GivingUp | Proving], bool], emit: Callable[[Event], None]
     ) -> None:
         """`send` says whether a controller is connected."""
         self._origin = origin
         self._send = send
         self._emit = emit
         self._ids = itertools.count()
-        self._asked: dict[int, asyncio.Future[Needed | Vouched]] = {}
+        self._asked: dict[int, asyncio.Future[_Answer]] = {}
         self._looking: dict[str, asyncio.Task[LookedElsewhere]] = {}
 
-    def hear(self, answer: Needed | Vouched) -> None:
+    def hear(self, answer: _Answer) -> None:
         """A Vouched that comes first means that the controller cannot tell."""
         if (asked := self._asked.get(answer.id)) and not asked.done():
             asked.set_result(answer)
@@ -69,15 +75,18 @@ class Confirmations:
             return LookedElsewhere(order.version, problem=str(error) or repr(error))
 
     async def _ask_controller(self, order: ConfirmElsewhere) -> Needed | None:
-        number = next(self._ids)
-        answer = self._asked[number] = asyncio.get_running_loop().create_future()
         hashes = tuple(file.sha256 for file in order.manifest.files) if order.manifest else None
+        needed = await self._ask(GivingUp(next(self._ids), order.version, hashes))
+        return needed if isinstance(needed, Needed) else None
+
+    async def _ask(self, question: GivingUp | Proving) -> _Answer | None:
+        answer = self._asked[question.id] = asyncio.get_running_loop().create_future()
         try:
-            if self._send(GivingUp(number, order.version, hashes)):
+            if self._send(question):
                 await asyncio.wait([answer], timeout=CONTROLLER_S)
         finally:
-            del self._asked[number]
-        return needed if answer.done() and isinstance(needed := answer.result(), Needed) else None
+            del self._asked[question.id]
+        return answer.result() if answer.done() else None
 
     async def _read_by_the_origins_records(self, order: ConfirmElsewhere) -> LookedElsewhere:
         """They outrank the copy's own, since a disk from another cluster may use that name too."""
@@ -90,17 +99,49 @@ class Confirmations:
         return answer
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
-        files, before = needed.files, self._origin.proof_bytes
+        version, files, before = order.version, needed.files, self._origin.proof_bytes
+        counts_s = partial(self._origin.proof_counts_s, files)
+
+        async def lost_among(read: bool) -> tuple[str, ...]:
+            lost: tuple[str, ...] = ()
+            if read and not counts_s():
+                # A quick look finds most losses, and an origin that is away, before a read that may be long.
+                lost = await self._lost_among(order, files, before, read=False)
+                self._report(version, files, before)
+            return lost or await self._lost_among(order, files, before, read)
+
+        async def take_turn(attempt: Attempt) -> Turn:
+            answer = await self._ask(Proving(next(self._ids), version, attempt))
+            return answer.turn if isinstance(answer, ProvingTurn) else Turn()
+
         if not files:
-            return LookedElsewhere(order.version)
-        lost: tuple[str, ...] = ()
-        if not self._origin.proof_counts_s(files):
-            # A quick look finds most losses, and an origin that is away, before a read that may be long.
-            lost = await self._lost_among(order, files, before, read=False)
-            self._report(order.version, files, before)
-        lost = lost or await self._lost_among(order, files, before, read=True)
-        counts_s = self._origin.proof_counts_s(files)
-        return LookedElsewhere(order.version, lost, saved=needed.saved, counts_s=counts_s)
+            return LookedElsewhere(version)
+        if needed.proved_by == "trusted_site":
+            proof = await self._await_trusted_site(version)
+        elif needed.proved_by == "agent" or counts_s():
+            proof = Turn(lost=await lost_among(True), counts_s=counts_s())
+        else:
+            proof = await SharedProof(
+                files,
+                take_turn,
+                lambda attempt: self._send(Proving(next(self._ids), version, attempt)),
+                lost_among,
+                counts_s,
+                lambda: self._origin.proof_bytes - before,
+                lambda progress: self._emit(Confirming(version, progress, 0)),
+            ).run()
+        return LookedElsewhere(version, proof.lost, saved=needed.saved, counts_s=proof.counts_s or 0.0)
+
+    async def _await_trusted_site(self, version: str) -> Turn:
+        while True:
+            answer = await self._ask(Proving(next(self._ids), version, Attempt("")))
+            if not isinstance(answer, ProvingTurn):
+                raise WeightlineError(Code.CATALOG_UNAVAILABLE, "no controller has asked a trusted site")
+            if answer.turn.lost or answer.turn.counts_s is not None:
+                return answer.turn
+            if not answer.turn.wait:
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, answer.problem)
+            self._emit(Confirming(version, answer.turn.progress, 0))
 
     async def _lost_among(
         self, order: ConfirmElsewhere, files: Sequence[FileEntry], before: int, read: bool

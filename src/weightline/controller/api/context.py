@@ -5,8 +5,8 @@ from collections import deque
 from collections.abc import Collection, Sequence
 
 from aiohttp import web
-from msgspec.structs import replace
 
+from weightline.catalog.archive import with_files
 from weightline.controller.api import start_metrics
 from weightline.controller.api.eventlog import EventLog, Position
 from weightline.controller.api.index import Gap, Names, StartIndex, Term
@@ -16,7 +16,8 @@ from weightline.controller.api.routes import Role
 from weightline.controller.api.shared_results import SharedResults
 from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
-from weightline.policy.sites.places import own_site, unknown_version
+from weightline.policy.sites.membership import own_site
+from weightline.policy.sites.places import unknown_version
 from weightline.policy.state import Transition, machines_in
 from weightline.records.catalog import STILL_RECOVERING, Record
 from weightline.records.levels import LEVEL, require_format
@@ -25,7 +26,7 @@ from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase
 from weightline.records.starts import ENDED_STATES, EndedStart, Start, State, start_id
-from weightline.records.versions import PurgedManifest, Version
+from weightline.records.versions import Version
 from weightline.records.views import MachineState
 from weightline.sites.capacity import CAPACITY, Capacity
 
@@ -119,14 +120,7 @@ class Api:
 
     async def whole_version(self, name: str) -> Version:
         """A version with its manifest, even if that has been moved out of the mirror."""
-        version = self.version(name)
-        if version.archived is None:
-            return version
-        if (archived := (await self.core.catalog.read(PurgedManifest, [name])).get(name)) is None:
-            raise WeightlineError(
-                Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry"
-            )
-        return replace(version, manifest=archived.manifest)
+        return await with_files(self.core.catalog, self.version(name))
 
     def require_all_versions(self) -> None:
         """Just after a restore, a version that the mirror lacks may be saved all the same."""

@@ -117,6 +117,8 @@ class Renderer:
             purged=version.purged,
             origin_broken=version.origin_broken,
             folders=version.manifest.folders if with_files else (),
+            only_in=version.terms.only_in,
+            allow_guest=version.terms.guests,
             machines=version.terms.machines,
             parts=version.terms.parts if with_files else (),
             part_copies=tuple(map(self._state.count_copies, part_names(version))),

@@ -13,7 +13,8 @@ from msgspec import msgpack
 
 from weightline.controller.api.context import Api
 from weightline.origin.layout import Claim, holds_folder, new_id
-from weightline.policy.sites.places import check_places, own_site
+from weightline.policy.sites.membership import own_site
+from weightline.policy.sites.places import check_places
 from weightline.records.commands import SaveVersion, StopStarts
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.limits import MAX_COMMIT_BYTES
@@ -86,9 +87,11 @@ async def take_key(api: Api, version: str, key: str) -> None:
 
 
 async def finish_save(api: Api, version: str) -> bool:
-    """Commits the version if this cluster has claimed its name. Returns whether the catalog has it."""
+    """Commits the version if this cluster or any site has claimed it. Returns whether the catalog has it."""
     catalog = api.core.catalog
-    if version not in api.state.versions and not catalog.recovering:
+    if api.core.names.are_shared:
+        await api.core.names.make_known([version])
+    elif version not in api.state.versions and not catalog.recovering:
         claim = None
         with suppress(TimeoutError, WeightlineError):
             async with asyncio.timeout(LOOK_S):

@@ -38,6 +38,7 @@ from weightline.controller.api.inputs import read_arguments
 from weightline.controller.api.openapi import describe
 from weightline.controller.api.replies import UnreadReplies
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Role, Route, Routes
+from weightline.controller.api.version_lists import serve_lists
 from weightline.controller.core import Core
 from weightline.net.accept_queue import AcceptQueue, unread_s
 from weightline.net.channel import split_address
@@ -113,6 +114,7 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
         else (url.hostname or "", url.port or (443 if secure else 80))
     )
     api = Api(core)
+    serve_lists(api)
     front = _Front(api)
     app = front.application(others)
     # A caller that has gone, say because it hedged, must not have its work done late.

@@ -8,26 +8,27 @@ from typing import Annotated
 
 from aiohttp import web
 from msgspec import UNSET, Meta
+from msgspec.structs import replace
 
+from weightline.controller import purging
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
-from weightline.controller.api.paging import PageQuery, cursor_after
-from weightline.controller.api.refusals import use_up
+from weightline.controller.api.paging import PageQuery
+from weightline.controller.api.refusals import final_under, use_up
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.saving import finish_save, save_new, take_key, terms_of
-from weightline.controller.purging import delete_files
+from weightline.controller.api.version_lists import page_of_versions
 from weightline.origin.store import name_taken, require_same_terms
+from weightline.policy.sites.places import not_allowed
 from weightline.protocol.messages import VerifyCopies
 from weightline.records import views
-from weightline.records.commands import PurgeVersion, RetireVersion, WarmVersion
+from weightline.records.commands import WarmVersion
 from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
 from weightline.records.names import copy_name, shown
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.versions import Version
 from weightline.records.views import CopyView, Page, VersionView
 
-MAX_PAGE_FILES = 25_000
 VERIFY_AT_ONCE = 500
 
 _VERSION = "/v1/versions/{version:[^:]*:[^/]*|[^:]+}"
@@ -38,6 +39,9 @@ routes = Routes()
 
 class VersionsQuery(PageQuery):
     files: Annotated[bool, Meta(description="Whether to list each version's files.")] = True
+    used_here: Annotated[bool, Meta(description="Whether to list only those that this site has used.")] = (
+        False
+    )
 
 
 class CopiesQuery(PageQuery):
@@ -47,31 +51,11 @@ class CopiesQuery(PageQuery):
 
 @routes("GET /v1/versions", "read", Lane.LIST)
 async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
-    """List versions by name. A page with very many files has fewer items than `limit`."""
+    """List the versions of all sites by name. A page with very many files has fewer items than `limit`."""
     after = query.after
     await api.catch_up()
     api.require_all_versions()
-    names = api.names.after(Version, after)
-
-    def within_budget() -> Iterator[VersionView]:
-        files = 0
-        for count, name in enumerate(names, 1):
-            view = api.render.version(api.version(name), query.files)
-            yield view
-            files += len(view.files)
-            if count == query.limit or files >= MAX_PAGE_FILES:
-                return
-
-    items = await api.pacer.collect(within_budget())
-    more = next(names, None) is not None
-    files = 0
-    for index, view in enumerate(items if query.files else ()):
-        if view.purged and not view.files:
-            items[index] = view = api.render.version(await api.whole_version(view.version))
-        if (files := files + len(view.files)) >= MAX_PAGE_FILES and index + 1 < len(items):
-            items, more = items[: index + 1], True
-            break
-    return Page(items, cursor_after(items[-1].version) if more and items else None)
+    return await page_of_versions(api, after, query.limit, query.files, query.used_here)
 
 
 @routes(f"POST {_VERSION}/warm", "start", Lane.WRITE)
@@ -89,28 +73,24 @@ class ForceQuery(views.Body):
 
 @routes(f"POST {_VERSION}/retire", "admin", Lane.WRITE)
 async def retire_version(api: Api, version: str, query: ForceQuery, key: str | None) -> VersionView:
-    """Refuse new starts of a version. Running ones stay.
+    """Refuse new starts of a version, in every site. Running ones stay.
 
-    It is refused while a deployment needs the version to replace replicas, unless `force` is set.
+    Unless `force` is set, it is refused while a deployment needs the version to replace replicas, or while a
+    trusted site cannot be asked.
     """
-    await api.core.submit(RetireVersion(version, query.force), key)
-    await api.core.recovery.secure()
-    return api.render.version(await api.whole_version(version))
+    unheard = await purging.retire(api.core, version, query.force, key, lambda: final_under(api, key))
+    return replace(api.render.version(await api.whole_version(version)), unheard=unheard or UNSET)
 
 
 @routes(f"POST {_VERSION}/purge", "admin", Lane.LONG)
 async def purge_version(api: Api, version: str, query: ForceQuery, key: str | None) -> views.Purged:
     """Delete from the origin those files of a retired version that no other version uses.
 
-    They stay while another cluster on the origin has the version, unless `force` is set.
+    Unless `force` is set, every trusted site must consent, and the files stay while a cluster outside the
+    fleet has the version.
     """
-    api.core.recovery.refuse_in_drill("purge a version")
     api.require_all_versions()
-    await api.core.submit(PurgeVersion(version), key)
-    if not api.version(version).purged:
-        raise WeightlineError(Code.CONFLICT, f"{version} was published again meanwhile")
-    others = [each.manifest for each in api.state.versions.values() if not each.purged]
-    return await delete_files(api.core, (await api.whole_version(version)).manifest, others, query.force)
+    return await purging.purge(api.core, version, query.force, key, lambda: final_under(api, key))
 
 
 @routes(f"GET {_VERSION}", "read", Lane.READ)
@@ -119,6 +99,7 @@ async def get_version(api: Api, version: str, request: web.Request) -> VersionVi
     await api.catch_up()
     if views.PUBLISHING_HEADER in request.headers:
         api.core.recovery.refuse_in_drill("save a version")
+        api.core.names.refuse_in_guest("save a version")
     await finish_save(api, version)
     return api.render.version(await api.whole_version(version))
 
@@ -135,6 +116,8 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         )
     await api.catch_up()
     api.core.recovery.refuse_in_drill("save a version")
+    api.core.names.refuse_in_guest("save a version")
+    await api.core.names.make_known([version])
     terms = await terms_of(api, body)
     saved = await api.whole_version(version) if version in api.state.versions else None
     if not saved:
@@ -200,7 +183,9 @@ async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified
     """Have machines re-read their copies and repair what is damaged, and check the origin's files too."""
     await api.catch_up()
     if body.version is not None:
-        api.version(body.version)
+        await api.core.names.make_known([body.version])
+        if (version := api.version(body.version)).barred:
+            raise WeightlineError.of(not_allowed(version.name, version.terms))
     machines = {api.machine(name).name for name in body.machines} or {
         name
         for name in (api.state.holding_any(body.version) if body.version else api.state.inventories)

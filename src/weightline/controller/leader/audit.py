@@ -16,6 +16,7 @@ from weightline.origin.examiner import Examiner, Unfinished
 from weightline.origin.listing import whole_pages
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
+from weightline.policy.sites.places import is_guest
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, Outcome, RecordDamage
 from weightline.records.machines import Duty, Machine
@@ -63,6 +64,8 @@ class Audit:
         reports: Mapping[str, Report],
         origin: Origin,
     ) -> None:
+        self.ask_trusted_site: Callable[[Version], Awaitable[list[Damage]]]
+        """A guest has it read the origin in its place."""
         self._origin = origin
         self._reports = reports
         self._catalog = catalog
@@ -150,8 +153,14 @@ class Audit:
         What is on record of a file stays if it cannot be looked at, or if `only` names other SHA-256s.
         """
         version = self._catalog.state.versions.get(name)
-        if version is None or version.purged:
+        if version is None or version.purged or version.barred:
             return []
+        if is_guest(self._catalog.state.sites):
+            found = (
+                await self.ask_trusted_site(version) if version.origin_broken or (read and not only) else []
+            )
+            await self._record(version, found, ())
+            return found
         files = [file for file in version.manifest.files if not only or file.sha256 in only]
         unseen = {file.sha256 for file in version.manifest.files} - {file.sha256 for file in files}
         try:
@@ -312,7 +321,7 @@ class Audit:
             await asyncio.sleep(RETRY_S)
 
     async def _follow_marks(self) -> None:
-        if self._marks_due and not self._catalog.recovering:
+        if self._marks_due and not (self._catalog.recovering or is_guest(self._catalog.state.sites)):
             try:
                 marked: set[str] = set()
                 async for page in whole_pages(self._origin.bucket, layout.FILES):

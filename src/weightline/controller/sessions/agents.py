@@ -30,6 +30,7 @@ from weightline.protocol.messages import (
     Heartbeat,
     Hello,
     Manifests,
+    Proving,
     Question,
     Rejection,
     ToAgent,
@@ -115,6 +116,7 @@ class AgentSessions:
         self.on_answer: Callable[[str, Answer], None] = lambda *_: None
         self.on_giving_up: Callable[[str, GivingUp, Callable[[ToAgent], None]], Coroutine[None, None, None]]
         self.on_visited: Callable[[str, Visited, Callable[[Passage], None]], Coroutine[None, None, None]]
+        self.on_proving: Callable[[str, Proving, Callable[[ToAgent], None]], Coroutine[None, None, None]]
         self._clock = clock
         self._catalog = catalog
         self._health = health
@@ -300,6 +302,8 @@ class AgentSessions:
                         session.name, message, lambda answer: session.channel.send(Admitted(number, answer))
                     )
                 )
+            case Proving() if active:
+                self._spawn(self.on_proving(session.name, message, session.channel.send))
             case Answer():
                 session.open_questions.discard(message.id)
                 self.on_answer(session.name, message)

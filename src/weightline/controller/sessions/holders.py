@@ -10,18 +10,22 @@ from heapq import nlargest
 
 from msgspec.structs import replace
 
+from weightline.catalog.archive import with_files
 from weightline.catalog.catalog import Catalog
 from weightline.controller.sessions.file_users import FileUsers
 from weightline.controller.sessions.other_versions import OtherVersions
 from weightline.origin.store import Origin
 from weightline.policy.keepers import keeper_rank
 from weightline.policy.scheduler.machines import stays
+from weightline.policy.sites.membership import own_site
+from weightline.policy.sites.places import is_guest, may_hold
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.messages import (
     Answer,
     GivingUp,
     HoldersReading,
     Needed,
+    Provers,
     Query,
     VerifyCopies,
     Vouched,
@@ -30,9 +34,9 @@ from weightline.records.levels import LEVEL
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import version_of
 from weightline.records.parts import copy_record
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Phase, Presence
-from weightline.records.versions import Archived, PurgedManifest, Version
+from weightline.records.versions import Archived, Version
 
 MOST_ASKED = 8
 ASKED_AT_ONCE = 3
@@ -66,49 +70,48 @@ class Holders:
         # Just after a restore, a version that the mirror lacks may be saved all the same.
         if self._catalog.loaded and ((version and not version.purged) or not self._catalog.recovering):
             try:
-                version = await (self.with_files(version) if version else self.only_at_origin(asked.version))
+                version = await (
+                    with_files(self._catalog, version) if version else self.only_at_origin(asked.version)
+                )
                 own = {file.sha256 for file in version.manifest.files} if version else set()
                 hashes = own if asked.hashes is None else set(asked.hashes)
-                saved = version.manifest if version and not version.purged and hashes == own else None
+                saved = (
+                    version.manifest
+                    if version and not (version.purged or version.barred) and hashes == own
+                    else None
+                )
                 files = saved.files if saved else await self.needed_among(hashes, version)
             except WeightlineError:
                 return send(Vouched(asked.id, None))
             others = 0 if self._is_upgraded(machine) else len(self._candidates(asked.version, [machine]))
-            send(Needed(asked.id, files, saved if asked.hashes is None else None, others))
+            send(Needed(asked.id, files, saved if asked.hashes is None else None, others, self._provers()))
             if version and files and others and hashes <= own:
                 holder = await self.find(
                     version, [machine], machine, lambda read: send(HoldersReading(asked.id, read))
                 )
         return send(Vouched(asked.id, holder))
 
+    def _provers(self) -> Provers:
+        sites = self._catalog.state.sites
+        return "trusted_site" if is_guest(sites) else "any_site" if len(sites) > 1 else "agent"
+
     async def only_at_origin(self, name: str) -> Version | None:
         """A version that the catalog lacks may be a lost cluster's, whose backup is yet to be restored."""
-        if record := await self._origin.record_of(version := version_of(name)):
+        sites = self._catalog.state.sites
+        if not is_guest(sites) and (record := await self._origin.record_of(version := version_of(name))):
             claim, purged = record
             saved = Version(version, claim.manifest, claim.gpus, 0.0, retired=purged, purged=purged)
-            return copy_record(replace(saved, terms=claim.terms), name)
+            barred = not may_hold(own_site(sites), claim.terms)
+            return copy_record(replace(saved, terms=claim.terms, barred=barred), name)
         return None
-
-    async def with_files(self, version: Version) -> Version:
-        """A purged version's manifest leaves the mirror with its last listed copy. Others may remain."""
-        if version.archived is None:
-            return version
-        whole = self._catalog.state.versions.get(name := version_of(version.name))
-        archived = (await self._catalog.read(PurgedManifest, [name])).get(name)
-        if (
-            whole
-            and archived
-            and (found := copy_record(replace(whole, manifest=archived.manifest), version.name))
-        ):
-            return found
-        raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
 
     async def needed_among(self, hashes: Collection[str], held: Version | None) -> tuple[FileEntry, ...]:
         """Those of a copy's files that some version has which is not purged, and that no custodian keeps.
 
-        Versions that only the origin remembers count too, so it may raise if that is away.
+        Versions that only the origin remembers count too, so it may raise if that is away. Nobody relies on a
+        guest's leftovers, or on a copy that may not be in this site, whose proof would bring its bytes here.
         """
-        if not hashes:
+        if not hashes or is_guest(self._catalog.state.sites) or (held and held.barred):
             return ()
         beyond = await self._beyond_catalog(held) if held else ()
         needed = {

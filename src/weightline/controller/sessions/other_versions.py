@@ -35,6 +35,7 @@ class OtherVersions:
     """Lists them at the start and after each purge, so that purged copies can go while the origin is away.
 
     They are a lost cluster's, so any list that was made for this catalog will do if no newer can be had.
+    A site among others makes none, since it has custody only of the versions that it has used.
     """
 
     def __init__(self, catalog: Catalog, origin: Origin) -> None:
@@ -53,7 +54,9 @@ class OtherVersions:
         """Keeps the latest listing in `note`, which serves after a restart until the origin answers."""
         self._recalled = noted = await asyncio.to_thread(_recall, note)
         while await self._due.wait():
-            if self._is_of_this_catalog(self._latest) and self._purged() <= self._latest.good_for:
+            if self._is_site() or (
+                self._is_of_this_catalog(self._latest) and self._purged() <= self._latest.good_for
+            ):
                 self._due.clear()
             elif self._catalog.loaded and not self._catalog.recovering:
                 try:
@@ -67,6 +70,8 @@ class OtherVersions:
 
     async def beside(self, purged: str) -> list[Manifest]:
         """Raises only if the origin has never answered since the catalog was founded or restored."""
+        if self._is_site():
+            return []
         known = next(filter(self._is_of_this_catalog, (self._latest, self._recalled)), None)
         if known is None:
             await self._list()
@@ -75,6 +80,9 @@ class OtherVersions:
                 await asyncio.wait_for(self._list(), NEWER_LIST_S)
         listing = self._latest if known is None or self._is_of_this_catalog(self._latest) else known
         return [each for each in listing.manifests if each.version not in self._catalog.state.versions]
+
+    def _is_site(self) -> bool:
+        return len(self._catalog.state.sites) > 1
 
     def _is_of_this_catalog(self, listing: Listing) -> bool:
         catalog = self._catalog

@@ -80,10 +80,9 @@ class Player:
         self._has_runtime = has_runtime
         self._origin = time.monotonic()
         names = workload.models_by_name()
-        self._saved = {(site, name): Future[float]() for name in names for site in clients}
-        """When each name was first saved, or its last try failed. It is set once the site has it."""
+        self._saved = {name: Future[float]() for name in names}
+        """When each name was first saved, or its last try failed."""
         self._publishes_left = Counter(e.saved_as for e in workload.events if isinstance(e, PublishEvent))
-        self._spread: set[str] = set()
         self._outcomes: dict[int, Outcome] = {}
         """By the `id` of an event that is not a start."""
         self._calls: list[Future[None]] = []
@@ -100,20 +99,27 @@ class Player:
         return time.monotonic() - self._origin
 
     def publish_at_outset(self) -> None:
-        models, (home, *others) = self._workload.published_at_outset(), self._clients
+        workload, (home, *_) = self._workload, self._clients
+        models = workload.published_at_outset()
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda model: self._publish(home, model.version, model, self._insist), models))
+        # A site whose disks hold a version has used it before. Any other imports it within its first wait.
+        used = {
+            (site.name, version)
+            for site in workload.fleet.sites
+            for disk in workload.preload
+            if disk.machine in site.indexes
+            for version in disk.versions
+        }
         with ThreadPoolExecutor(16) as pool:
-            saves = (partial(self._versions.save_again, s, m.version, m) for m in models for s in others)
-            list(pool.map(self._insist, saves))
+            list(pool.map(self._insist, (partial(self._versions.show, *each) for each in sorted(used))))
 
     def play(self, on_measuring: Callable[[], None]) -> None:
         """Returns once every replica is ready or has ended. Those that still run are left running."""
         self._set_clock(0.0)
         schedule, prepared_by_s = self._workload.schedule(), self._workload.prepared_by_s
         for model in self._workload.published_at_outset():
-            for site in self._clients:
-                self._saved[site, model.version].set_result(0.0)
+            self._saved[model.version].set_result(0.0)
         with ExitStack() as exits:
             self._pool = exits.enter_context(ThreadPoolExecutor(_MOST_IN_FLIGHT))
             self._trackers = {
@@ -237,29 +243,12 @@ class Player:
         saved_s, is_saved = self.now_s(), self._outcomes[id(event)] is Outcome.DONE
         with self._lock:
             self._publishes_left[name] -= 1
-            if name in self._spread or not (is_saved or self._publishes_left[name] == 0):
-                return
-            self._spread.add(name)
-
-        def tell(site: str) -> None:
-            if is_saved and site != home:
-                self._attempt_once_reachable(partial(self._versions.save_again, site, name, model))
-            self._saved[site, name].set_result(saved_s)
-
-        for site in self._clients:
-            self._submit(partial(tell, site))
-
-    def _attempt_once_reachable(self, call: Callable[[], None]) -> None:
-        """A site that has other bytes under that name, or stays away, then refuses the starts itself."""
-        try:
-            self._insist(call)
-        except WeightlineError as error:
-            self.refused_calls.append(str(error))
+            if not self._saved[name].done() and (is_saved or self._publishes_left[name] == 0):
+                self._saved[name].set_result(saved_s)
 
     def _remove(self, event: RetireEvent | DeleteEvent) -> None:
         site = self._site_of(event)
-        for each in self._clients:
-            self._saved[each, event.version].result()
+        self._saved[event.version].result()
         remove = self._versions.delete if isinstance(event, DeleteEvent) else self._versions.retire
         try:
             self._attempt(event, partial(remove, site, event.version))
@@ -283,7 +272,7 @@ class Player:
 
     def _start(self, event: StartEvent) -> None:
         site = self._site_of(event)
-        due_s = max(event.at_s, self._saved[site, event.version].result())
+        due_s = max(event.at_s, self._saved[event.version].result())
         self._ask_for([PlayedReplica(event, due_s, site) for _ in range(event.replicas)])
 
     def _ask_for(self, replicas: list[PlayedReplica]) -> None:

@@ -56,10 +56,8 @@ class Versions:
         if site and name not in self._files:
             self._files[name] = tuple(client.get_version(name + self.tag).files)
 
-    def save_again(self, site: str, name: str, model: Model) -> None:
-        """In a further site. The files are at the origin already."""
-        files = [(file.path, file.bytes, file.sha256) for file in self._files[name]]
-        self._clients[site].save_version(name + self.tag, files, gpus=model.gpus, warm=model.warm)
+    def show(self, site: str, name: str) -> None:
+        self._clients[site].get_version(name + self.tag)
 
     def used(self, version: str) -> None:
         """Frees its files after their last use, since they lie in the same memory as the machines' disks."""
@@ -70,14 +68,9 @@ class Versions:
         shutil.rmtree(self.sources[version])
 
     def retire(self, site: str, name: str) -> None:
-        for each in self._beginning_with(site):
-            each.retire(name + self.tag)
+        self._clients[site].retire(name + self.tag)
 
     def delete(self, site: str, name: str) -> None:
         self.retire(site, name)
         self.before_purge()
-        for each in self._beginning_with(site):
-            each.purge(name + self.tag)
-
-    def _beginning_with(self, site: str) -> list[Client]:
-        return [self._clients[each] for each in sorted(self._clients, key=lambda each: each != site)]
+        self._clients[site].purge(name + self.tag)

@@ -185,8 +185,6 @@ class Workload(Data):
         for model in self.models:
             if model.machines > 1:
                 yield f"{model.version} has `machines`", groups
-            if model.only_in:
-                yield f"{model.version} has `only_in`", "versions that are bound to a region"
         for event in self.events:
             which = f"the event at {event.at_s:g} s"
             match event:
@@ -203,9 +201,12 @@ class Workload(Data):
         versions = Counter(model.version for model in self.models)
         yield from (f"{v} is in `models` {count} times" for v, count in versions.items() if count > 1)
         bases: dict[tuple[int, int], int] = {}
+        places = {place for site in self.fleet.sites for place in (site.name, site.region)}
         for model in self.models:
             if model.adapter_of and model.adapter_of not in versions:
                 yield f"{model.version} is an adapter of {model.adapter_of}, which is not in `models`"
+            for place in sorted(set(model.only_in) - places):
+                yield f"{model.version} is `only_in` {place}, which is no site or region of `fleet.sites`"
             bases |= {(f.content, f.bytes): f.base for f in model.files if f.base is not None}
         for (content, size), base in bases.items():
             seen = {content}
@@ -249,12 +250,16 @@ class Workload(Data):
                 yield f"`preload` names machine {machine}, which is not among the {self.fleet.machines}"
             if count > 1:
                 yield f"machine {machine} is in `preload` {count} times"
+        bound = {model.version: {*model.only_in} for model in self.models if model.only_in}
         for disk in self.preload:
             held: dict[tuple[int, int], int] = {}
             for version in disk.versions:
                 if version not in files:
                     yield f"`preload` names {version}, which is not in `models` or is only published later"
                 held |= files.get(version, {})
+                for site in self.fleet.sites if version in bound else ():
+                    if disk.machine in site.indexes and bound[version].isdisjoint((site.name, site.region)):
+                        yield f"`preload` puts {version} in {site.name}, which its `only_in` forbids"
             if len(set(disk.versions)) < len(disk.versions):
                 yield f"`preload` gives machine {disk.machine} a version twice"
             if (size := sum(held.values())) > self.fleet.disk_bytes:

@@ -5,7 +5,8 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from weightline.policy.sites.places import not_allowed, own_site, unknown_version
+from weightline.policy.sites.membership import own_site
+from weightline.policy.sites.places import is_guest, not_allowed, unknown_version
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, MirroredRecord
 from weightline.records.machines import Machine
@@ -107,7 +108,7 @@ class SchedulerCache:
 
     @property
     def is_guest(self) -> bool:
-        return bool((site := self.site) and site.guest)
+        return is_guest(self.state.sites)
 
     def version(self, name: str) -> Version:
         if name not in self.state.versions:

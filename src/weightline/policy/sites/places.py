@@ -24,8 +24,8 @@ def may_hold(site: Site | None, terms: Terms) -> bool:
     return not terms.only_in or site.name in terms.only_in or site.region in terms.only_in
 
 
-def own_site(sites: Mapping[str, Site]) -> Site | None:
-    return next((site for site in sites.values() if site.own), None)
+def is_guest(sites: Mapping[str, Site]) -> bool:
+    return any(site.own and site.guest for site in sites.values())
 
 
 def not_allowed(version: str, terms: Terms) -> Reason:

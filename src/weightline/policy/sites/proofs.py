@@ -20,7 +20,7 @@ def umpire_of(files: str, sites: Iterable[str]) -> str | None:
 @dataclass
 class _Read:
     reader: str = ""
-    read_bytes: int = 0
+    progress: int = 0
     advanced_at: float = -math.inf
     ended_at: float = -math.inf
     counts_until: float = -math.inf
@@ -43,9 +43,9 @@ class Turns:
         elif now < read.counts_until or read.ended_at >= now - attempt.waited_s:
             return Turn(counts_s=max(0.0, read.counts_until - now))
         elif read.reader != reader and now < read.advanced_at + TURN_S:
-            return Turn(wait=True, read_bytes=read.read_bytes)
-        elif read.reader != reader or attempt.read_bytes > read.read_bytes:
-            read.reader, read.read_bytes, read.advanced_at = reader, attempt.read_bytes, now
+            return Turn(wait=True, progress=read.progress)
+        elif read.reader != reader or attempt.progress > read.progress:
+            read.reader, read.progress, read.advanced_at = reader, attempt.progress, now
         return Turn()
 
     def _tidy(self, now: float) -> None:

@@ -1,0 +1,155 @@
+"""Retiring and purging a version in all sites.
+
+The site that is asked collects every trusted site's consent, then commits the ruling, and then tells it to
+all. Several may do so at once, and each may stop anywhere: a consent lapses, and a ruling spreads.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from contextlib import asynccontextmanager
+
+from weightline.records.base import Data
+from weightline.records.catalog import STILL_RECOVERING
+from weightline.records.commands import GiveConsent, HearRulings
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import Ruling
+from weightline.records.sites import Site
+from weightline.sites.calls import Call
+from weightline.sites.fleet import Sites
+from weightline.sites.peers import ask_each, listed, nearest_trusted
+
+ANSWER_S = 4.0
+BRIEF_S = 1.5
+"""For an answer that nothing rests on."""
+
+
+class Motion(Data):
+    """The site commits what is given of these two, in this order."""
+
+    news: HearRulings | None = None
+    consent: GiveConsent | None = None
+
+
+class Assent(Data):
+    clusters: frozenset[str]
+    """The ids under which the origin has this site's versions."""
+    trusted: dict[str, int]
+    """The tenures of the trusted sites that it knows, to any of which it may have given the version."""
+    is_bound: bool
+    """The news is in force here."""
+
+
+MOVE = Call("motion", Motion, Assent)
+
+
+class Consents:
+    def __init__(
+        self,
+        sites: Sites,
+        secure: Callable[[], Awaitable[None]],
+        await_fleet: Callable[[], Awaitable[None]],
+        cluster_ids: Callable[[], set[str]],
+    ) -> None:
+        self._sites = sites
+        self._home = sites.home
+        self._secure = secure
+        self._await_fleet = await_fleet
+        self._cluster_ids = cluster_ids
+        self._releasing: set[asyncio.Task[object]] = set()
+        sites.serve(MOVE, self._answer)
+
+    @asynccontextmanager
+    async def retiring(self, version: str) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+        """Inside it, call what it gives and commit the ruling. It ends once all trusted sites obey."""
+        motion, assents = self._home.rng.randbytes(12).hex(), dict[str, Assent]()
+
+        async def collect() -> None:
+            if not self._ruling(version).binding:
+                asked = Motion(consent=GiveConsent(version, motion))
+                _require_all(await self._put(asked, assents), f"{version} was not retired")
+
+        try:
+            yield collect
+        except (WeightlineError, asyncio.CancelledError) as error:
+            # Not all have answered, so each is told. A refusal waits for those that have.
+            others = [name for name in nearest_trusted(self._sites) if name not in assents]
+            releases = [self._release(motion, sites) for sites in (assents, others)]
+            if isinstance(error, WeightlineError):
+                await asyncio.shield(releases[0])
+            raise
+        if unbound := await self.announce(version, motion):
+            message = (
+                f"{version} is retired here, but not yet in {listed(unbound)}, where it will be once that is "
+                "reached and no deployment needs it; retry to learn when"
+            )
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "site_unreachable")
+
+    async def to_purge(self, version: str) -> set[str]:
+        """For a version with a binding ruling. Returns the ids of the clusters that have consented."""
+        assents: dict[str, Assent] = {}
+        asked = Motion(HearRulings((self._ruling(version),)), GiveConsent(version, "", purge=True))
+        _require_all(await self._put(asked, assents), f"{version} was not purged")
+        return {cluster for assent in assents.values() for cluster in assent.clusters}
+
+    async def announce(self, version: str, motion: str = "") -> tuple[str, ...]:
+        """Tells all sites of the ruling, and returns the trusted ones in which it may not be in force."""
+        ruling, assents = self._ruling(version), dict[str, Assent]()
+        news = Motion(HearRulings((ruling,), motion))
+        guests = [n for n in ruling.guests if n in self._sites.others() and self._sites.is_reachable(n)]
+        failures, *_ = await asyncio.gather(
+            self._put(news, assents), ask_each(self._sites, guests, MOVE, news, BRIEF_S), self._secure()
+        )
+        return tuple(sorted({*failures, *(name for name, each in assents.items() if not each.is_bound)}))
+
+    def _release(self, motion: str, sites: Iterable[str]) -> asyncio.Task[object]:
+        ended = Motion(HearRulings((), motion))
+        task: asyncio.Task[object] = asyncio.create_task(ask_each(self._sites, sites, MOVE, ended, BRIEF_S))
+        self._releasing.add(task)
+        task.add_done_callback(self._releasing.discard)
+        return task
+
+    def _ruling(self, version: str) -> Ruling:
+        return self._home.catalog.state.rulings.get(version) or Ruling(version)
+
+    async def _put(self, motion: Motion, assents: dict[str, Assent]) -> dict[str, WeightlineError]:
+        """To every trusted site, also one that joins meanwhile. Fills `assents`, and gives the failures."""
+        failures: dict[str, WeightlineError] = {}
+        while unasked := [name for name in nearest_trusted(self._sites) if name not in assents | failures]:
+            answers, more = await ask_each(self._sites, unasked, MOVE, motion, ANSWER_S)
+            assents |= answers
+            failures |= more
+        known = self._home.known
+        for name, tenure in {pair for assent in assents.values() for pair in assent.trusted.items()}:
+            if name not in known or known[name].tenure < tenure:
+                failures[name] = WeightlineError(Code.CATALOG_UNAVAILABLE, "it has only just joined")
+        return failures
+
+    async def _answer(self, sender: Site, motion: Motion) -> Assent:
+        catalog, is_bound = self._home.catalog, True
+        if motion.news:
+            await self._home.submit(motion.news)
+            if motion.news.rulings:
+                await self._secure()
+            versions = filter(None, (catalog.state.versions.get(each.name) for each in motion.news.rulings))
+            is_bound = all(version.retired for version in versions)
+        if motion.consent:
+            # A restored catalog learns what runs only from its machines.
+            await self._await_fleet()
+            if catalog.recovering:
+                raise WeightlineError.of(STILL_RECOVERING)
+            await self._home.submit(motion.consent)
+        trusted = {n: site.tenure for n, site in self._home.known.items() if not (site.guest or site.removed)}
+        return Assent(frozenset(self._cluster_ids()), trusted, is_bound)
+
+
+def _require_all(failures: Mapping[str, WeightlineError], outcome: str) -> None:
+    """Not a 503, which would tell the caller that the outcome is unknown."""
+    for name, error in sorted(failures.items()):
+        if error.reason.cause == "version_in_use":
+            raise WeightlineError(Code.CONFLICT, f"{outcome}: in site {name}, {error}", error.reason.cause)
+    if failures:
+        message = (
+            f"{outcome}, for lack of the consent of {listed(failures)} ({failures[min(failures)]}); "
+            "try again later, or use force"
+        )
+        raise WeightlineError(Code.CONFLICT, message, "site_unreachable")

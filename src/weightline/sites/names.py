@@ -1,0 +1,232 @@
+"""One set of names: a site imports a version at its first use, from the origin or a trusted site."""
+
+import asyncio
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+
+from weightline.catalog.archive import with_files
+from weightline.origin.layout import Claim
+from weightline.origin.store import Origin
+from weightline.origin.tasks import in_parallel
+from weightline.policy.sites.places import may_hold
+from weightline.records import commands
+from weightline.records.base import Data
+from weightline.records.catalog import STILL_RECOVERING
+from weightline.records.names import check_version, version_of
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import Site
+from weightline.sites.calls import Call
+from weightline.sites.fleet import Sites
+from weightline.sites.peers import nearest_trusted, shares_names
+from weightline.sites.rulings import Hearsay
+
+WAIT_S = 4.0
+"""A caller waits this long. The import goes on, since a large manifest may take longer."""
+IMPORT_S = 30.0
+ORIGIN_ALONE_S = 0.7
+"""Other sites are asked once the origin has taken this long."""
+ASK_MORE_S = 0.5
+SECOND_OPINION_S = 1.5
+"""Once the origin is known to lack a claim, other sites have this long to show that it has lost one."""
+ASKED_FIRST = 2
+RETRY_S = 5.0
+MOST_AT_ONCE = 256
+
+
+class Search(Data):
+    version: str
+    beyond: bool = False
+    """Also at the origin, and for a guest among all sites."""
+
+
+class Finding(Data):
+    claim: Claim | None = None
+    retired: bool = False
+    purged: bool = False
+    is_free: bool = False
+    """The origin has no such claim."""
+
+
+FIND = Call("find_version", Search, Finding, from_guests=True)
+
+
+class SharedNames:
+    """Any controller imports. A claim never changes, so it does not matter who supplies it."""
+
+    def __init__(self, sites: Sites, origin: Origin, hearsay: Hearsay) -> None:
+        self._sites = sites
+        self._catalog = sites.home.catalog
+        self._origin = origin
+        self._hearsay = hearsay
+        self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
+        self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
+        sites.serve(FIND, self._answer)
+
+    @property
+    def are_shared(self) -> bool:
+        return shares_names(self._sites)
+
+    @property
+    def is_guest(self) -> bool:
+        return bool(self._sites.me and self._sites.me.guest)
+
+    def refuse_in_guest(self, action: str) -> None:
+        if self.is_guest:
+            message = f"this site is a guest, so it cannot {action}; ask a trusted site"
+            raise WeightlineError(Code.FORBIDDEN, message, "guest")
+
+    async def run(self) -> None:
+        """Tells the origin of imports, behind them. Until then, this site's consent protects their files."""
+        while claim := await self._unnoted.get():
+            try:
+                await self._origin.adopt(claim, self._catalog.cluster)
+            except Exception:  # Nothing that the origin answers may stop the controller.
+                self._unnoted.put_nowait(claim)
+                await asyncio.sleep(RETRY_S)
+
+    async def prepare(self, command: commands.Command) -> None:
+        if self.are_shared:
+            try:
+                await self.make_known(_versions_in(command))
+            except WeightlineError:
+                # These judge each of their versions apart.
+                if not isinstance(command, commands.SteerPods | commands.AdoptServers):
+                    raise
+
+    async def make_known(self, versions: Iterable[str]) -> None:
+        """Returns once the mirror has those that exist, and that this site may know of."""
+        known = self._catalog.state.versions
+        if not (missing := [name for name in dict.fromkeys(map(version_of, versions)) if name not in known]):
+            return
+        if not self.are_shared:
+            return
+        try:
+            async with asyncio.timeout(WAIT_S):
+                troubles = await in_parallel(self._make_known, missing, MOST_AT_ONCE)
+        except TimeoutError:
+            troubles = [_nobody_answers(name) for name in missing if name not in known]
+        if trouble := next(filter(None, troubles), None):
+            raise trouble
+
+    async def _make_known(self, name: str) -> WeightlineError | None:
+        if earlier := self._importing.get(name):
+            # It may have begun before the version was saved, so only its success counts.
+            await asyncio.shield(earlier)
+        if name in self._catalog.state.versions:
+            return None
+        if name not in self._importing:
+            self._importing[name] = asyncio.create_task(self._try_to_import(name))
+        return await asyncio.shield(self._importing[name])
+
+    async def _try_to_import(self, name: str) -> WeightlineError | None:
+        try:
+            await self._import(name)
+            return None
+        except WeightlineError as error:
+            return error
+        finally:
+            del self._importing[name]
+
+    async def _import(self, name: str) -> None:
+        catalog = self._catalog
+        await catalog.barrier(WAIT_S)
+        if name in catalog.state.versions or not _could_exist(name):
+            return
+        if catalog.recovering:
+            raise WeightlineError.of(STILL_RECOVERING)
+        found, _ = await asyncio.gather(self._find(name), self._hearsay.catch_up())
+        if found.claim:
+            retired = found.retired or name in catalog.state.rulings
+            # This site's own publish may have been interrupted after its claim.
+            warm = found.claim.warm if found.claim.cluster == catalog.cluster else 0
+            await self._sites.home.submit(found.claim.to_save(warm, retired, found.purged))
+            if not (self.is_guest or found.purged):
+                self._unnoted.put_nowait(found.claim)
+        elif not found.is_free:
+            raise _nobody_answers(name)
+
+    async def _find(self, name: str) -> Finding:
+        """Asks the origin, then the nearest sites and then all, each as soon as those before fail or lag."""
+        peers, now = nearest_trusted(self._sites), asyncio.get_running_loop().time
+        rounds = [each for each in (peers[:ASKED_FIRST], peers[ASKED_FIRST:]) if each]
+        asking = [] if self.is_guest else [asyncio.create_task(self._ask_origin(name))]
+        is_free, next_at, end_at = False, now() + ORIGIN_ALONE_S, now() + IMPORT_S
+        try:
+            while (asking or rounds) and now() < end_at:
+                if rounds and (not asking or now() >= next_at):
+                    search = Search(name, not is_free and (self.is_guest or rounds[0][0] == peers[0]))
+                    asking += [asyncio.create_task(self._ask_site(peer, search)) for peer in rounds.pop(0)]
+                    next_at = now() + (0 if is_free else ASK_MORE_S)
+                patience_s = (next_at if rounds else end_at) - now()
+                await asyncio.wait(asking, timeout=max(patience_s, 0.001), return_when="FIRST_COMPLETED")
+                for task in [task for task in asking if task.done()]:
+                    asking.remove(task)
+                    if (found := task.result()).claim or (found.is_free and self.is_guest):
+                        return found
+                    if found.is_free:
+                        is_free, end_at = True, min(end_at, now() + SECOND_OPINION_S)
+        finally:
+            for task in asking:
+                task.cancel()
+        return Finding(is_free=is_free)
+
+    async def _ask_origin(self, name: str) -> Finding:
+        try:
+            if (record := await self._origin.record_of(name)) is None:
+                return Finding(is_free=True)
+            claim, purged = record
+            # A cluster outside the fleet purges without asking, so it must be able to see this one first.
+            if not purged and claim.site not in self._sites.others():
+                purged = not await self._origin.note_saved(name, self._catalog.cluster)
+        except WeightlineError:
+            return Finding()
+        return Finding(claim, purged, purged)
+
+    async def _ask_site(self, site: str, search: Search) -> Finding:
+        with suppress(WeightlineError):
+            found = await self._sites.ask(site, FIND, search, IMPORT_S)
+            if found.claim is None or found.claim.manifest.version == search.version:
+                return found
+        return Finding()
+
+    async def _answer(self, sender: Site, search: Search) -> Finding:
+        name, state = search.version, self._catalog.state
+        if version := state.versions.get(name):
+            found = Finding(Claim.of(await with_files(self._catalog, version)), version.retired)
+        elif search.beyond and not self.is_guest and _could_exist(name):
+            found = await (self._find if sender.guest else self._ask_origin)(name)
+        else:
+            return Finding()
+        if found.claim and sender.guest and not may_hold(sender, found.claim.terms):
+            return Finding(is_free=True)
+        if found.claim and (ruling := state.rulings.get(name)):
+            return Finding(found.claim, True, found.purged or ruling.purged)
+        return found
+
+
+def _versions_in(command: commands.Command) -> Iterator[str]:
+    match command:
+        case commands.CreateStarts() | commands.SetDeployment():
+            yield from command.spec.versions
+        case commands.ChangeDeployment(changes=changes):
+            yield from filter(None, (changes.version or "", *(changes.with_versions or {}).values()))
+        case commands.WarmVersion() | commands.StopStarts() if command.version:
+            yield command.version
+        case commands.ClaimPod():
+            yield from command.pod.spec.versions
+        case commands.SteerPods():
+            yield from (name for pod in command.pods for name in pod.spec.versions)
+        case commands.AdoptServers():
+            yield from (name for held in command.holdings for name in held.spec.versions)
+
+
+def _could_exist(name: str) -> bool:
+    with suppress(WeightlineError):
+        check_version(name)
+        return True
+    return False
+
+
+def _nobody_answers(name: str) -> WeightlineError:
+    message = f"{name} is new to this site, and neither the origin nor a trusted site can tell of it"
+    return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "import_failed")

@@ -1,0 +1,95 @@
+"""Catching up on the rulings that this site has missed, as in a cut or before it joined."""
+
+import asyncio
+from contextlib import suppress
+
+from weightline.policy.sites.rulings import TRUSTED, RulingIndex
+from weightline.policy.state import Transition
+from weightline.records.base import Data
+from weightline.records.commands import HearRulings
+from weightline.records.reasons import WeightlineError
+from weightline.records.rulings import MOST_RULINGS, Ruling
+from weightline.records.sites import Site
+from weightline.sites.calls import Call
+from weightline.sites.fleet import Sites
+from weightline.sites.peers import nearest_trusted, shares_names
+
+EVERY_S = 3.0
+ANSWER_S = 30.0
+FIRST_WAIT_S = 2.0
+
+
+class Checksums(Data):
+    sums: tuple[int, ...]
+
+
+class Missed(Data):
+    rulings: list[Ruling]
+
+
+COMPARE = Call("compare_rulings", Checksums, Missed, from_guests=True)
+
+
+class Hearsay:
+    """The leader compares its rulings with each trusted site that it gets a link to, and then with any."""
+
+    def __init__(self, sites: Sites) -> None:
+        self._sites = sites
+        self._home = sites.home
+        self._index = RulingIndex()
+        self._due: dict[str, None] = {}
+        self._linked = asyncio.Event()
+        self._caught_up_in: int | None = None
+        self._first: asyncio.Task[None] | None = None
+        sites.serve(COMPARE, self._answer)
+        sites.on_linked(self._note_link)
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        self._index.follow(self._home.catalog.state, transitions)
+
+    async def run(self) -> None:
+        await self._linked.wait()
+        while True:
+            self._linked.clear()
+            if peers := self._peers() if self._home.leads else []:
+                self._due = {name: None for name in peers if name in self._due}
+                peer = next(iter(self._due), None) or self._home.rng.choice(peers)
+                self._due.pop(peer, None)
+                await self._compare(peer)
+            if not (peers and self._due):
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._linked.wait(), EVERY_S)
+
+    async def catch_up(self) -> None:
+        """Before a controller's first import, since the origin does not say what has been retired."""
+        if self._caught_up_in != self._home.catalog.generation and (peers := self._peers()):
+            if self._first is None or self._first.done():
+                self._first = asyncio.create_task(self._compare(peers[0]))
+            await asyncio.wait([self._first], timeout=FIRST_WAIT_S)
+
+    def _peers(self) -> list[str]:
+        sites = self._sites
+        return list(filter(sites.is_reachable, nearest_trusted(sites))) if shares_names(sites) else []
+
+    def _note_link(self, site: str) -> None:
+        self._due[site] = None
+        self._linked.set()
+
+    async def _compare(self, peer: str) -> None:
+        generation, known = self._home.catalog.generation, self._home.catalog.state.rulings
+        asking = asyncio.create_task(self._sites.ask(peer, COMPARE, Checksums(self._index.sums()), ANSWER_S))
+        try:
+            while not asking.done() and self._sites.is_reachable(peer):
+                await asyncio.wait([asking], timeout=EVERY_S)
+            if asking.done():
+                missed = [r for r in asking.result().rulings if r.merged(own := known.get(r.name)) != own]
+                for first in range(0, len(missed), MOST_RULINGS):
+                    await self._home.submit(HearRulings(tuple(missed[first : first + MOST_RULINGS])))
+                self._caught_up_in = generation
+        except WeightlineError:
+            pass
+        finally:
+            asking.cancel()
+
+    async def _answer(self, sender: Site, theirs: Checksums) -> Missed:
+        return Missed(self._index.unlike(theirs.sums, sender.name if sender.guest else TRUSTED))
