@@ -50,7 +50,12 @@ def main() -> None:
     parser.add_argument(
         "--controls", action="store_true", help="add canaries, rollbacks and min-ready to rolls"
     )
+    parser.add_argument(
+        "--parts", action="store_true", help="divide versions into parts, in losses or groups"
+    )
     options = parser.parse_args()
+    if options.parts:
+        options.play = partial(options.play, in_parts=True)
     if options.controls:
         options.play = partial(options.play, controls=True)
     play = partial(attempt, options.play or simulate)

@@ -25,15 +25,17 @@ from weightline.records.custody import CUSTODIANS, Custody
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Duty, Inventory
 from weightline.records.manifests import FileEntry
+from weightline.records.parts import copy_names
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
-from weightline.records.versions import Damage
+from weightline.records.versions import Damage, Version
 
 MODELS = (
     *(manifest_of(f"tuned:{n}", base=300 * MB, **{f"lora{n}": 100 * MB, f"c{n}": 100}) for n in range(3)),
     *(manifest_of(f"own:{n}", **{f"own{n}": 350 * MB, f"d{n}": 100}) for n in range(3)),
 )
 FILES = {file.digest: file for manifest in MODELS for file in manifest.files}
+PARTS = {each.version: tuple((f.path,) for f in each.files if f.digest != "base") for each in MODELS[:4]}
 STEPS = 2500
 LOSS_SHOWS_S = 11.0
 """A confirmation counts for 10 s."""
@@ -42,9 +44,11 @@ ROT_SHOWS_S = RECENT_S + 5.0
 
 
 class World(Cluster):
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, in_parts: bool = False) -> None:
         self.rng, self.counts = Random(seed), Counter[str]()
-        super().__init__(self.rng.randint(2, 6), *MODELS, racks=self.rng.randint(1, 4))
+        super().__init__(
+            self.rng.randint(2, 6), *MODELS, racks=self.rng.randint(1, 4), parts=PARTS if in_parts else {}
+        )
         self.proof_counts_s = self.rng.choice([0.0, 100.0])
         self.guarded: set[str] = set()
         """Files that the origin has lacked ever since a machine had them whole, and that no fault has hit."""
@@ -68,6 +72,17 @@ class World(Cluster):
             self, self.holders_of, audit, self, self.reports, self.loop.time, self.decide
         )
         self.on_change = self.committed
+
+    def some_copy_of(self, version: str) -> str:
+        names = copy_names(self.state.versions[version])
+        return self.rng.choice(names) if names[1:] else version
+
+    def start(self, version: str, machine: str | None = None, gpus: int = 1) -> str:
+        return super().start(self.some_copy_of(version), machine, gpus)
+
+    @property
+    def records(self) -> dict[str, Version]:
+        return self.state.versions | self.state.parts
 
     def committed(self, transitions: list[Transition]) -> None:
         self.departures.catalog_changed(transitions)
@@ -168,7 +183,7 @@ class World(Cluster):
     def harm(self, name: str) -> None:
         """A fault may take a file. No machine may."""
         agent, kind = self.nodes[name].agent, self.rng.choice(["file", "record", "stray"])
-        manifest = self.rng.choice(MODELS)
+        manifest = self.models[self.some_copy_of(self.rng.choice(MODELS).version)]
         if not agent.disk.find(layout.copy_path(manifest.version)):
             return
         if kind == "file":
@@ -259,7 +274,7 @@ class World(Cluster):
 
     def check(self) -> None:
         """No file's last bytes go while the origin lacks it, nor without a recent read even if it has it."""
-        live = [each.manifest for each in self.state.versions.values() if not each.purged]
+        live = [each.manifest for each in self.records.values() if not each.purged]
         whole, listed, rotten = set(), set(), set()
         for name, node in self.nodes.items():
             own = {
@@ -292,7 +307,7 @@ class World(Cluster):
 
     def check_marks(self) -> None:
         """What would follow if every machine acted on its marks just now, which few runs would get to see."""
-        for version in (each for each in self.state.versions.values() if not each.purged):
+        for version in (each for each in self.records.values() if not each.purged):
             name, stores = version.name, {n: node.agent.state.store for n, node in self.nodes.items()}
             marked = {n for n, store in stores.items() if store.leases.is_evictable(name, self.now)}
             if not marked:
@@ -335,7 +350,7 @@ class World(Cluster):
             self.submit(commands.RecordDamage(name, version.damage, ()))
             self.submit(commands.StopStarts(version=name))
         self.run(70)
-        for name, version in self.state.versions.items():
+        for name, version in self.records.items():
             holders, record = self.holders(name), self.state.custody.get(name)
             assert not (version.purged and holders), f"{name} is purged, and still on {holders}"
             willing = [each for each in holders if name not in self.reports[each].custody.spare]
@@ -368,13 +383,13 @@ class World(Cluster):
         self.loop.close()
 
 
-def simulate_losses(seed: int) -> Counter[str]:
-    world = World(seed)
+def simulate_losses(seed: int, in_parts: bool = False) -> Counter[str]:
+    world = World(seed, in_parts)
     try:
         for _ in range(STEPS):
             world.step()
         world.converge()
     except Exception as error:
-        error.add_note(f"python -m tests.simulation --losses --first {seed} --seeds 1")
+        error.add_note(f"python -m tests.simulation --losses{' --parts' * in_parts} --first {seed} --seeds 1")
         raise
     return world.counts + Counter({"origin reads": len(world.origin_reads)})

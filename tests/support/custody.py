@@ -1,7 +1,7 @@
 """The real scheduler and real agents on fake disks, joined by queues that a test may hold up."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from math import inf
 from random import Random
@@ -23,9 +23,12 @@ from weightline.records.custody import Custody, CustodyOrders
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.names import part_of, version_of
+from weightline.records.parts import Parts, part_manifests
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Presence, Report
 from weightline.records.starts import Start, StartSpec, State
+from weightline.records.versions import Terms
 
 MB = 1_000_000
 TICK_S = 0.5
@@ -58,7 +61,14 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, machines: int, *models: Manifest, racks: int = 1, cap_bytes: int = 1000 * MB) -> None:
+    def __init__(
+        self,
+        machines: int,
+        *models: Manifest,
+        racks: int = 1,
+        cap_bytes: int = 1000 * MB,
+        parts: Mapping[str, Parts] = {},
+    ) -> None:
         self.now, self.generation, self.revision = 1_000_000.0, 1, 1
         self.models = {manifest.version: manifest for manifest in models}
         self.lost: set[str] = set()
@@ -75,7 +85,9 @@ class Cluster:
         self._epoch = self._count = 0
         self.fail_over()
         for manifest in models:
-            self.submit(commands.SaveVersion(manifest, gpus=1, warm=0))
+            own = parts.get(manifest.version, ())
+            self.models |= {part.version: part for part in part_manifests(manifest, own)}
+            self.submit(commands.SaveVersion(manifest, gpus=1, warm=0, terms=Terms(len(own) or 1, own)))
         for index in range(machines):
             self.add(f"m{index}", f"r{index % racks}")
         self.run(1)
@@ -133,8 +145,9 @@ class Cluster:
         return outcome
 
     def start(self, version: str, machine: str | None = None, gpus: int = 1) -> str:
+        """Pins a version, or one part of it, on a single machine."""
         self._count += 1
-        spec = StartSpec(version, gpus, machine=machine)
+        spec = StartSpec(version_of(version), gpus, machine=machine, machines=1, part=part_of(version))
         return self.submit(commands.CreateStarts(f"key{self._count}", spec, 1)).starts[0].name
 
     def latest(self, start: str) -> Start:

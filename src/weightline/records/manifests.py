@@ -29,7 +29,7 @@ class FileEntry(Data):
 
 
 class Share(Data):
-    """Files that several parts of a version have. They flow down trees of their own, once for all."""
+    """Files that several of a version's copies have. They flow down trees of their own, once for all."""
 
     name: str
     digests: tuple[str, ...]
@@ -45,7 +45,7 @@ class Manifest(Data):
     folders: tuple[str, ...] = ()
     """The empty ones, sorted. They are no part of a version's identity."""
     shares: tuple[Share, ...] = ()
-    """Only a part has any."""
+    """A saved version has none."""
 
     @property
     def bytes(self) -> int:

@@ -7,6 +7,7 @@ as it receives.
 from msgspec.structs import replace
 
 from weightline.records.base import Data
+from weightline.records.manifests import Share
 
 MAX_STRIPES = 32
 TINY_BYTES = 512 * 1024
@@ -72,7 +73,9 @@ class FetchPlan(Data):
     """A start waits for what this machine forwards, here or further down."""
     stripes: int | None = None
     shares: "dict[str, FetchPlan]" = {}
-    """For a part: where it gets each of its manifest's shares."""
+    """Where it gets each share of its manifest or of `split`."""
+    split: tuple[Share, ...] = ()
+    """For a whole copy that is gathered from the holders of its parts: which files come down which trees."""
 
     @property
     def reads_origin(self) -> bool:

@@ -23,6 +23,7 @@ from weightline.policy.agent.events import DiskDone, Fetched, Flushed, Tick
 from weightline.policy.agent.health import DiskHealth
 from weightline.policy.footprint import SMALL_FILE_BYTES, Footprint, stored_list_bytes
 from weightline.records.machines import copy_folder
+from weightline.records.manifests import Share
 from weightline.records.plans import FetchPlan
 from weightline.records.reports import CopyWork, Phase
 
@@ -131,6 +132,8 @@ class Stages:
         coming = [copy for copy in self.usage.copies.values() if not copy.committed]
         for copy in sorted(coming, key=lambda c: (c.version not in awaited, c.stage is Stage.FETCHING)):
             steering = (_plan_for(copy, plans), copy.version in awaited)
+            if copy.stage is Stage.FETCHING and _split_in(steering[0]) != _split_in(copy.steering[0]):
+                self.end_job(copy)
             if copy.stage is Stage.RESERVED and not copy.job:
                 copy.steering = steering
                 self._fetch_or_flush(copy, coming, awaited, admit, now)
@@ -253,8 +256,10 @@ class Stages:
             if admit:
                 admit(copy, files.values())
             mappings = {path: file.mapping for path, file in files.items() if file.mapping}
+            split = _split_in(copy.steering[0])
+            manifest = replace(copy.manifest, shares=split) if split else copy.manifest
             self._actions_due.add(
-                BeginFetch(copy.job, copy.manifest, copy.folder, targets, local, *copy.steering, mappings)
+                BeginFetch(copy.job, manifest, copy.folder, targets, local, *copy.steering, mappings)
             )
 
     def _order(self, copy: Copy, steps: list[Step], watched: dict[str, HeldFile]) -> None:
@@ -272,9 +277,14 @@ class Stages:
         return job
 
 
+def _split_in(plan: FetchPlan | None) -> tuple[Share, ...]:
+    return plan.split if plan else ()
+
+
 def _plan_for(copy: Copy, plans: Mapping[str, FetchPlan]) -> FetchPlan | None:
     plan = plans.get(copy.version, copy.steering[0])
-    shares = {share.name: plans[share.name] for share in copy.manifest.shares if share.name in plans}
+    names = (share.name for share in copy.manifest.shares or _split_in(plan))
+    shares = {name: plans[name] for name in names if name in plans}
     return replace(plan, shares=shares) if plan and shares else plan
 
 

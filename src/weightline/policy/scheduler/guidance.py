@@ -10,12 +10,14 @@ from msgspec.structs import replace
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.policy.fanout.planner import FEEDS_A_STEP
 from weightline.policy.planner import Planner
+from weightline.policy.scheduler import cargo
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.sites.entrances import Entrances
 from weightline.policy.sites.trees import stripes_among_sites
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance, Wants
+from weightline.records.manifests import Share
 from weightline.records.plans import FetchPlan, Peer
 from weightline.records.reports import CopyWork, Phase, Report
 from weightline.records.starts import State
@@ -42,6 +44,8 @@ _NO_WANTS = Wants()
 @dataclass
 class _Swarm:
     cargo: Version
+    split: tuple[Share, ...]
+    """It stays as it was at first, since a receiver must begin again when it changes."""
     receivers: dict[str, None] = field(default_factory=dict)
     sources: dict[str, None] = field(default_factory=dict)
     """Former receivers and a sample of other holders: the planner never sees a whole fleet of them."""
@@ -117,7 +121,7 @@ class Guide:
             self._fetching[name] = versions
         for version in versions:
             if version not in before:
-                swarm = self._swarms[version] = self._swarms.get(version) or _Swarm(self._cargo(version))
+                swarm = self._swarms[version] = self._swarms.get(version) or self._new_swarm(version)
                 swarm.receivers[name] = None
                 swarm.replan_at = 0.0
         for version in before:
@@ -129,18 +133,11 @@ class Guide:
                     swarm.replan_at = 0.0
 
     def _trees_for(self, machine: str, copy: str) -> list[str]:
-        """A part needs no tree for the files that another copy on the machine has."""
-        state = self._cache.state
-        if (part := state.parts.get(copy)) is None:
-            return [copy] if copy in state.versions else []
-        trees = (copy, *(share.name for share in part.manifest.shares))
-        return [t for t in trees if not any(machine in state.holders.get(o, ()) for o in state.containing(t))]
+        state, swarm = self._cache.state, self._swarms.get(copy)
+        return cargo.trees_for(state, machine, copy, swarm.split if swarm else cargo.split_of(state, copy))
 
-    def _cargo(self, tree: str) -> Version:
-        """What flows down the trees of this name."""
-        record = self._cache.state.holdable(tree)
-        assert record
-        return replace(record, manifest=record.manifest.by_tree()[0]) if record.manifest.shares else record
+    def _new_swarm(self, tree: str) -> _Swarm:
+        return _Swarm(cargo.record_of(self._cache.state, tree), cargo.split_of(self._cache.state, tree))
 
     def step(self) -> dict[str, Guidance]:
         cache = self._cache
@@ -198,6 +195,9 @@ class Guide:
                     for version, swarm in swarms.items()
                     if name in swarm.plans
                 }
+                for version, swarm in swarms.items():
+                    if swarm.split and version in plans and cargo.knows_parts(self._cache.state, name):
+                        plans[version] = replace(plans[version], split=swarm.split)
                 wants = self._wants.get(name, _NO_WANTS)
                 guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans)
         return guidance

@@ -32,7 +32,7 @@ class Starts:
     def resolve(self, spec: StartSpec) -> StartSpec:
         if spec.runtime == POD_RUNTIME:
             raise WeightlineError(Code.BAD_REQUEST, f"the runtime {POD_RUNTIME} is only for Kubernetes Pods")
-        version, *_ = map(self._cache.version, spec.versions)
+        version, *_ = map(self._cache.version, spec.whole.versions)
         spec = spec.with_defaults(version.gpus, version.terms.machines)
         if spec.machine and (size := spec.machines or 1) > 1:
             raise WeightlineError(Code.BAD_REQUEST, f"a replica of {size} machines cannot name one `machine`")

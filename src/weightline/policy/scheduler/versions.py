@@ -36,7 +36,9 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
 
 def unadmitted(cache: SchedulerCache, spec: StartSpec) -> Reason | None:
     """A guest has no record of a version that it may not hold, but refuses a start as any other site does."""
-    missing = next((name for name in spec.versions if name not in cache.state.versions), None)
+    missing = next(
+        (name for name in map(version_of, spec.versions) if name not in cache.state.versions), None
+    )
     return unknown_version(missing, cache.site) if missing and cache.is_guest else None
 
 

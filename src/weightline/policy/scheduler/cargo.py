@@ -1,0 +1,42 @@
+"""Which trees bring a copy to a machine, and what flows down each. Only parts make that more than one."""
+
+from msgspec.structs import replace
+
+from weightline.policy.state import CatalogState
+from weightline.records.levels import LEVEL
+from weightline.records.manifests import Share
+from weightline.records.parts import part_names
+from weightline.records.versions import Version
+
+
+def trees_for(state: CatalogState, machine: str, copy: str, split: tuple[Share, ...]) -> list[str]:
+    """It needs no tree for files that another copy on the machine has."""
+    if (record := state.holdable(copy)) is None:
+        return []
+    shares = split if split and knows_parts(state, machine) else record.manifest.shares
+
+    def is_here(tree: str) -> bool:
+        others = (name for name in (tree, *state.containing(tree)) if name != copy)
+        return any(machine in state.holders.get(name, ()) for name in others)
+
+    return [tree for tree in (copy, *(share.name for share in shares)) if not is_here(tree)]
+
+
+def record_of(state: CatalogState, tree: str) -> Version:
+    """With only the files that flow down the trees of that name."""
+    record = state.holdable(tree)
+    assert record
+    return replace(record, manifest=record.manifest.by_tree()[0]) if record.manifest.shares else record
+
+
+def split_of(state: CatalogState, copy: str) -> tuple[Share, ...]:
+    """A version that machines hold only in parts is gathered down the parts' own trees."""
+    names = part_names(state.versions[copy]) if copy in state.versions else []
+    if not any(map(state.count_copies, names)) or state.live_holders(copy):
+        return ()
+    trees = {tree.version: tree for name in names for tree in state.parts[name].manifest.by_tree()}
+    return tuple(Share(name, tuple(tree.distinct_files())) for name, tree in trees.items())
+
+
+def knows_parts(state: CatalogState, machine: str) -> bool:
+    return machine in state.machines and state.machines[machine].spec.level >= LEVEL
