@@ -40,6 +40,7 @@ from weightline.records.guidance import Wants
 from weightline.records.leases import Lease
 from weightline.records.limits import MAX_REPLICAS
 from weightline.records.machines import Inventory, Machine
+from weightline.records.names import part_of, version_of
 from weightline.records.parts import copy_names
 from weightline.records.pods import PodGroup
 from weightline.records.reasons import Code, Reason
@@ -325,9 +326,9 @@ class Planner:
         need, host = self._need(spec), self._fleet.by_name.get(machine)
         return isinstance(need, Need) and host is not None and bool(need.possible & host.bit)
 
-    def too_large(self, version: str) -> Reason | None:
+    def too_large(self, copy: str) -> Reason | None:
         """Says so if there are machines, and no copy would fit on any of their disks."""
-        need = self._fleet.registered and self._need(StartSpec(version))
+        need = self._fleet.registered and self._need(StartSpec(version_of(copy), part=part_of(copy)))
         return filters.refusal(self._fleet, need, (filters.DISK_SIZE,)) if isinstance(need, Need) else None
 
     def slots(
