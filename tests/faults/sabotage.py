@@ -31,7 +31,7 @@ class Sabotage:
 
 SAFEGUARDS = {
     "pin-check": Sabotage(
-        "policy/agent/store.py",
+        "policy/agent/eviction.py",
         {
             "of_start = version in needs.pinned or ": "of_start = ",
         },

@@ -41,7 +41,7 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
     )
     yield "fetched_bytes_total", "Received from peers and the origin", fetched_bytes
     yield "wire_bytes_total", "What those bytes took on the link", state.wire_bytes
-    yield "evictions_total", "Copies given up for space", state.store.evictions
+    yield "evictions_total", "Copies given up for space", state.store.evictor.count
     yield "damaged_files_total", "Files that no longer matched their checksum", state.store.damaged_files
     yield "reread_bytes_total", "Hashed again after the fetch", state.verifier.read_bytes
     yield "reread_bytes_per_second", "The speed of recent re-reads", state.verifier.read_bytes_per_s

@@ -28,8 +28,9 @@ from weightline.policy.agent.beneath import READ_FIRST_S
 from weightline.policy.agent.disk_usage import Copy, Stage
 from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, LookedElsewhere
 from weightline.policy.agent.layout import DiskBudget
+from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.room import SETTLED_S
-from weightline.policy.agent.store import Condition, Needs, Store
+from weightline.policy.agent.store import Condition, Store
 from weightline.records.custody import CustodyReport
 from weightline.records.guidance import Wants
 from weightline.records.manifests import Manifest

@@ -15,8 +15,9 @@ from weightline.policy.agent.events import Loading
 from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
+from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.pins import Hold, Pin
-from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Needs, Store
+from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Store
 from weightline.policy.agent.verifier import Verifier
 from weightline.records.base import Data
 from weightline.records.crossings import Flow
@@ -284,7 +285,7 @@ class AgentState:
                 self._container_checks.checked(holds := self._to_check.get(versions, []), versions, now)
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
-                if compared and self.store.has_launch_room(event.free, now):
+                if compared and self.store.evictor.has_launch_room(event.free, now):
                     main = self.store.usage.copies[versions[0]]
                     private_bytes = main.manifest.bytes * main.staged
                     self.holdings.checked(holds, self.incarnation, private_bytes, self._beneath.unread)
@@ -397,7 +398,7 @@ class AgentState:
         first = {version: hold.began_at for hold in admitted for version in self._to_read_first(hold, now)}
         self._beneath.read(holds, first, self._withdrawn_in_use(pinned, withdrawn, now), now)
         due = self._due([*admitted, *(hold for hold in holds if hold.due)], now)
-        self.verifier.advance({} if self.store.making_launch_room else due, wants.reread, now)
+        self.verifier.advance({} if self.store.evictor.making_launch_room else due, wants.reread, now)
 
     def _withdrawn(self) -> list[str]:
         stage = Stage.WITHDRAWN

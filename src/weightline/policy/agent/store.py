@@ -1,6 +1,6 @@
-"""Which copies to get, repair and give up, and what to do when the disk fails them."""
+"""Which copies to get and repair, and what to do when the disk fails them."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import chain
@@ -21,20 +21,19 @@ from weightline.policy.agent.events import (
     LookedElsewhere,
     Tick,
 )
+from weightline.policy.agent.eviction import CRAMPED_S, Evictor
 from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.last_copies import LastCopies
-from weightline.policy.agent.layout import version_in
 from weightline.policy.agent.leases import Leases
+from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.recovery import recover
 from weightline.policy.agent.room import ReadyRoom
 from weightline.policy.agent.stages import Admit, Stages
 from weightline.policy.footprint import Footprint, Room, footprint, total_of
-from weightline.records.guidance import Wants
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
-from weightline.records.plans import FetchPlan
 from weightline.records.pods import AWAITS_REPAIR
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
@@ -48,28 +47,6 @@ RETRY_SURVEY_S = 5.0
 RETRY_REMOVAL_S = 600.0
 MAX_DISK_FAILURES = 4
 """A version fails at this many disk errors. Earlier ones may be down to a file that vanished."""
-LAUNCH_ROOM = Room(128 * 1024, 8)
-"""What the file system should have free for a server's log."""
-
-
-class Needs(NamedTuple):
-    """What is asked of the store just now."""
-
-    awaited: Mapping[str, Manifest]
-    """Versions that pins wait for, oldest pin first."""
-    pinned: Collection[str]
-    ahead: Mapping[str, Manifest]
-    """Versions that the scheduler wants here, whether or not a start waits."""
-    wants: Wants
-    plans: Mapping[str, FetchPlan]
-    guided: bool = True
-    """False while `wants` may not yet say which copies must be kept. No copy is evicted meanwhile."""
-    unlaunched: Mapping[str, Manifest] = {}
-    """Versions of starts that have no server yet. Under an inherited pin, the disk may have been swapped."""
-    pins: Sequence[Pin] = ()
-    """The pins behind `awaited`. Without them, each version stands alone."""
-    has_line: bool = False
-    """Some starts of small versions are waiting for their turn."""
 
 
 class Condition(Enum):
@@ -98,7 +75,7 @@ class _Attempt:
 
 
 class Store:
-    """Decides what the disk holds. `Stages` orders the work, and `DiskUsage` keeps the account."""
+    """Decides what the disk holds. `Evictor` makes room, `Stages` orders work and `DiskUsage` counts."""
 
     def __init__(self, capacity_bytes: int, actions_due: ActionQueue) -> None:
         self.condition = Condition.SURVEYING
@@ -111,7 +88,6 @@ class Store:
         """Versions that cannot be had. The caller rejects the pins that wait for them, and clears this."""
         self.refusals: dict[str, Reason] = {}
         """By pin id, the pins whose versions do not fit together. The caller rejects them and clears this."""
-        self.evictions = 0
         self.damaged_files = 0
         self._actions_due = actions_due
         self._stages = Stages(DiskUsage(capacity_bytes), actions_due)
@@ -120,21 +96,18 @@ class Store:
         self._setbacks: dict[str, Setback] = {}
         self._held_up: dict[str, CopyWork] = {}
         """Versions whose room waits for an answer from the origin that is overdue."""
-        self._stuck: dict[str, float] = {}
-        """By name: folders that could not be removed, and when to try again."""
         self._survey_job = self._tidy_job = self._stray_bytes = 0
         self._survey_failure = (Reason(Code.DISK_ERROR, ""), -inf)
-        self._launch_lack: Room | None = None
-        self._launch_job = 0
-        self._cramped_until = -inf
+        self.evictor = Evictor(
+            lambda: self._stages,
+            self.leases,
+            self.last_copies,
+            lambda version: self._repairs.pop(version, None),
+        )
 
     @property
     def usage(self) -> DiskUsage:
         return self._stages.usage
-
-    @property
-    def making_launch_room(self) -> bool:
-        return self._launch_job in self._stages.removals
 
     def listed(self, version: str) -> Copy | None:
         copy = self.usage.copies.get(version)
@@ -215,7 +188,7 @@ class Store:
             self.condition = Condition.SOUND
         elif (name := self._stages.removals.get(event.job)) is not None:
             # Space was promised that did not come free, so the account is no longer true.
-            self._stuck[name] = now + RETRY_REMOVAL_S
+            self.evictor.stuck[name] = now + RETRY_REMOVAL_S
             for copy in self.usage.copies.values():
                 if copy.stage is Stage.RESERVED:
                     if event.reason.code is Code.NO_DISK_SPACE and copy_folder(copy.version) == name:
@@ -223,7 +196,7 @@ class Store:
                         lack = copy.room.minus(event.available or Room())
                         self._attempt(copy.manifest).lack = Room(max(1, lack.bytes))
                     self._count_disk_failure(copy.manifest, event.reason, now)
-            self._cramped_until = now + RETRY_FETCH_S
+            self.evictor.cramped_until = now + CRAMPED_S
             self.survey()
         elif (unlucky := self._stages.answered(event.job)) and not unlucky.committed:
             self._copy_failed(unlucky, event, now)
@@ -297,16 +270,6 @@ class Store:
         for holder in {holder: None for file in unsaved for holder in file.holders}:
             self.withdraw(holder, fault)
 
-    def has_launch_room(self, free: Room | None, now: float) -> bool:
-        """Whether the file system has room for a server's log.
-
-        If not, the next `advance` evicts for it, or finds that it cannot and lets launches go ahead.
-        """
-        if free is None or LAUNCH_ROOM.fits_in(free) or now < self._cramped_until:
-            return True
-        self._launch_lack = LAUNCH_ROOM.minus(free)
-        return False
-
     def advance(self, needs: Needs, now: float, admit: Admit | None = None) -> None:
         self.last_copies.expire(now)
         self._held_up = {}
@@ -320,13 +283,16 @@ class Store:
         elif self.condition is Condition.SOUND:
             self._review(needs)
             self._reserve_all(needs, now)
-            self._shrink(needs, now)
-            self._discard_purged(needs, now)
+            self.evictor.shrink(needs, now)
+            self.evictor.discard_purged(needs, now)
             self.last_copies.settle()
             self._stages.advance(needs.awaited, needs.plans, admit, now)
             if now >= self.room.review_at:
                 self.room.review(
-                    self.usage, lambda: self._unleased(needs, True), self._kept_leftovers(needs), now
+                    self.usage,
+                    lambda: self.evictor.unleased(needs, True),
+                    self.evictor.kept_leftovers(needs),
+                    now,
                 )
 
     def obey(self, orders: Orders, now: float) -> None:
@@ -335,19 +301,11 @@ class Store:
         if self.leases.orders.prove != before.prove:
             self.room.review_at = now
 
-    def has_lease(self, version: str, needs: Needs) -> bool:
-        """A copy with a lease never goes. For one in custody, `LastCopies` asks for the lease to end.
-
-        A start's lease lasts until its server has gone. `wants.protect` stands in during an upgrade.
-        """
-        of_start = version in needs.pinned or version in needs.awaited
-        return of_start or version in self.leases.versions or version in needs.wants.protect
-
     def give_way(self, needs: Needs, now: float) -> None:
         """Keeps within the cap, and does nothing else."""
         self.last_copies.expire(now)
         if self.condition is Condition.SOUND:
-            self._shrink(needs, now)
+            self.evictor.shrink(needs, now)
 
     def _copy_failed(self, copy: Copy, event: Failed, now: float) -> None:
         """Handles a failed job of a copy.
@@ -413,7 +371,7 @@ class Store:
         background = {v: m for v, m in {**self._repairs, **needs.ahead}.items() if v not in needs.awaited}
         wanted = {**needs.awaited, **background}
         self._attempts = {version: a for version, a in self._attempts.items() if version in wanted}
-        self._stuck = {name: until for name, until in self._stuck.items() if now < until}
+        self.evictor.stuck = {name: until for name, until in self.evictor.stuck.items() if now < until}
         self._setbacks = {v: s for v, s in self._setbacks.items() if now < s.retry_at and v in background}
         # All at once, since those that share a damaged file can be repaired in its place only together.
         for version, manifest in wanted.items():
@@ -463,10 +421,10 @@ class Store:
         group = {attempt.manifest.version: attempt for attempt in (*attempts, *map(self._attempt, kin))}
         newcomers = self.usage.resuming({version: attempt.needs for version, attempt in group.items()})
         lack = next((attempt.lack for attempt in attempts if attempt.lack), None)
-        if eviction := self._plan_eviction(newcomers, needs, urgent, lack, now):
+        if eviction := self.evictor.plan(newcomers, needs, urgent, lack, now):
             doubtful = self.usage.at_stake(eviction)
             if unconfirmed := self.last_copies.unconfirmed(doubtful, now):
-                freed = self._evict_ripe(eviction.sparing(self.usage.linked_by(newcomers)), needs, now)
+                freed = self.evictor.evict_ripe(eviction.sparing(self.usage.linked_by(newcomers)), needs, now)
                 for attempt in attempts:
                     if attempt.lack:
                         attempt.lack, attempt.freed = attempt.lack.minus(freed), attempt.freed.plus(freed)
@@ -476,7 +434,7 @@ class Store:
                 freed = total_of(copy.room for copy in eviction.copies if lack)
                 for attempt in attempts:
                     attempt.lack, attempt.freed = None, attempt.freed.plus(freed)
-                self._release(eviction, needs)
+                self.evictor.release(eviction, needs)
                 self.room.review_at = now if eviction.copies else self.room.review_at
                 self._repairs |= {manifest.version: manifest for manifest in kin}
                 copies = {
@@ -506,105 +464,6 @@ class Store:
         else:
             retry_at = now + RETRY_FETCH_S if lack else now
             self._fail(attempts[0].manifest, Reason(Code.NO_DISK_SPACE, message), retry_at)
-
-    def _plan_eviction(
-        self, newcomers: dict[str, Footprint], needs: Needs, urgent: bool, lack: Room | None, now: float
-    ) -> Eviction | None:
-        """Leftovers whose confirmation is late are chosen only if nothing else can go sooner."""
-
-        def plan(kept: set[str]) -> Eviction | None:
-            victims = self._victims(needs, urgent, now) if needs.guided or newcomers else ()
-            candidates = (copy for copy in victims if copy.committed or not (lack and newcomers))
-            return self.usage.plan_eviction(newcomers, candidates, kept, lack)
-
-        kept, late = self._kept_leftovers(needs), {*map(copy_folder, self.last_copies.late(now))}
-        if late.isdisjoint(self.usage.leftovers):
-            return plan(kept)
-        other = plan(kept | late)
-        is_quick = other and late.isdisjoint(copy_folder(copy.version) for copy in other.copies)
-        return other if is_quick else self._in_turn(other, plan(kept))
-
-    def _in_turn(self, *evictions: Eviction | None) -> Eviction | None:
-        """The one whose questions were asked longest ago, since any of them may be refused for good."""
-        possible = filter(None, evictions)
-        return min(possible, key=lambda e: self.last_copies.asked_at(self.usage.at_stake(e)), default=None)
-
-    def _shrink(self, needs: Needs, now: float) -> None:
-        """Evicts if the cap was lowered, if others have put files here, or if a launch would find no room."""
-        lack, self._launch_lack = self._launch_lack, None
-        if not lack and self.usage.used_bytes <= self.usage.capacity_bytes:
-            return
-        eviction = self._plan_eviction({}, needs, True, lack, now)
-        if eviction is None and lack:
-            self._cramped_until = now + RETRY_FETCH_S
-        elif eviction or needs.guided:
-            leftovers = sorted(self.usage.leftovers.keys() - self._kept_leftovers(needs))
-            chosen = eviction or Eviction(leftovers, list(self._victims(needs, True, now)))
-            doubtful = self.usage.at_stake(chosen)
-            unconfirmed = self.last_copies.unconfirmed(doubtful, now, self.leases.is_alone(now))
-            if not (eviction and unconfirmed) and (needs.guided or not doubtful):
-                self._release(chosen := chosen.where(lambda version: version not in unconfirmed), needs)
-                self._stages.evict(chosen)
-                self._launch_job = max(self._stages.removals) if lack else self._launch_job
-            elif lack and (self.last_copies.late(now) or not needs.guided):
-                self._cramped_until = now + RETRY_FETCH_S
-            elif lack:
-                self._launch_lack = lack
-            else:
-                self._evict_ripe(chosen, needs, now)
-
-    def _discard_purged(self, needs: Needs, now: float) -> None:
-        if not self.leases.orders.purged:
-            return
-        lost = set(self.last_copies.lost())
-        free = [v for v in self.leases.orders.purged if v not in lost and not self._must_stay(v, needs)]
-        copies, leftovers = self.usage.copies, self.usage.leftovers
-        purged = Eviction(
-            [name for name in map(copy_folder, free) if name in leftovers],
-            [copies[v] for v in free if v in copies],
-        )
-        if purged.leftovers or purged.copies:
-            unconfirmed = set(self.last_copies.unconfirmed(self.usage.at_stake(purged), now))
-            self._release(going := purged.where(lambda version: version not in unconfirmed), needs)
-            self._stages.evict(going)
-
-    def _evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
-        """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
-        ripe = eviction.where(lambda version: needs.guided and self.last_copies.is_ripe(version, now))
-        self._release(ripe, needs)
-        self._stages.evict(ripe)
-        return total_of(copy.own for copy in ripe.copies)
-
-    def _kept_leftovers(self, needs: Needs) -> set[str]:
-        """The leftovers that must stay: stuck, leased, or the last of what the origin has lost."""
-        lost = filter(self.usage.is_precious, map(copy_folder, self.last_copies.lost()))
-        leased = (name for name in self.usage.leftovers if self.has_lease(version_in(name), needs))
-        return {*self._stuck, *leased, *lost}
-
-    def _must_stay(self, version: str, needs: Needs) -> bool:
-        return self.has_lease(version, needs) or copy_folder(version) in self._stuck
-
-    def _victims(self, needs: Needs, urgent: bool, now: float) -> Iterator[Copy]:
-        """Nothing is sorted until the first is needed."""
-        yield from self.last_copies.order(self._unleased(needs, urgent), now)
-
-    def _unleased(self, needs: Needs, urgent: bool) -> list[Copy]:
-        wants, copies = needs.wants, self.usage.copies
-        if urgent:
-            # After the scheduler's list come the least recently used copies, and last those that are wanted
-            # here for expected starts.
-            expected = {*needs.ahead, *wants.reread}
-            order = [*wants.evict, *sorted(copies, key=lambda v: (v in expected, copies[v].used_at))]
-        else:
-            order = [v for v in wants.evict[: wants.evict_for_warming] if v not in needs.ahead]
-        return [copies[v] for v in dict.fromkeys(order) if v in copies and not self._must_stay(v, needs)]
-
-    def _release(self, eviction: Eviction, needs: Needs) -> None:
-        if leased := [copy.version for copy in eviction.copies if self.has_lease(copy.version, needs)]:
-            raise RuntimeError(f"{leased} were chosen for eviction although they have leases")
-        for copy in eviction.copies:
-            self.evictions += copy.committed
-            self._repairs.pop(copy.version, None)
 
     def _attempt(self, manifest: Manifest) -> _Attempt:
         attempt = self._attempts.get(manifest.version)

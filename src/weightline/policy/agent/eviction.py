@@ -1,0 +1,166 @@
+"""Which copies to give up, and in which order. `LastCopies` says whether each may go just now."""
+
+from collections.abc import Callable, Iterator
+from math import inf
+
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction
+from weightline.policy.agent.last_copies import LastCopies
+from weightline.policy.agent.layout import version_in
+from weightline.policy.agent.leases import Leases
+from weightline.policy.agent.needs import Needs
+from weightline.policy.agent.stages import Stages
+from weightline.policy.footprint import Footprint, Room, total_of
+from weightline.records.machines import copy_folder
+
+LAUNCH_ROOM = Room(128 * 1024, 8)
+"""What the file system should have free for a server's log."""
+CRAMPED_S = 30.0
+"""If no room can be made for a launch, launches go ahead without it for this long."""
+
+
+class Evictor:
+    """Makes room for new copies, for launches and for a lowered cap, and never takes a copy with a lease."""
+
+    def __init__(
+        self,
+        stages: Callable[[], Stages],
+        leases: Leases,
+        last_copies: LastCopies,
+        on_evicted: Callable[[str], object],
+    ) -> None:
+        """`stages` gives the present ones, since each survey of the disk replaces them."""
+        self.count = 0
+        self.stuck: dict[str, float] = {}
+        """By name: folders that could not be removed, and when to try again."""
+        self.cramped_until = -inf
+        self._stages = stages
+        self._leases = leases
+        self._last_copies = last_copies
+        self._on_evicted = on_evicted
+        self._launch_lack: Room | None = None
+        self._launch_job = 0
+
+    @property
+    def _usage(self) -> DiskUsage:
+        return self._stages().usage
+
+    @property
+    def making_launch_room(self) -> bool:
+        return self._launch_job in self._stages().removals
+
+    def has_lease(self, version: str, needs: Needs) -> bool:
+        """A copy with a lease never goes. For one in custody, `LastCopies` asks for the lease to end.
+
+        A start's lease lasts until its server has gone. `wants.protect` stands in during an upgrade.
+        """
+        of_start = version in needs.pinned or version in needs.awaited
+        return of_start or version in self._leases.versions or version in needs.wants.protect
+
+    def has_launch_room(self, free: Room | None, now: float) -> bool:
+        """Whether the file system has room for a server's log.
+
+        If not, the next `shrink` evicts for it, or finds that it cannot and lets launches go ahead.
+        """
+        if free is None or LAUNCH_ROOM.fits_in(free) or now < self.cramped_until:
+            return True
+        self._launch_lack = LAUNCH_ROOM.minus(free)
+        return False
+
+    def plan(
+        self, newcomers: dict[str, Footprint], needs: Needs, urgent: bool, lack: Room | None, now: float
+    ) -> Eviction | None:
+        """Leftovers whose confirmation is late are chosen only if nothing else can go sooner."""
+
+        def plan(kept: set[str]) -> Eviction | None:
+            victims = self._victims(needs, urgent, now) if needs.guided or newcomers else ()
+            candidates = (copy for copy in victims if copy.committed or not (lack and newcomers))
+            return self._usage.plan_eviction(newcomers, candidates, kept, lack)
+
+        kept, late = self.kept_leftovers(needs), {*map(copy_folder, self._last_copies.late(now))}
+        if late.isdisjoint(self._usage.leftovers):
+            return plan(kept)
+        other = plan(kept | late)
+        is_quick = other and late.isdisjoint(copy_folder(copy.version) for copy in other.copies)
+        return other if is_quick else self._in_turn(other, plan(kept))
+
+    def shrink(self, needs: Needs, now: float) -> None:
+        """Evicts if the cap was lowered, if others have put files here, or if a launch would find no room."""
+        lack, self._launch_lack = self._launch_lack, None
+        if not lack and self._usage.used_bytes <= self._usage.capacity_bytes:
+            return
+        eviction = self.plan({}, needs, True, lack, now)
+        if eviction is None and lack:
+            self.cramped_until = now + CRAMPED_S
+        elif eviction or needs.guided:
+            leftovers = sorted(self._usage.leftovers.keys() - self.kept_leftovers(needs))
+            chosen = eviction or Eviction(leftovers, list(self._victims(needs, True, now)))
+            doubtful = self._usage.at_stake(chosen)
+            unconfirmed = self._last_copies.unconfirmed(doubtful, now, self._leases.is_alone(now))
+            if not (eviction and unconfirmed) and (needs.guided or not doubtful):
+                self.release(chosen := chosen.where(lambda version: version not in unconfirmed), needs)
+                self._stages().evict(chosen)
+                self._launch_job = max(self._stages().removals) if lack else self._launch_job
+            elif lack and (self._last_copies.late(now) or not needs.guided):
+                self.cramped_until = now + CRAMPED_S
+            elif lack:
+                self._launch_lack = lack
+            else:
+                self.evict_ripe(chosen, needs, now)
+
+    def discard_purged(self, needs: Needs, now: float) -> None:
+        if not self._leases.orders.purged:
+            return
+        lost = set(self._last_copies.lost())
+        free = [v for v in self._leases.orders.purged if v not in lost and not self._must_stay(v, needs)]
+        copies, leftovers = self._usage.copies, self._usage.leftovers
+        purged = Eviction(
+            [name for name in map(copy_folder, free) if name in leftovers],
+            [copies[v] for v in free if v in copies],
+        )
+        if purged.leftovers or purged.copies:
+            unconfirmed = set(self._last_copies.unconfirmed(self._usage.at_stake(purged), now))
+            self.release(going := purged.where(lambda version: version not in unconfirmed), needs)
+            self._stages().evict(going)
+
+    def evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
+        """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
+        ripe = eviction.where(lambda version: needs.guided and self._last_copies.is_ripe(version, now))
+        self.release(ripe, needs)
+        self._stages().evict(ripe)
+        return total_of(copy.own for copy in ripe.copies)
+
+    def release(self, eviction: Eviction, needs: Needs) -> None:
+        if leased := [copy.version for copy in eviction.copies if self.has_lease(copy.version, needs)]:
+            raise RuntimeError(f"{leased} were chosen for eviction although they have leases")
+        for copy in eviction.copies:
+            self.count += copy.committed
+            self._on_evicted(copy.version)
+
+    def kept_leftovers(self, needs: Needs) -> set[str]:
+        """The leftovers that must stay: stuck, leased, or the last of what the origin has lost."""
+        lost = filter(self._usage.is_precious, map(copy_folder, self._last_copies.lost()))
+        leased = (name for name in self._usage.leftovers if self.has_lease(version_in(name), needs))
+        return {*self.stuck, *leased, *lost}
+
+    def unleased(self, needs: Needs, urgent: bool) -> list[Copy]:
+        wants, copies = needs.wants, self._usage.copies
+        if urgent:
+            # After the scheduler's list come the least recently used copies, and last those that are wanted
+            # here for expected starts.
+            expected = {*needs.ahead, *wants.reread}
+            order = [*wants.evict, *sorted(copies, key=lambda v: (v in expected, copies[v].used_at))]
+        else:
+            order = [v for v in wants.evict[: wants.evict_for_warming] if v not in needs.ahead]
+        return [copies[v] for v in dict.fromkeys(order) if v in copies and not self._must_stay(v, needs)]
+
+    def _in_turn(self, *evictions: Eviction | None) -> Eviction | None:
+        """The one whose questions were asked longest ago, since any of them may be refused for good."""
+        possible = filter(None, evictions)
+        return min(possible, key=lambda e: self._last_copies.asked_at(self._usage.at_stake(e)), default=None)
+
+    def _must_stay(self, version: str, needs: Needs) -> bool:
+        return self.has_lease(version, needs) or copy_folder(version) in self.stuck
+
+    def _victims(self, needs: Needs, urgent: bool, now: float) -> Iterator[Copy]:
+        """Nothing is sorted until the first is needed."""
+        yield from self._last_copies.order(self.unleased(needs, urgent), now)

@@ -1,0 +1,29 @@
+"""What the rest of an agent wants of its store."""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
+
+from weightline.policy.agent.pins import Pin
+from weightline.records.guidance import Wants
+from weightline.records.manifests import Manifest
+from weightline.records.plans import FetchPlan
+
+
+class Needs(NamedTuple):
+    """What is asked of the store just now."""
+
+    awaited: Mapping[str, Manifest]
+    """Versions that pins wait for, oldest pin first."""
+    pinned: Collection[str]
+    ahead: Mapping[str, Manifest]
+    """Versions that the scheduler wants here, whether or not a start waits."""
+    wants: Wants
+    plans: Mapping[str, FetchPlan]
+    guided: bool = True
+    """False while `wants` may not yet say which copies must be kept. No copy is evicted meanwhile."""
+    unlaunched: Mapping[str, Manifest] = {}
+    """Versions of starts that have no server yet. Under an inherited pin, the disk may have been swapped."""
+    pins: Sequence[Pin] = ()
+    """The pins behind `awaited`. Without them, each version stands alone."""
+    has_line: bool = False
+    """Some starts of small versions are waiting for their turn."""
