@@ -13,6 +13,7 @@ from tests.simulation.network import Network, NetworkLoop
 from tests.simulation.nodes import MEMBERS, Controller, Machine
 from tests.simulation.referee import Referee
 from tests.support.fake_agent import manifest_of
+from weightline.controller.api.render import Renderer
 from weightline.policy.orders import custody_for
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
@@ -130,8 +131,8 @@ class World:
             with suppress(WeightlineError):
                 await core.barrier()
                 assert core.catalog.revision >= committed, f"{controller.name} answered from a stale mirror"
-                for start in (each for each in core.catalog.state.starts.values() if not each.group):
-                    self.referee.shown(process, start, *core.telemetry.progress(start, 1, core.monotonic()))
+                for start in (each for each in core.catalog.state.starts.values() if not each.member):
+                    self.referee.shown(process, start, *Renderer(core).progress(start))
 
         process.spawn(read()).add_done_callback(asyncio.Task.result)
 

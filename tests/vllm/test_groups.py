@@ -30,7 +30,8 @@ for rank, rows in enumerate(torch.arange(24.0).reshape(6, 4).chunk(3)):
 def cluster(up: Up, tmp_path: Path) -> LocalCluster:
     runtimes = {
         "sharded": {"command": [PYTHON, SERVER, "{host}", "{port}"], "env": {}},
-        "vllm-group": on_cpu.runtime("--enforce-eager", name="vllm-group"),
+        # With --enforce-eager, vLLM for CPUs skips the warm-up that makes a later stage's buffers.
+        "vllm-group": on_cpu.runtime(name="vllm-group"),
     }
     for runtime in runtimes.values():
         runtime["env"]["GLOO_SOCKET_IFNAME"] = "lo"

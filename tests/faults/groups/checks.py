@@ -11,7 +11,7 @@ ON_GPUS = ("queued", "placed", "running", "stopping")
 STOP_WITHIN_S = 12.0
 """`stop_grace`, and time for the orders."""
 PLACE_WITHIN_S = 60.0
-AFTERMATH_S = 10.0
+AFTERMATH_S = 2.0
 Violation = tuple[str, str]
 
 
@@ -29,19 +29,21 @@ class Run:
             for start in call["reply"].get("items", [call["reply"]])
         ]
         self.views += self.reads
-        self.restores = [fault for fault in self.of["fault"] if fault["action"] == "restore"]
+        self.made = [c for c in self.of["call"] if (c["method"], c["path"], c["status"]) == ("POST", "/v1/starts", 200)]
+        self.views += ((call["sent"], call["at"], start) for call in self.made for start in call["reply"]["items"])
 
-    def calm_s(self, since: float, until: float, machines: list[str] | None = None) -> float:
+    def calm_s(self, since: float, until: float, machines: list[str] | None = None, controllers: bool = True) -> float:
         """How much of that time had no fault of a controller or of these machines, nor its aftermath."""
         calm_s = 0.0
         for fault in sorted(self.of["fault"], key=lambda fault: fault["began"]):
-            if machines is None or not all(n[0] == "m" and n not in machines for n in fault["nodes"] or "c"):
+            if machines is None or any(n in machines if n[0] == "m" else controllers for n in fault["nodes"] or "c"):
                 calm_s += max(0.0, min(until, fault["began"]) - since)
-                since = max(since, fault["at"] + AFTERMATH_S / 5)
+                since = max(since, fault["at"] + AFTERMATH_S)
         return calm_s + max(0.0, until - since)
 
     def was_restored(self, since: float, until: float) -> bool:
-        return any(each["began"] < until and since < each["at"] + AFTERMATH_S for each in self.restores)
+        """Whether a restore may have undone what was written in that time."""
+        return any(each["began"] < until and since < each["reopened"] for each in self.of["loss"])
 
 
 def launches(run: Run) -> Iterator[Violation]:
@@ -139,30 +141,48 @@ def waits(run: Run) -> Iterator[Violation]:
 
 def answers(run: Run) -> Iterator[Violation]:
     first: dict[str, list[str]] = {}
-    for call in run.of["call"]:
-        if (call["method"], call["path"], call["status"]) == ("POST", "/v1/starts", 200):
-            ids = [start["id"] for start in call["reply"]["items"]]
-            is_changed = first.setdefault(call["body"]["key"], ids) != ids and not run.restores
-            if is_changed or len(ids) != call["body"]["replicas"]:
-                yield "key_broken", call["body"]["key"]
-    for census in () if run.restores else run.of["census"]:
+    for call in run.made:
+        key, ids = call["body"]["key"], [start["id"] for start in call["reply"]["items"]]
+        if first.get(key, ids) != ids or len(ids) != call["body"]["replicas"]:
+            yield "key_broken", key
+        if not run.was_restored(call["sent"], call["at"]):
+            first.setdefault(key, ids)
+    for census in run.of["census"]:
         for missing in {id for ids in first.values() for id in ids}.difference(census["ids"]):
-            yield "start_forgotten", missing
+            # A restore drops the starts that its backup has as queued.
+            views = [(at, start) for _, at, start in run.views if start["id"] == missing]
+            until = min((at for at, start in views if start["state"] != "queued"), default=census["at"])
+            if not (views and run.was_restored(views[0][1]["created_at"], until)):
+                yield "start_forgotten", missing
     yield from (("no_recovery", goal["goal"]) for goal in run.of["goal"] if not goal["reached"])
     if not run.of["end"]:
         yield "no_recovery", "the run did not end"
+
+
+def adoptions(run: Run) -> Iterator[Violation]:
+    """A restore ends no group whose servers all ran on, on machines that had no fault."""
+    last_alive = {(entry["start"], entry["rank"]): entry["at"] for entry in run.of["member_alive"]}
+    for _, _, start in run.views:
+        if start["members"] and start["state"] == "lost" and "was restored" in start["reason"]["message"]:
+            rank = int(start["reason"]["message"].split(":")[0].removeprefix("rank "))
+            machine, at = start["members"][rank]["machine"], start["ended_at"]
+            is_calm = run.calm_s(at - STOP_WITHIN_S, at, [machine], controllers=False) >= STOP_WITHIN_S - 0.01
+            declared = any(machine in each["nodes"] and each["began"] < at < each["at"] + 5 for each in run.of["operation"])
+            if last_alive.get((start["id"], rank), 0) > at and is_calm and not declared:
+                yield "not_adopted", f"rank {rank} of {start['id']}"
 
 
 def judge(record: list[Entry]) -> tuple[list[Violation], dict[str, object]]:
     """The violations, and what the run has covered."""
     run = Run(record)
     found = [
-        each for check in (launches, servers, wholeness, bookings, waits, answers) for each in check(run)
+        each for check in (launches, servers, wholeness, bookings, waits, answers, adoptions) for each in check(run)
     ]
     groups = {start["id"]: start for _, _, start in sorted(run.views, key=lambda v: v[1]) if start["members"]}
     return list(dict.fromkeys(found)), {
         "groups": Counter(start["state"] for start in groups.values()),
         "groups that ran": sum(start["running_at"] is not None for start in groups.values()),
+        "groups adopted": sum(bool(start["running_at"] and not start["source"]) for start in groups.values()),
         "launches witnessed": sum(bool(seen["start"].get("members")) for seen in run.of["launch_seen"]),
         "faults by step": Counter(f"{each['at_a']} {each['step']}" for each in run.of["aimed"]),
         "faults by kind": Counter(fault["action"] for fault in run.of["fault"]),
