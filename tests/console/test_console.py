@@ -228,3 +228,16 @@ def test_it_says_when_it_is_not_live_and_recovers(cluster, page):
     cluster.fault("restart", "c1", "c2")
     expect(page.locator("#catalog")).to_contain_text("3 of 3 voting")
     expect(page.locator("#notices")).not_to_contain_text("Not live")
+
+
+def test_a_replica_of_several_machines_is_one_row_and_names_its_members(up):
+    cluster = up(machines=2, controllers=1)
+    publish(cluster, "big:v1", warm=0)
+    (start,) = run_replicas(cluster, "big:v1", machines=2)
+    access = ClusterFile.load(cluster.layout.cluster_file)
+    with browser_page() as page:
+        page.goto(f"{access.api[0]}/#token={access.token}&view=starts")
+        rows = page.locator("#start-list a.start")
+        expect(rows).to_contain_text([f"{start.machine} +1"])
+        rows.click()
+        expect(page.locator("#explanation")).to_contain_text(f"Rank 1 {start.members[1].machine}running")

@@ -159,6 +159,7 @@ def test_a_deployment_rolls_its_groups_and_rebuilds_one_around_the_survivors(
     [
         (("--machines", 0), "machines"),
         (("--machines", 65), "64"),
+        (("--machines", 18, "-n", 300), "at most 138 replicas"),
         (("--machines", 5), "5"),
         (("--machines", 2, "--machine", "m0"), "cannot name one"),
         (("--machines", 2, "--same", "room"), "rack"),

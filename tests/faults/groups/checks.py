@@ -29,14 +29,22 @@ class Run:
             for start in call["reply"].get("items", [call["reply"]])
         ]
         self.views += self.reads
-        self.made = [c for c in self.of["call"] if (c["method"], c["path"], c["status"]) == ("POST", "/v1/starts", 200)]
-        self.views += ((call["sent"], call["at"], start) for call in self.made for start in call["reply"]["items"])
+        self.made = [
+            c for c in self.of["call"] if (c["method"], c["path"], c["status"]) == ("POST", "/v1/starts", 200)
+        ]
+        self.views += (
+            (call["sent"], call["at"], start) for call in self.made for start in call["reply"]["items"]
+        )
 
-    def calm_s(self, since: float, until: float, machines: list[str] | None = None, controllers: bool = True) -> float:
+    def calm_s(
+        self, since: float, until: float, machines: list[str] | None = None, controllers: bool = True
+    ) -> float:
         """How much of that time had no fault of a controller or of these machines, nor its aftermath."""
         calm_s = 0.0
         for fault in sorted(self.of["fault"], key=lambda fault: fault["began"]):
-            if machines is None or any(n in machines if n[0] == "m" else controllers for n in fault["nodes"] or "c"):
+            if machines is None or any(
+                n in machines if n[0] == "m" else controllers for n in fault["nodes"] or "c"
+            ):
                 calm_s += max(0.0, min(until, fault["began"]) - since)
                 since = max(since, fault["at"] + AFTERMATH_S)
         return calm_s + max(0.0, until - since)
@@ -167,7 +175,10 @@ def adoptions(run: Run) -> Iterator[Violation]:
             rank = int(start["reason"]["message"].split(":")[0].removeprefix("rank "))
             machine, at = start["members"][rank]["machine"], start["ended_at"]
             is_calm = run.calm_s(at - STOP_WITHIN_S, at, [machine], controllers=False) >= STOP_WITHIN_S - 0.01
-            declared = any(machine in each["nodes"] and each["began"] < at < each["at"] + 5 for each in run.of["operation"])
+            declared = any(
+                machine in each["nodes"] and each["began"] < at < each["at"] + 5
+                for each in run.of["operation"]
+            )
             if last_alive.get((start["id"], rank), 0) > at and is_calm and not declared:
                 yield "not_adopted", f"rank {rank} of {start['id']}"
 
@@ -176,7 +187,9 @@ def judge(record: list[Entry]) -> tuple[list[Violation], dict[str, object]]:
     """The violations, and what the run has covered."""
     run = Run(record)
     found = [
-        each for check in (launches, servers, wholeness, bookings, waits, answers, adoptions) for each in check(run)
+        each
+        for check in (launches, servers, wholeness, bookings, waits, answers, adoptions)
+        for each in check(run)
     ]
     groups = {start["id"]: start for _, _, start in sorted(run.views, key=lambda v: v[1]) if start["members"]}
     return list(dict.fromkeys(found)), {

@@ -264,7 +264,7 @@ class Term:
         )
 
     def _refusal_for_room(self, command: Command, size: int) -> Reason | None:
-        if refusal := refusal_for_size(command, size):
+        if refusal := refusal_for_size(command, size, self._scheduler.state.versions):
             return refusal
         if isinstance(command, CreateStarts) and not self._history.has_room_for_keys:
             return Reason(Code.OVERLOADED, f"the limit of {MAX_START_KEYS:,} start requests a day is reached")

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.faulty import SERVER_FAULTS
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
@@ -125,7 +126,7 @@ class Groups:
         if not left or fate is State.STOPPED or not all(map(self._is_out_of_reach, left)):
             return
         silent = next((each for each in left if self._liveness.is_silent(each.machine or "")), None)
-        if silent and replica.reason and replica.reason.code is Code.SERVER_EXITED:
+        if silent and replica.reason and replica.reason.code in SERVER_FAULTS:
             # Servers miss a peer sooner than the controllers do, and that is no fault of their release.
             message = f"machine {silent.machine} stopped answering, and {replica.reason.message}"
             roster.doom(cache, silent, fate, Reason(Code.MACHINE_SILENT, message))

@@ -132,7 +132,7 @@ def refuse_to_purge(cache: SchedulerCache, version: str) -> None:
         users = [each.name for each in cache.state.deployments.values() if version in each.target.versions]
         _refuse_for(users, version, "give it another version, or delete it")
     copies, starts = set(copy_names(cache.version(version))), cache.state.starts.values()
-    if live := [start.name for start in starts if not copies.isdisjoint(start.spec.versions)]:
+    if live := [*{start.replica_id: None for start in starts if not copies.isdisjoint(start.spec.versions)}]:
         message = f"version {version} has {len(live)} live starts, such as {live[0]}; stop them first"
         raise WeightlineError(Code.CONFLICT, message, "version_in_use")
 

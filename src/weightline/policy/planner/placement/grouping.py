@@ -38,11 +38,19 @@ class Grouping:
         liked = self._placer.preferred(needs[0], candidates)
         free = fleet.with_free_gpus(needs[0].gpus)
 
+        holders = [_holders(need) & candidates for need in needs]
+        any_holders = reduce(or_, holders)
+
+        def held(machines: Mask) -> int:
+            """About how many ranks would begin no fetch there."""
+            count = (machines & any_holders).bit_count()
+            return count and min(count, sum(bool(each & machines) for each in holders))
+
         def merit(rack: Mask) -> tuple[int, ...]:
             is_liked = (rack & liked).bit_count() >= size
             unforced = min(size, (rack & free).bit_count())
             # The tightest fit leaves the emptier racks to larger groups.
-            return (rack & survivors).bit_count(), unforced, is_liked, _held(needs, rack), -rack.bit_count()
+            return (rack & survivors).bit_count(), unforced, is_liked, held(rack), -rack.bit_count()
 
         fitting = [rack for rack in fleet.racks(candidates) if rack.bit_count() >= size]
         fitting.sort(key=merit, reverse=True)
@@ -50,9 +58,7 @@ class Grouping:
             yield from fitting
             return
         best = fitting[0] if fitting else candidates
-        has_most_parts = _has_parts(needs) and _held(needs, candidates) > max(
-            (size - 1) // 2, _held(needs, best)
-        )
+        has_most_parts = _has_parts(needs) and held(candidates) > max((size - 1) // 2, held(best))
         if without(survivors, best) or has_most_parts:
             yield candidates
         yield from fitting
@@ -85,12 +91,6 @@ def _has_parts(needs: Sequence[Need]) -> bool:
 
 def _holders(need: Need) -> Mask:
     return need.version.at_hand | need.version.incoming
-
-
-def _held(needs: Sequence[Need], machines: Mask) -> int:
-    """About how many ranks would begin no fetch there."""
-    holders = [found for need in needs if (found := _holders(need) & machines)]
-    return min(len(holders), reduce(or_, holders, 0).bit_count())
 
 
 def _match(ranks: Mapping[int, tuple[Need, Mask]]) -> dict[int, Mask]:

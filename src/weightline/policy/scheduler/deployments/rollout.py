@@ -275,12 +275,13 @@ class Rollout:
         if (count := min(count, self._census.headroom(stands_in=stands_in))) <= 0:
             spot = context.starts.find_spot(spec, never, name)
             return spot if isinstance(spot, Reason) else None
+        most = STARTS_PER_STEP // (spec.machines or 1)
         for avoid in (*filter(None, ranks), ()):
             admitted, refusal = context.starts.admit(
-                spec, min(count, STARTS_PER_STEP), name, [*avoid, *never], self.broken.vacated
+                spec, min(count, most), name, [*avoid, *never], self.broken.vacated
             )
             del self.broken.vacated[: len(admitted)]
-            self.unfinished |= len(admitted) == STARTS_PER_STEP < count
+            self.unfinished |= len(admitted) == most < count
             if admitted:
                 context.planner.requested(spec, len(admitted), self._cache.now)
             group += admitted
