@@ -10,7 +10,7 @@ import pytest
 from tests.support.clusters import weightline
 from weightline.common import config
 from weightline.common.config import ControllerConfig
-from weightline.install.addresses import Site
+from weightline.install.addresses import Endpoint
 from weightline.install.initialise import initialise, member_at
 from weightline.install.renewal import renew_controller
 from weightline.install.replacement import add_replacement, update_cluster_file
@@ -129,7 +129,7 @@ def test_init_never_replaces_a_clusters_keys(setup):
 
 
 def test_a_replacement_is_trusted_but_gets_no_old_token_and_may_not_found_a_catalog(setup, tmp_path):
-    site = Site("ctl9.example.com", 7401)
+    site = Endpoint("ctl9.example.com", 7401)
     members = [*config.load(setup / "c0/config.toml", ControllerConfig).members[:2], member_at("c3", site)]
     home = add_replacement(setup, members, "c3", site).rename(tmp_path / "moved")
     update_cluster_file(setup, members)
@@ -171,7 +171,7 @@ def test_each_step_of_replacing_the_authorities_can_be_repeated_and_none_skipped
 def test_a_new_controller_takes_neither_the_own_origins_address_nor_its_name(tmp_path, name, port):
     initialise(setup := tmp_path / "setup", HOSTS[:1], "store.example.com", {})
     (setup / "origin").rename(tmp_path / "moved")
-    site = Site("store.example.com", port)
+    site = Endpoint("store.example.com", port)
     with pytest.raises(WeightlineError, match=r"origin (already uses|is in use)"):
         add_replacement(setup, [member_at(name, site)], name, site)
     assert not (setup / name).exists()

@@ -12,7 +12,7 @@ from tests.support.clusters import eventually, write_model
 from tests.support.real_cluster import real_cluster
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.common import config
-from weightline.install.addresses import Site
+from weightline.install.addresses import Endpoint
 from weightline.install.initialise import initialise, member_at
 from weightline.install.replacement import add_replacement
 from weightline.install.rotation import prepare_step
@@ -22,7 +22,7 @@ from weightline.net.pki.identity import Credentials
 @pytest.mark.parametrize("steps", [("trust",), ("trust", "sign")])
 def test_a_controller_is_replaced_between_two_steps_of_replacing_the_authorities(tmp_path, steps):
     initialise(tmp_path, HOSTS, "s3://weights", {})
-    site = Site("ctl9.example.com", 7401)
+    site = Endpoint("ctl9.example.com", 7401)
     kept = config.load(tmp_path / "c0/config.toml", config.ControllerConfig).members[:2]
     members = [*kept, member_at("c3", site)]
     peers = [tmp_path / "c0"]

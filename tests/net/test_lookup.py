@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 from msgspec import msgpack
 
-from weightline.install.addresses import Site
+from weightline.install.addresses import Endpoint
 from weightline.net import lookup
 from weightline.net.accept_queue import AcceptQueue
 from weightline.net.channel import Channel, connect, split_address
@@ -102,6 +102,6 @@ def test_the_address_that_answered_is_tried_first(names):
 @pytest.mark.parametrize("address", ["127.0.0.1", "::1"])
 def test_a_node_that_is_known_by_name_is_reached_over_either_family(names, address):
     names.addresses = [address]
-    for host in (NAME, split_address(Site(NAME, 1).listen())[0]):
+    for host in (NAME, split_address(Endpoint(NAME, 1).listen())[0]):
         with listening_socket(host, 0) as listener:
             lookup.connect(NAME, listener.getsockname()[1], 60).close()

@@ -15,6 +15,7 @@ from tests.simulation.contests import simulate_contest
 from tests.simulation.disasters import simulate_disasters
 from tests.simulation.groups import simulate_groups
 from tests.simulation.losses import simulate_losses
+from tests.simulation.memberships import simulate_memberships
 from tests.simulation.names import simulate_names
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
@@ -42,6 +43,7 @@ def main() -> None:
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),
+        ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),

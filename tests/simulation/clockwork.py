@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from types import SimpleNamespace
+from typing import Any
 
 PROCESS: contextvars.ContextVar["Process | None"] = contextvars.ContextVar("process", default=None)
 
@@ -18,6 +19,8 @@ class Process:
     credential: str = ""
     """In its certificate. By default that is its name."""
     site: str = ""
+    trust: Any = None
+    """A controller's, with which it checks callers from other sites."""
     dead: bool = False
     paused: bool = False
     can_send: bool = True

@@ -6,45 +6,55 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from msgspec.structs import replace
-
 from tests.simulation.clockwork import PROCESS
 from tests.simulation.clusters import Cluster
 from tests.simulation.disasters import Bystander
 from tests.simulation.network import Network
 from tests.simulation.nodes import Machine
 from tests.simulation.storage import MemoryStore
+from tests.simulation.trust import FakeTrust
 from weightline.controller.api.context import Api
+from weightline.controller.api.sites import join_sites
 from weightline.controller.api.version_lists import serve_lists
 from weightline.controller.core import Core
-from weightline.net.pki.identity import Identity
 from weightline.records import commands
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.sites import ORIGIN, Site
-
-
-class NamesAsTrust:
-    """A site's authority is its name, and vouches for whatever runs there."""
-
-    def __init__(self, site: str) -> None:
-        self.own_authority = lambda: site
-        self.admit = self.context_for = lambda _: None
-
-    def vouches(self, authority: str, visitor: Identity) -> bool:
-        return visitor.credential == authority
+from weightline.records.site_views import InvitationBody, JoinBody
+from weightline.records.sites import ORIGIN
+from weightline.sites.tokens import InvitationToken
 
 
 class SimulatedSite(Cluster):
     def __init__(self, name: str, fleet: "Fleet") -> None:
         self.name, self.machines, self._apis = name, list[Machine](), dict[Core, Api]()
+        self._fleet = fleet
         fleet.founded += 1
+        self.authority = f"authority {fleet.founded}"
         super().__init__(fleet.founded, fleet.rng, fleet.network, fleet.store, fleet.folder)
 
     def booted(self, controller: Any) -> None:
-        controller.process.site, controller.core.sites.home.trust = self.name, NamesAsTrust(self.name)
+        controller.process.site, controller.process.trust = self.name, FakeTrust(self.authority)
+        controller.core.sites.home.trust = controller.process.trust
         controller.core.tokens = None
         api = self._apis[controller.core] = controller.process.context.run(Api, controller.core)
         serve_lists(api)
+        self._fleet.booted(controller.core)
+
+    @property
+    def leader(self) -> Any:
+        return next(each for each in self.controllers if each.name == self.disks.fence.leader)
+
+    def api_of(self, core: Core) -> Api:
+        return self._apis[core]
+
+    async def confirm(self, command: commands.Command) -> None:
+        """As the API does for a lasting fact."""
+
+        async def commit(core: Core) -> None:
+            await core.submit(command)
+            await core.recovery.secure()
+
+        await self.insist(commit)
 
     async def call(self, handler: Callable[[Api], Awaitable[Any]]) -> Any:
         """One try, on any controller."""
@@ -87,6 +97,9 @@ class Fleet:
         )
         self.sites: dict[str, SimulatedSite] = {}
 
+    def booted(self, core: Core) -> None:
+        """Called before each run of any controller takes its first step."""
+
     async def add(
         self, name: str, region: str = "", guest: bool = False, invited_by: str = "", machines: int = 1
     ) -> SimulatedSite:
@@ -95,22 +108,32 @@ class Fleet:
         await site.open()
         for _ in range(machines):
             await site.add_machine()
-        addresses = tuple(member.address for member in site.members)
-        record, known = Site(name, region, False, guest, name, addresses, fleet="simulated"), list[Site]()
-        if inviter := self.sites.get(invited_by) or next(iter(self.sites.values()), None):
-            await inviter.submit(commands.MergeSites((record,)))
-            known = [replace(each, own=False) for each in inviter.state.sites.values() if each.name != name]
-        await site.submit(commands.MergeSites((replace(record, own=True), *known)))
-        self.sites[name] = site
+        if self.sites:
+            await self.join(
+                site, await self.invite(invited_by or next(iter(self.sites)), name, region, guest)
+            )
+        else:
+            blank = site.leader.core.sites.home.blank_record()
+            await site.confirm(commands.DescribeSite(blank, name, region, None, False))
+            self.sites[name] = site
         return site
 
-    async def remove(self, name: str, by: str) -> None:
-        remover = self.sites[by]
-        record = await remover.insist(lambda core: _record_of(name, core))
-        await remover.submit(commands.MergeSites((replace(record, removed=True),)))
+    async def invite(self, inviter: str, name: str, region: str = "", guest: bool = False) -> InvitationToken:
+        async def invite(core: Core) -> InvitationToken:
+            await core.barrier()
+            return await core.sites.joining.invite(InvitationBody(name, region or None, guest), core.now())
 
-    def cut(self, name: str, inbound: bool = True, outbound: bool = True) -> None:
-        for other in (ORIGIN, *self.sites.keys() - {name}):
+        return await self.sites[inviter].insist(invite)
+
+    async def join(self, site: SimulatedSite, token: InvitationToken) -> None:
+        await site.insist(lambda core: join_sites(site.api_of(core), JoinBody(token=str(token))))
+        self.sites[token.site] = site
+
+    async def remove(self, name: str, by: str) -> None:
+        await self.sites[by].confirm(commands.RemoveSite(name))
+
+    def cut(self, name: str, inbound: bool = True, outbound: bool = True, origin: bool = True) -> None:
+        for other in (*[ORIGIN] * origin, *self.sites.keys() - {name}):
             self.network.severed_sites.update([(other, name)] * inbound + [(name, other)] * outbound)
 
     def heal(self) -> None:
@@ -119,8 +142,3 @@ class Fleet:
     def is_linked(self, name: str, others: Iterable[str]) -> bool:
         controllers = self.sites[name].controllers
         return all(each.core.sites.is_reachable(other) for other in others for each in controllers)
-
-
-async def _record_of(name: str, core: Core) -> Site:
-    await core.barrier()
-    return core.catalog.state.sites[name]

@@ -7,7 +7,9 @@ from collections.abc import Callable
 from random import Random
 
 from tests.simulation.clockwork import PROCESS, FakeTimeLoop, Process
-from weightline.net.pki.identity import Role
+from tests.simulation.trust import Visit
+from weightline.net.pki.identity import Identity, Role
+from weightline.net.pki.site_trust import visitor
 
 RETRY_S = 0.1
 
@@ -17,6 +19,8 @@ class Network:
         self.rng = rng
         self.severed: set[tuple[str, str]] = set()
         self.severed_sites: set[tuple[str, str]] = set()
+        self.behind_nat: set[str] = set()
+        self.have_called_out: set[str] = set()
         self.listeners: dict[str, tuple[Process, Callable[[], asyncio.Protocol]]] = {}
         self._ends: list[_End] = []
 
@@ -38,17 +42,31 @@ class Network:
             server, accept = self.listeners.get(f"{host}:{port}", (None, None))
             if server is None or server.dead:
                 raise ConnectionRefusedError
-            if self.passes(caller, server) and self.passes(server, caller) and not server.paused:
+            if is_outside := bool(caller.site) and caller.site != server.site:
+                self.have_called_out.add(caller.site)
+            is_hidden = is_outside and server.site in self.behind_nat
+            if (
+                not is_hidden
+                and self.passes(caller, server)
+                and self.passes(server, caller)
+                and not server.paused
+            ):
                 break
             await asyncio.sleep(RETRY_S)
         near, far = _End(self, caller, make()), _End(self, server, accept())
         near.other, far.other = far, near
-        far.is_visited = bool(caller.site) and caller.site != server.site
         self._ends = [end for end in self._ends if not end.closing] + [near, far]
         server.call_soon(far.protocol.connection_made, far)
         return near, near.protocol
 
     async def start_tls(self, end: "_End", protocol: asyncio.Protocol, context: object, **_) -> "_End":
+        if isinstance(context, Visit):
+            end.other.visitor = visitor("", "")
+            try:
+                end.other.visitor = end.other.process.trust.shake_hands(context)
+            except OSError:
+                end.close()
+                raise
         return end
 
     def kill(self, process: Process, with_goodbye: bool) -> None:
@@ -79,16 +97,17 @@ class _End:
     def __init__(self, network: Network, process: Process, protocol: asyncio.Protocol) -> None:
         self.process = process
         self.protocol = protocol
-        self.closing = self.is_visited = False
+        self.closing = False
+        self.visitor: Identity | None = None
         self.in_flight: deque[bytes | None] = deque()
         self._network = network
         self._moving = False
 
     def get_extra_info(self, name: str) -> dict:
+        if self.visitor:
+            return {"subject": self.visitor.subject}
         node, credential = self.other.process.node, self.other.process.credential
         role = Role.CONTROLLER if node.startswith("c") else Role.AGENT
-        if self.is_visited:
-            role, credential = Role.VISITOR, self.other.process.site
         subject = {"organizationName": role, "commonName": node, "organizationalUnitName": credential or node}
         return {"subject": [(pair,) for pair in subject.items()]}
 

@@ -188,3 +188,35 @@ def test_the_simulation_notices(breakage):
     counts, failures = run("--seeds", 8, before=BREAKAGES[breakage])
     assert counts["failures"]
     assert "--first" in failures
+
+
+MEMBERSHIP_BREAKAGES = {
+    "restore": "lasting.membership = SimpleNamespace(merged=lambda *_: {})",
+    "lie": "membership.believed = roster.believed = lambda known, sender, tenure, heard: list(heard)",
+    "contest": "joining.Joining._claim = lambda *_: asyncio.sleep(0)",
+    "drill": "recovery.Recovery.is_drill = False",
+}
+"""By the step that each must fail in."""
+
+
+def test_sites_agree_on_who_belongs_through_every_fault():
+    counts, failures = run("--memberships", "--seeds", 16)
+    assert "failures" not in counts, failures
+    assert min(counts[step] for step in (*MEMBERSHIP_BREAKAGES, "cut_off", "remove_or_rejoin")) > 2
+
+
+@pytest.mark.parametrize("step", MEMBERSHIP_BREAKAGES)
+def test_the_simulation_of_memberships_notices(step):
+    before = f"""
+import asyncio
+from types import SimpleNamespace
+from tests.simulation import memberships
+from weightline.controller import recovery
+from weightline.etcd import lasting
+from weightline.policy.sites import membership
+from weightline.sites import joining, roster
+memberships.STEPS, memberships.PATIENCE_S = [{step!r}], 15
+{MEMBERSHIP_BREAKAGES[step]}
+"""
+    _, failures = run("--memberships", "--seeds", 1, before=before)
+    assert "AssertionError" in failures and f"['{step} " in failures

@@ -9,7 +9,7 @@ import ssl
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
@@ -24,8 +24,15 @@ from weightline.records.reasons import WeightlineError
 
 
 class RealCluster:
-    def __init__(self, root: Path, controllers: int, release: Path | None = None, origin: str = "") -> None:
-        """`origin` is the host of another cluster's, which this one then shares."""
+    def __init__(
+        self,
+        root: Path,
+        controllers: int,
+        release: Path | None = None,
+        origin: str = "",
+        init: Sequence[object] = (),
+    ) -> None:
+        """`origin` is the host of another cluster's, which this one shares. `init` replaces that option."""
         rng = random.SystemRandom()
         self.root = root
         self.release = release
@@ -37,9 +44,8 @@ class RealCluster:
         self._orphans: list[psutil.Process] = []
         self.controllers = [f"c{index}" for index in range(controllers)]
         hosts = [word for name in self.controllers for word in ("--controller", self.host(name))]
-        made = self.command(
-            "init", "--dir", self.setup, *hosts, "--origin", origin or self.host("origin"), "--json"
-        )
+        init = init or ("--origin", origin or self.host("origin"))
+        made = self.command("init", "--dir", self.setup, *hosts, *init, "--json")
         for node in json.loads(made)["nodes"]:
             Path(node["folder"]).rename(root / node["name"])
 
@@ -62,7 +68,8 @@ class RealCluster:
         )
 
     def start_control_plane(self) -> None:
-        self.start("origin", "origin")
+        if (self.root / "origin").exists():
+            self.start("origin", "origin")
         for name in self.controllers:
             self.start("controller", name)
         self.await_voters()
@@ -174,10 +181,12 @@ class RealCluster:
 
 
 @contextmanager
-def real_cluster(controllers: int = 3, release: Path | None = None) -> Iterator[RealCluster]:
+def real_cluster(
+    controllers: int = 3, release: Path | None = None, init: Sequence[object] = ()
+) -> Iterator[RealCluster]:
     root = Path(tempfile.mkdtemp(prefix="weightline-test-"))
     root.chmod(0o755)
-    cluster = RealCluster(root, controllers, release)
+    cluster = RealCluster(root, controllers, release, init=init)
     try:
         cluster.start_control_plane()
         yield cluster

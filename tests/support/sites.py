@@ -1,11 +1,13 @@
 """Driving a lab of several sites. `up(sites=3, controllers=1, machines=2)` makes one, already joined."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import pytest
 
 from tests.support.clusters import PATIENCE_S, eventually
+from tests.support.real_cluster import RealCluster, real_cluster
 from weightline.client import Client, State, WeightlineError
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
@@ -54,3 +56,22 @@ def refusal_of(call: Callable[..., object], *arguments: object, **options: objec
     with pytest.raises(WeightlineError) as refused:
         call(*arguments, **options)
     return refused.value.reason
+
+
+@contextmanager
+def further_cluster(*options: object, controllers: int = 1) -> Iterator[RealCluster]:
+    """A real cluster with no origin of its own. `options` are those of `init` that say so."""
+    with real_cluster(controllers, init=options) as cluster:
+        yield cluster
+
+
+def listed_by(cluster: RealCluster) -> dict[str, str] | None:
+    """None while it does not answer."""
+    with suppress(WeightlineError), cluster.client() as client:
+        return {each.name: each.state for each in client.sites()}
+    return None
+
+
+def await_linked(**clusters: RealCluster) -> None:
+    whole = dict.fromkeys(clusters, "reachable")
+    eventually(lambda: all(listed_by(each) == whole for each in clusters.values()))

@@ -28,6 +28,7 @@ _COMMANDS = {
         "trust": "join-token authorities",
         "catalog": "catalog",
     },
+    "Several sites": {"sites": "sites site"},
     "Kubernetes": {"csi": "node-agent csi", "gate": "gate pod-controller"},
 }
 """Heading, module and commands. A command is the function, or App, of that name in the module."""

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
     from weightline.client.catalog import CatalogClient
     from weightline.common.config import MemberConfig
-    from weightline.install.addresses import Site
+    from weightline.install.addresses import Endpoint
     from weightline.records.replicas import NewGeneration, ReplicaView
 
 ALL_LOST = (
@@ -190,11 +190,11 @@ def _introduce(
     old: str | None, host: str, dir: Path, name: str | None, cluster: str | None, json: bool
 ) -> None:
     """Makes a new controller's folder, and tells the catalog to expect it, in place of `old` if given."""
-    from weightline.install.addresses import CONTROLLER_PORT, Site
+    from weightline.install.addresses import CONTROLLER_PORT, Endpoint
     from weightline.install.initialise import member_at
     from weightline.install.replacement import FILES_TO_COPY, members_of, update_cluster_file, was_made_for
 
-    dir, site = dir.expanduser(), Site.parse("HOST", host, CONTROLLER_PORT)
+    dir, endpoint = dir.expanduser(), Endpoint.parse("HOST", host, CONTROLLER_PORT)
     client = _connect(cluster or str(dir))
     replicas = client.catalog().replicas
     members = members_of(replica for replica in replicas if not replica.leaving)
@@ -205,16 +205,16 @@ def _introduce(
         if replica.state == "down" and was_made_for(dir / replica.name, old)
     }
     new = next(
-        (each for each in members if each.name in awaited and each == member_at(name or each.name, site)),
+        (each for each in members if each.name in awaited and each == member_at(name or each.name, endpoint)),
         None,
     )
     if new is None or old in [member.name for member in members]:
-        new, members = _expect(client, replicas, old, site, dir, name)
+        new, members = _expect(client, replicas, old, endpoint, dir, name)
     home = dir / new.name
     update_cluster_file(dir, members)
     if json:
-        return print_json({"name": new.name, "host": site.host, "folder": str(home)})
-    print(f"Move {home} to {site.host}, and copy {FILES_TO_COPY} into it from a running controller.")
+        return print_json({"name": new.name, "host": endpoint.host, "folder": str(home)})
+    print(f"Move {home} to {endpoint.host}, and copy {FILES_TO_COPY} into it from a running controller.")
     print("Run there: weightline controller --dir FOLDER")
     if old:
         print(f"Shut down {old} once `weightline catalog status` no longer lists it.")
@@ -226,7 +226,7 @@ def _expect(
     client: "CatalogClient",
     replicas: "Sequence[ReplicaView]",
     old: str | None,
-    site: "Site",
+    endpoint: "Endpoint",
     dir: Path,
     name: str | None,
 ) -> "tuple[MemberConfig, list[MemberConfig]]":
@@ -240,7 +240,7 @@ def _expect(
 
     taken = [replica.name for replica in replicas] + [entry.name for entry in dir.iterdir()]
     numbers = [int(found[1]) for each in taken if (found := re.fullmatch(r"c(\d+)", each))]
-    new = member_at(name or f"c{max(numbers, default=-1) + 1}", site)
+    new = member_at(name or f"c{max(numbers, default=-1) + 1}", endpoint)
     check_name("controller", new.name)
     staying = members_of(replica for replica in replicas if not replica.leaving)
     members = [new if member.name == old else member for member in staying] if old else [*staying, new]
@@ -250,7 +250,7 @@ def _expect(
     if new.name in taken:
         raise WeightlineError(Code.CONFLICT, f"the name {new.name} is in use; choose another --name")
 
-    home = add_replacement(dir, members, new.name, site, client.shared_settings())
+    home = add_replacement(dir, members, new.name, endpoint, client.shared_settings())
     note_purpose(home, old)
     try:
         body = ReplacementBody(**asdict(new))

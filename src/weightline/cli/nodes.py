@@ -10,14 +10,19 @@ from weightline.cli.options import Flag, JsonOption, parse_pairs, parse_quantity
 from weightline.cli.output import print_json, print_table
 from weightline.common import config, logs, priority
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import NO_ORIGIN
 
 
 def init(
     *,
     dir: Path,
     controller: Annotated[list[str], Parameter(consume_multiple=True)],
-    origin: str,
+    origin: str | None = None,
     origin_option: list[str] | None = None,
+    site: str | None = None,
+    region: str | None = None,
+    same_origin_as: Path | None = None,
+    guest: Flag = False,
     link: str | None = None,
     origin_rate: str | None = None,
     json: JsonOption = False,
@@ -34,6 +39,14 @@ def init(
         s3://, gs:// or az://BUCKET/PREFIX; or the HOST[:PORT] that will run `weightline origin`.
     origin_option
         NAME=VALUE for the bucket, such as region=eu-west-1. Repeats.
+    site
+        The cluster's name as one site of a fleet. It can also get one later.
+    region
+        The region that the site is in, to which versions can be bound.
+    same_origin_as
+        In place of --origin: a copy of the folder of another site's controller, whose origin this one shares.
+    guest
+        In place of --origin: the cluster will join a fleet as a guest, and get all its weights from that.
     link
         A machine's network rate, such as 100Gbit/s. Learnt from transfers if absent.
     origin_rate
@@ -41,11 +54,15 @@ def init(
     """
     from weightline.install.initialise import FIRST_TOKEN_DAYS, initialise
 
+    if (origin is not None) + (same_origin_as is not None) + guest != 1:
+        raise WeightlineError(Code.BAD_CONFIG, "give --origin, or else one of --same-origin-as and --guest")
     nodes = initialise(
         dir.expanduser(),
         [host for hosts in controller for host in hosts.split(",")],
-        origin,
+        same_origin_as.expanduser() if same_origin_as else NO_ORIGIN if guest else str(origin),
         parse_pairs("--origin-option", split_commas(origin_option)),
+        site=site,
+        region=region,
         link_bytes_per_s=_parse_rate("--link", link) if link else None,
         origin_bytes_per_s=_parse_rate("--origin-rate", origin_rate) if origin_rate else None,
     )

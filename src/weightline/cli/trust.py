@@ -5,10 +5,11 @@ from typing import Annotated, Literal
 
 from cyclopts import Parameter, validators
 
-from weightline.cli.options import ClusterOption, JsonOption
+from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import print_json
 from weightline.client import Client, ClusterFile
 from weightline.records.joining import DAY_S
+from weightline.records.reasons import Code, WeightlineError
 
 _THEN = {
     "trust": "Give clients the new {dir}/ca.pem, let every agent renew, and take the step `sign`.",
@@ -49,6 +50,7 @@ def authorities(
     /,
     *,
     dir: Path,
+    force: Flag = False,
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -60,6 +62,8 @@ def authorities(
         In this order: trust new ones as well, sign with them, drop the old ones.
     dir
         The folder that `init` made.
+    force
+        Take the step `sign` although some sites have not heard of the new authorities.
     """
     from weightline.client.catalog import CatalogClient
     from weightline.install.replacement import members_of
@@ -71,6 +75,8 @@ def authorities(
     else:
         with CatalogClient.from_file(cluster or dir) as client:
             members = members_of(client.catalog().replicas)
+            if step == "sign" and not force:
+                _check_sites_have_heard(client)
     update = prepare_step(dir, step, members)
     folders = sorted(map(str, update.iterdir()))
     if json:
@@ -81,3 +87,18 @@ def authorities(
     print("One node at a time: stop it, copy these over its own folder, start it, and wait until it votes.")
     print(*folders, "They hold keys, so delete them afterwards.", _THEN[step].format(dir=dir), sep="\n")
     return None
+
+
+def _check_sites_have_heard(client: Client) -> None:
+    try:
+        behind = [site.name for site in client.sites() if not site.in_step]
+    except WeightlineError as error:
+        if error.reason.code is not Code.NOT_FOUND:
+            raise
+        return  # The controller is of a release that has no sites.
+    if behind:
+        raise WeightlineError(
+            Code.CONFLICT,
+            f"these sites may not have heard of the new authorities: {', '.join(behind)}; wait until they "
+            "can be reached, or add --force, after which they can learn of them only from a third site",
+        )

@@ -20,7 +20,7 @@ from weightline.records import views
 from weightline.records.joining import DAY_S, JoinToken, JoinTokenBody
 from weightline.records.limits import MAX_PAGE_ITEMS
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.site_views import SiteView
+from weightline.records.site_views import InvitationBody, JoinBody, OwnSiteBody, SiteView
 from weightline.records.starts import State
 from weightline.records.views import Page, StartView
 
@@ -38,6 +38,7 @@ _Path = str | os.PathLike[str]
 
 LONG_CALL_S = 3600.0
 """For calls that read or delete whole models."""
+_BETWEEN_SITES_S = 60.0
 _LARGE_STOP = 2_000
 _NO_NAME = "(none)"
 """No deployment can have this name."""
@@ -454,6 +455,47 @@ class Client:
         """The fleet's sites, as this one sees them."""
         return self._pages("/v1/sites", Page[SiteView], {})
 
+    def describe_site(
+        self,
+        name: str | None = None,
+        *,
+        region: str | None = None,
+        addresses: Sequence[str] | None = None,
+        dial_out: bool = False,
+    ) -> SiteView:
+        """Names this cluster, or says where other sites reach it."""
+        body = OwnSiteBody(name, region, None if addresses is None else tuple(addresses), dial_out)
+        return self._change("PATCH", "/v1/site", SiteView, body)
+
+    def invite_site(
+        self,
+        name: str | None = None,
+        *,
+        region: str | None = None,
+        guest: bool = False,
+        valid_s: float = DAY_S,
+    ) -> JoinToken:
+        """Makes an invitation for one cluster. The name and region bind it, and a guest needs the name."""
+        return self._slow_call(
+            "/v1/site/invitations", JoinToken, InvitationBody(name, region, guest, valid_s)
+        )
+
+    def join_sites(
+        self,
+        token: str,
+        name: str | None = None,
+        *,
+        region: str | None = None,
+        addresses: Sequence[str] | None = None,
+        dial_out: bool = False,
+    ) -> SiteView:
+        """Joins the fleet that made the invitation. It is safe to repeat."""
+        body = JoinBody(name, region, None if addresses is None else tuple(addresses), dial_out, token=token)
+        return self._slow_call("/v1/site/join", SiteView, body)
+
+    def remove_site(self, name: str) -> SiteView:
+        return self._change("DELETE", f"/v1/sites/{_segment(name)}", SiteView)
+
     def join_token(self, valid_s: float = DAY_S) -> JoinToken:
         """Makes a token with which any number of machines can enrol for that long."""
         return self.call("POST", "/v1/join-tokens", JoinToken, JoinTokenBody(valid_s))
@@ -499,6 +541,10 @@ class Client:
         except msgspec.DecodeError as error:
             message = f"cannot read the reply of {answer.controller.url}: {error}"
             raise WeightlineError(Code.BAD_CONFIG, message) from None
+
+    def _slow_call(self, path: str, reply: type[Reply], body: object) -> Reply:
+        """For one that waits for the origin and for another site."""
+        return self.call("POST", path, reply, body, timeout_s=_BETWEEN_SITES_S, hedge_s=_BETWEEN_SITES_S / 2)
 
     def _change(
         self,

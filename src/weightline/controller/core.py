@@ -46,6 +46,7 @@ from weightline.sites import Sites
 from weightline.sites.consent import Consents
 from weightline.sites.feeding import Feeding
 from weightline.sites.home import Home
+from weightline.sites.joining import Joining
 from weightline.sites.messages import AboutSites
 from weightline.sites.names import SharedNames
 from weightline.sites.proofs import Proofs
@@ -85,20 +86,20 @@ class Core:
         self._health = Health(clock, catalog, mesh)
         self._submitter = Submitter(clock, catalog, mesh, self._health, rng)
         self.recovery = Recovery(config, catalog, self.origin, self._submitter)
-        self.sites = Sites(
-            Home(
-                config,
-                catalog,
-                network,
-                surroundings.trust,
-                rng,
-                clock.monotonic,
-                lambda: clock.awake_s,
-                self._submitter.submit,
-                mesh.send,
-                lambda: self.recovery.is_drill,
-            )
+        home = Home(
+            config,
+            catalog,
+            network,
+            surroundings.trust,
+            rng,
+            clock.now,
+            clock.monotonic,
+            lambda: clock.awake_s,
+            self._submitter.submit,
+            mesh.send,
+            lambda: self.recovery.is_drill,
         )
+        self.sites = Sites(home, Joining(home, self.origin.bucket, self.recovery.secure))
         self.audit = Audit(
             catalog,
             Examiner(self.origin.bucket, self.origin.copies),
@@ -236,6 +237,7 @@ class Core:
                 "over a third of the fleet is silent, so the fault may be the controllers': machines are "
                 f"declared dead only after {self.config.dead_after_s * SUSPICION_PATIENCE:g} s"
             )
+        notices += self.sites.notices()
         notices += self._hearing.notices() + self.telemetry.notices(self.monotonic())
         return notices + self._leadership.scheduler.notices(self.now())
 

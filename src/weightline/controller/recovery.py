@@ -22,6 +22,8 @@ from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness, read_listed, whole_sizes
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
+from weightline.policy.sites import membership
+from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
@@ -29,6 +31,7 @@ from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
+from weightline.records.sites import Site
 from weightline.records.versions import Version
 
 RETRY_S = 0.5
@@ -101,6 +104,9 @@ class Recovery:
             facts = facts.merged(Lasting(findings=findings))
         if settings := dict(_settings_in(transitions, seen, catalog.recovering)):
             facts = facts.merged(Lasting(settings=settings))
+        sites = {new.name: new for _, new in transitions if type(new) is Site}
+        if sites and (own := own_site(catalog.state.sites)):
+            facts = facts.merged(Lasting(sites=sites | {own.name: own}))
         if facts != Lasting(self._lasting.cluster):
             self.remember(facts)
 
@@ -193,6 +199,7 @@ class Recovery:
             if not is_guest(catalog.state.sites):
                 await leave_witness(self._origin.bucket)
                 facts = await self._whole_facts()
+                await self._repeat(self._lost(Lasting(sites=facts.sites)))
                 beyond = await self._origin.saved_beyond(set(catalog.state.versions))
             own = savers_of(facts)
             await self._save([each for each in beyond if each.clusters & own], facts)
@@ -381,6 +388,8 @@ def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Itera
     rulings = [r for name, r in facts.rulings.items() if r.merged(own := state.rulings.get(name)) != own]
     for first in range(0, len(rulings), MOST_RULINGS):
         yield commands.HearRulings(tuple(rulings[first : first + MOST_RULINGS]))
+    if membership.changes_for(state.sites, facts.sites):
+        yield commands.MergeSites(tuple(facts.sites.values()))
     for name in sorted(facts.retired & state.versions.keys()):
         if not state.versions[name].retired:
             yield commands.RetireVersion(name, force=True)

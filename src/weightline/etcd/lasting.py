@@ -1,4 +1,4 @@
-"""Facts that a restore must not undo: what became of versions, deployments and nodes' keys.
+"""Facts that a restore must not undo: what became of versions, deployments, sites and nodes' keys.
 
 Each list belongs to one cluster, whose id never changes. A fact is never taken back, so a cluster's lists are
 merged by union, in any order. Each controller keeps its list beside its credentials, where it outlasts the
@@ -18,10 +18,12 @@ from msgspec.structs import replace
 from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.common.files import write_secret
+from weightline.policy.sites import membership
 from weightline.records.base import Data
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
 from weightline.records.rulings import Ruling
+from weightline.records.sites import Site
 from weightline.records.versions import Damage, Version
 
 _DRILL = "drill-"
@@ -117,6 +119,8 @@ class Lasting(Data):
     """The clusters that an operator has told it to go on from, and those that they went on from."""
     claimants: frozenset[str] = frozenset()
     """Ids whose versions are its own, but not their facts: its interim ones, and 0.6.0's predecessors."""
+    sites: dict[str, Site] = {}
+    """If there are any, its own is among them."""
     rulings: dict[str, Ruling] = {}
 
     @property
@@ -148,6 +152,7 @@ class Lasting(Data):
             released=(self.released | newer.released) - revoked,
             predecessors=self.predecessors | newer.predecessors,
             claimants=self.claimants | newer.claimants,
+            sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
             rulings=self.rulings | {n: each.merged(self.rulings.get(n)) for n, each in newer.rulings.items()},
         )
 

@@ -8,10 +8,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from weightline.etcd.lasting import Lasting, release_digest
+from weightline.policy.sites import membership
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change, Deletion
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, Reason
+from weightline.records.sites import Invitation
 from weightline.records.starts import EndedStart, Start, State
 from weightline.records.versions import Version
 
@@ -34,6 +36,9 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
     """Drops what a lost write may have changed, and repeats the lasting facts. It names no record twice."""
     enrolments, forgotten = _enrolments(state, facts, lost_keys)
     yield from (each for each in enrolments if each != state.enrolments.get(each.name))
+    yield from membership.changes_for(state.sites, facts.sites)
+    # A lost write may have used one up.
+    yield from (Deletion(Invitation, name) for name in state.invitations)
     for start in state.starts.values():
         if start.state == State.QUEUED:
             # It may have been placed by a lost write. If its server runs, the scheduler adopts it.

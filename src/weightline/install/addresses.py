@@ -17,14 +17,14 @@ _IPV4 = re.compile(r"[0-9.]+")
 
 
 @dataclass(frozen=True)
-class Site:
+class Endpoint:
     """A host, and the first of the consecutive ports that a node uses on it."""
 
     host: str
     port: int
 
     @classmethod
-    def parse(cls, flag: str, text: str, default_port: int) -> "Site":
+    def parse(cls, flag: str, text: str, default_port: int) -> "Endpoint":
         """Reads HOST, HOST:PORT, an IPv6 address or an https:// URL."""
         if text.startswith("http://"):
             raise WeightlineError(
@@ -33,11 +33,11 @@ class Site:
         bare = text.strip().removeprefix("https://").removesuffix("/")
         try:
             parts = urlsplit(f"//[{bare}]" if bare.count(":") > 1 and "[" not in bare else f"//{bare}")
-            site = cls(parts.hostname or "", default_port if parts.port is None else parts.port)
-            if not _HOST_NAME.fullmatch(site.host):
-                ipaddress.IPv6Address(site.host)
-            if 0 < site.port <= 65532 and site.host not in ("0.0.0.0", "::") and not parts.path:
-                return site
+            endpoint = cls(parts.hostname or "", default_port if parts.port is None else parts.port)
+            if not _HOST_NAME.fullmatch(endpoint.host):
+                ipaddress.IPv6Address(endpoint.host)
+            if 0 < endpoint.port <= 65532 and endpoint.host not in ("0.0.0.0", "::") and not parts.path:
+                return endpoint
         except ValueError:
             pass
         raise WeightlineError(
@@ -58,7 +58,7 @@ class Site:
         """
         if is_loopback(self.host):
             return self.address(offset)
-        return Site("0.0.0.0" if _IPV4.fullmatch(self.host) else "::", self.port).address(offset)
+        return Endpoint("0.0.0.0" if _IPV4.fullmatch(self.host) else "::", self.port).address(offset)
 
     @property
     def url(self) -> str:

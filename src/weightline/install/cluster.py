@@ -29,6 +29,8 @@ from weightline.protocol.enrolment import expiring_join_token, new_join_token
 from weightline.records.joining import DAY_S
 
 CLUSTER_FORMAT = 1
+ORIGIN_AUTHORITY = "origin-ca.pem"
+"""That of an origin which another site has made."""
 _ORIGIN_TOKENS_NOTE = b"# `admin` must also list the token that is in each controller's origin-write.token.\n"
 
 
@@ -38,6 +40,8 @@ class Installation:
     Paths inside a node's folder are relative, so it works wherever it is copied. `settings` are further
     keys of the node's configuration.
     """
+
+    _origin_authority = b""
 
     def __init__(
         self,
@@ -87,6 +91,19 @@ class Installation:
         installation._nodes = Authority(Path(str(settings.authority)))
         installation._origin_tokens = {"read": tokens_in(access.token_file)[0]} if access.token_file else {}
         return installation
+
+    def share_origin_of(self, lender: ControllerConfig) -> None:
+        """Takes another site's access to Weightline's own origin, with the clients' tokens that it knows."""
+        rights = {"write": lender.origin, "read": lender.agent_origin or lender.origin}
+        self._origin_tokens = {
+            right: tokens_in(str(access.token_file))[0] for right, access in rights.items()
+        }
+        self._own_origin = True
+        theirs = config.load(lender.tokens_file, Tokens)
+        self.tokens = msgspec.structs.replace(theirs, gate=self.tokens.gate, join=self.tokens.join)
+        if lender.origin.ca_file:
+            self._origin_authority = Path(lender.origin.ca_file).read_bytes()
+            write_secret(self.folder / "authorities" / ORIGIN_AUTHORITY, self._origin_authority)
 
     def add_controller(self, name: str, dir: Path | str, **settings: Any) -> Path:
         home = self._make_folder(name)
@@ -158,7 +175,7 @@ class Installation:
         if self._origin.options:
             described["origin_options"] = self._origin.options
         if any(url.startswith("https:") for url in (*described["api"], self._origin.url)):
-            write_secret(path.with_name("ca.pem"), self._nodes.pem)
+            write_secret(path.with_name("ca.pem"), self._nodes.pem + self._origin_authority)
             described["ca_file"] = "ca.pem"
         write_secret(path, msgspec.json.format(msgspec.json.encode(described | extra)) + b"\n")
 
@@ -169,10 +186,13 @@ class Installation:
     def _grant_origin(self, home: Path, right: str, credential: str | None = None) -> OriginAccess:
         if not self._own_origin:
             return self._origin
+        ca_file = "credentials/ca.pem"
+        if self._origin_authority:
+            write_secret(home / (ca_file := ORIGIN_AUTHORITY), self._origin_authority)
         return msgspec.structs.replace(
             self._origin,
             token_file=self._write_origin_token(home, right, credential),
-            ca_file="credentials/ca.pem" if self._origin.url.startswith("https:") else None,
+            ca_file=ca_file if self._origin.url.startswith("https:") else None,
         )
 
     def _write_origin_token(self, home: Path, right: str, credential: str | None = None) -> str:

@@ -12,10 +12,12 @@ from weightline.common import config
 from weightline.common.config import ControllerConfig, MemberConfig, is_loopback
 from weightline.common.files import sync, write_secret
 from weightline.etcd.supervisor.replica import allow_bootstrap
-from weightline.install.addresses import CONTROLLER_PORT, ORIGIN_PORT, Site
+from weightline.install.addresses import CONTROLLER_PORT, ORIGIN_PORT, Endpoint
 from weightline.install.cluster import Installation
+from weightline.policy.sites.membership import check_free
 from weightline.records.base import Data
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import NO_ORIGIN, Site, check_site_name
 
 CONTROLLER_TEMPLATE = "authorities/controller.toml"
 FIRST_TOKEN_DAYS = 30
@@ -31,12 +33,25 @@ class NodeFolder(Data):
 
 
 def initialise(
-    folder: Path, controllers: Sequence[str], origin: str, origin_options: dict[str, str], **settings: Any
+    folder: Path,
+    controllers: Sequence[str],
+    origin: str | Path,
+    origin_options: dict[str, str],
+    **settings: Any,
 ) -> list[NodeFolder]:
-    """`origin` is a bucket's URL, or the host of Weightline's own origin. `settings` are for controllers."""
-    sites = [Site.parse("--controller", text, CONTROLLER_PORT) for text in controllers]
-    origin_site = None if _is_bucket(origin) else Site.parse("--origin", origin, ORIGIN_PORT)
-    _check_sites(sites, origin_site)
+    """`settings` are for controllers.
+
+    `origin` is a bucket's URL, the host of Weightline's own origin, or another site's controller's folder.
+    """
+    _check_names(settings.get("site"), settings.get("region"))
+    endpoints = [Endpoint.parse("--controller", text, CONTROLLER_PORT) for text in controllers]
+    lender = origin_endpoint = None
+    if isinstance(origin, Path):
+        lender = config.load(origin / config.CONFIG_NAME, ControllerConfig)
+        origin, origin_options = lender.origin.url, lender.origin.options | origin_options
+    elif origin != NO_ORIGIN and not _is_bucket(origin):
+        origin_endpoint = Endpoint.parse("--origin", origin, ORIGIN_PORT)
+    _check_endpoints(endpoints, origin_endpoint)
     _check_options(origin, origin_options)
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise WeightlineError(
@@ -47,15 +62,19 @@ def initialise(
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     draft = Path(mkdtemp(dir=folder))
     try:
-        members = [member_at(f"c{index}", site) for index, site in enumerate(sites)]
-        url = origin_site.url if origin_site else origin
-        installation = Installation(draft, members, url, origin_options, own_origin=origin_site is not None)
-        for member, site in zip(members, sites, strict=True):
-            path = installation.add_controller(member.name, "data", **listeners_at(site), **settings)
+        members = [member_at(f"c{index}", endpoint) for index, endpoint in enumerate(endpoints)]
+        url = origin_endpoint.url if origin_endpoint else origin
+        installation = Installation(
+            draft, members, url, origin_options, own_origin=origin_endpoint is not None
+        )
+        if lender and lender.origin.token_file:
+            installation.share_origin_of(lender)
+        for member, endpoint in zip(members, endpoints, strict=True):
+            path = installation.add_controller(member.name, "data", **listeners_at(endpoint), **settings)
             allow_bootstrap(config.load(path, ControllerConfig))
         shutil.copy(path, draft / CONTROLLER_TEMPLATE)
-        if origin_site:
-            installation.add_origin("data", origin_site.listen())
+        if origin_endpoint:
+            installation.add_origin("data", origin_endpoint.listen())
         installation.write_cluster_file(draft / "cluster.json")
         write_secret(draft / "join.token", f"{installation.join_token(FIRST_TOKEN_DAYS)}\n".encode())
         write_secret(draft / "gate.token", f"{installation.tokens.gate[0]}\n".encode())
@@ -67,33 +86,43 @@ def initialise(
     finally:
         shutil.rmtree(draft)
     nodes = [
-        NodeFolder(member.name, "controller", site.host, str(folder / member.name))
-        for member, site in zip(members, sites, strict=True)
+        NodeFolder(member.name, "controller", endpoint.host, str(folder / member.name))
+        for member, endpoint in zip(members, endpoints, strict=True)
     ]
-    if origin_site:
-        nodes.append(NodeFolder("origin", "origin", origin_site.host, str(folder / "origin")))
+    if origin_endpoint:
+        nodes.append(NodeFolder("origin", "origin", origin_endpoint.host, str(folder / "origin")))
     return nodes
 
 
-def member_at(name: str, site: Site) -> MemberConfig:
+def member_at(name: str, endpoint: Endpoint) -> MemberConfig:
     return MemberConfig(
         name=name,
-        api=site.url,
-        address=site.address(1),
-        etcd_client=site.address(2),
-        etcd_peer=site.address(3),
+        api=endpoint.url,
+        address=endpoint.address(1),
+        etcd_client=endpoint.address(2),
+        etcd_peer=endpoint.address(3),
     )
 
 
-def listeners_at(site: Site) -> dict[str, Any]:
+def listeners_at(endpoint: Endpoint) -> dict[str, Any]:
     # To etcd, 0.0.0.0 means both address families, and it works on a host without IPv6 too.
-    etcd = site if ":" in site.host or is_loopback(site.host) else Site("0.0.0.0", site.port)
+    etcd = (
+        endpoint if ":" in endpoint.host or is_loopback(endpoint.host) else Endpoint("0.0.0.0", endpoint.port)
+    )
     return {
-        "listen_api": site.listen(0),
-        "listen": site.listen(1),
+        "listen_api": endpoint.listen(0),
+        "listen": endpoint.listen(1),
         "listen_etcd_client": etcd.listen(2),
         "listen_etcd_peer": etcd.listen(3),
     }
+
+
+def _check_names(site: str | None, region: str | None) -> None:
+    if site is not None:
+        check_site_name("site", site)
+        check_free({}, Site(site, region or ""))
+    elif region is not None:
+        raise WeightlineError(Code.BAD_CONFIG, "--region is a site's, so give --site too")
 
 
 def _is_bucket(origin: str) -> bool:
@@ -135,21 +164,21 @@ def _check_options(origin: str, options: dict[str, str]) -> None:
             ) from None
 
 
-def _check_sites(controllers: list[Site], origin: Site | None) -> None:
+def _check_endpoints(controllers: list[Endpoint], origin: Endpoint | None) -> None:
     if len(controllers) not in (1, 3, 5, 7):
         raise WeightlineError(
             Code.BAD_CONFIG,
             f"{len(controllers)} controllers survive no more failures than one fewer would; "
             "give --controller 3 or 5 times (or once, for a trial)",
         )
-    used = [site.address(offset) for site in controllers for offset in range(4)]
+    used = [endpoint.address(offset) for endpoint in controllers for offset in range(4)]
     used += [origin.address()] if origin else []
     if twice := next((address for address in used if used.count(address) > 1), None):
         raise WeightlineError(
             Code.BAD_CONFIG,
             f"{twice} would be used twice: a controller takes PORT to PORT+3, so give each its HOST:PORT",
         )
-    if len({is_loopback(site.host) for site in [*controllers, *filter(None, [origin])]}) > 1:
+    if len({is_loopback(endpoint.host) for endpoint in [*controllers, *filter(None, [origin])]}) > 1:
         raise WeightlineError(
             Code.BAD_CONFIG, "other machines cannot reach a loopback host; give every node its real host name"
         )

@@ -15,7 +15,7 @@ from weightline.common import config
 from weightline.common.config import CONFIG_NAME, AgentConfig, is_loopback
 from weightline.common.files import write_secret
 from weightline.install import joining
-from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, GATEWAY_PORT, Site
+from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, GATEWAY_PORT, Endpoint
 from weightline.net.channel import split_address
 from weightline.net.pki.identity import Credentials
 from weightline.protocol.enrolment import Admission
@@ -107,14 +107,14 @@ def gateway_settings(text: str | None) -> dict[str, Any]:
         return {}
     if text == "off":
         return {"gateway": None, "listen_gateway": None}
-    site = Site.parse("--gateway", text, GATEWAY_PORT)
-    return {"gateway": site.address(), "listen_gateway": site.listen()}
+    endpoint = Endpoint.parse("--gateway", text, GATEWAY_PORT)
+    return {"gateway": endpoint.address(), "listen_gateway": endpoint.listen()}
 
 
 def _also_dialling(agent: AgentConfig, join: Sequence[str]) -> AgentConfig:
     """Every controller that an enrolled machine knows of may have been replaced while it was off."""
-    sites = (Site.parse("--join", url, CONTROLLER_PORT) for url in join)
-    unknown = [site.address(1) for site in sites if site.url not in agent.api]
+    endpoints = (Endpoint.parse("--join", url, CONTROLLER_PORT) for url in join)
+    unknown = [endpoint.address(1) for endpoint in endpoints if endpoint.url not in agent.api]
     return msgspec.structs.replace(agent, controllers=(*agent.controllers, *unknown))
 
 
@@ -149,7 +149,7 @@ def check_owner(home: Path) -> None:
 
 
 def _urls(join: Sequence[str]) -> list[str]:
-    return [Site.parse("--join", url, CONTROLLER_PORT).url for url in join]
+    return [Endpoint.parse("--join", url, CONTROLLER_PORT).url for url in join]
 
 
 def _ask_to_renew(agent: AgentConfig) -> Admission:
@@ -198,12 +198,14 @@ def _first_settings(given: dict[str, Any]) -> dict[str, Any]:
 
 def _addresses(host: str, port: int, may_be_translated: bool) -> dict[str, Any]:
     """An address that was detected is also bound, so that the agent fails loudly if the machine loses it."""
-    site = Site.parse("--host", host, port)
+    endpoint = Endpoint.parse("--host", host, port)
     return {
-        "host": site.host,
-        "peer_address": site.address(),
-        "listen_peer": site.listen() if may_be_translated else None,
-        "metrics_address": (site if is_loopback(site.host) else Site("127.0.0.1", site.port)).address(1),
+        "host": endpoint.host,
+        "peer_address": endpoint.address(),
+        "listen_peer": endpoint.listen() if may_be_translated else None,
+        "metrics_address": (
+            endpoint if is_loopback(endpoint.host) else Endpoint("127.0.0.1", endpoint.port)
+        ).address(1),
     }
 
 

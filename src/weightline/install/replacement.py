@@ -11,8 +11,8 @@ import msgspec
 from weightline.common import config
 from weightline.common.config import CONFIG_NAME, ControllerConfig, MemberConfig
 from weightline.common.files import write_secret
-from weightline.install.addresses import Site
-from weightline.install.cluster import certify_controller
+from weightline.install.addresses import Endpoint
+from weightline.install.cluster import ORIGIN_AUTHORITY, certify_controller
 from weightline.install.initialise import CONTROLLER_TEMPLATE, listeners_at
 from weightline.net.pki.authority import Authority
 from weightline.records.reasons import Code, WeightlineError
@@ -49,7 +49,7 @@ def add_replacement(
     folder: Path,
     members: Sequence[MemberConfig],
     name: str,
-    site: Site,
+    endpoint: Endpoint,
     settings: SharedSettings | None = None,
 ) -> Path:
     """Makes `folder/name`, which may join the catalog but never found one, and returns it.
@@ -60,7 +60,7 @@ def add_replacement(
     if home.exists():
         raise WeightlineError(Code.BAD_CONFIG, f"{home} exists already; move it away or choose another name")
     # Not `config.load`, which would tie the relative paths to this machine.
-    table = tomllib.loads(template.read_text("utf-8-sig")) | listeners_at(site)
+    table = tomllib.loads(template.read_text("utf-8-sig")) | listeners_at(endpoint)
     for key, value in msgspec.to_builtins(msgspec.structs.asdict(settings) if settings else {}).items():
         # An origin's files are this folder's own.
         table[key] = table.get(key, {}) | {"options": {}} | value if isinstance(value, dict) else value
@@ -72,8 +72,16 @@ def add_replacement(
     nodes, etcd = (authority_at(step, folder, kind) for kind in ("nodes", "etcd"))
     home.mkdir(mode=0o700)
     certify_controller(home, controller.member, nodes, etcd)
+    if shared := shared_origin_authority(folder):
+        write_secret(home / ORIGIN_AUTHORITY, shared)
     config.save(home / CONFIG_NAME, controller)
     return home
+
+
+def shared_origin_authority(folder: Path) -> bytes:
+    """Empty unless the origin is Weightline's own, and another site made it."""
+    path = template_in(folder).with_name(ORIGIN_AUTHORITY)
+    return path.read_bytes() if path.exists() else b""
 
 
 def _check_apart_from_origin(controller: ControllerConfig) -> None:

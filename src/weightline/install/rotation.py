@@ -12,9 +12,15 @@ import msgspec
 from weightline.common.config import MemberConfig
 from weightline.common.files import sync, write_secret
 from weightline.install.cluster import certify_controller, certify_origin
-from weightline.install.replacement import NEXT_AUTHORITIES, authority_at, template_in
+from weightline.install.replacement import (
+    NEXT_AUTHORITIES,
+    authority_at,
+    shared_origin_authority,
+    template_in,
+)
 from weightline.net.pki.authority import Authority
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import NO_ORIGIN
 
 Step = Literal["trust", "sign", "drop"]
 """Trust the new ones as well; sign with them; stop trusting the old ones."""
@@ -72,11 +78,11 @@ def _write_update(folder: Path, members: Sequence[MemberConfig], nodes: Authorit
     update.mkdir(mode=0o700)
     for member in members:
         certify_controller(update / member.name, member, nodes, etcd)
-    if (origin := tomllib.loads(template_in(folder).read_text("utf-8-sig"))["origin"]["url"]).startswith(
-        "https:"
-    ):
+    origin = tomllib.loads(template_in(folder).read_text("utf-8-sig"))["origin"]["url"]
+    shared = shared_origin_authority(folder)
+    if origin.startswith("https:") and origin != NO_ORIGIN and not shared:
         certify_origin(update / "origin", origin, nodes)
-    write_secret(folder / "ca.pem", nodes.trusted)
+    write_secret(folder / "ca.pem", nodes.trusted + shared)
     return update
 
 

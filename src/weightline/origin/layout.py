@@ -9,6 +9,7 @@
     versions/*.purging  it is about to be, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
     catalogs/ID/...     that cluster's lists of what a restore must not undo
+    fleets/ID/...       the site that owns each name in that fleet, and a trace of each invitation
     hints/HASH          shortcuts for publishers; losing one costs only time
     witness             an empty object that sorts last, and so shows that a listing is whole
 
@@ -38,6 +39,7 @@ DATA_MARKS = f"{FILES}/data"
 HOLDS = f"{FORMAT}/holds"
 VERSIONS = f"{FORMAT}/versions"
 CATALOGS = f"{FORMAT}/catalogs"
+FLEETS = f"{FORMAT}/fleets"
 WITNESS = f"{FORMAT}/witness"
 
 ABANDONED_S = 7 * 24 * 3600

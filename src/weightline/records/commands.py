@@ -10,7 +10,7 @@ from weightline.records.pods import PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.rulings import Ruling
-from weightline.records.sites import Site
+from weightline.records.sites import Invitation, Site
 from weightline.records.starts import Start, StartSpec
 from weightline.records.versions import Claimant, Damage, Terms
 
@@ -211,7 +211,33 @@ class MergeSites(Data, tag=True):
     """The name and tenure of the site whose word they are. Without it they are this cluster's own."""
 
 
-AboutMembership = MergeSites
+class DescribeSite(Data, tag=True):
+    """Changes this site's own record, where a field is given. This and the next three need format 3."""
+
+    blank: Site
+    """What to begin from, if the cluster has no name yet."""
+    name: str | None
+    region: str | None
+    addresses: tuple[str, ...] | None
+    stated: bool
+
+
+class Invite(Data, tag=True):
+    invitation: Invitation
+
+
+class AdmitSite(Data, tag=True):
+    """Its name has been claimed at the origin, for its tenure."""
+
+    invitation: str
+    site: Site
+
+
+class RemoveSite(Data, tag=True):
+    name: str
+
+
+AboutMembership = MergeSites | DescribeSite | Invite | AdmitSite | RemoveSite
 
 Command = (
     CreateStarts

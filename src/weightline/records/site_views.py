@@ -1,7 +1,13 @@
 """What the HTTP API takes and gives about the fleet's sites."""
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from weightline.records.base import OpenEnum
-from weightline.records.views import View
+from weightline.records.joining import DAY_S
+from weightline.records.sites import MOST_ADDRESSES
+from weightline.records.views import Body, Name, View
 
 
 class SiteState(OpenEnum):
@@ -29,3 +35,29 @@ class SiteView(View):
     sent_to: dict[str, int]
     """These two are in bytes, by the other site's name or `origin`."""
     addresses: tuple[str, ...]
+    removed: bool
+    """Only a site's own entry can be, since other removed sites are not listed."""
+    in_step: bool
+    """It can be reached, and has the same list of sites and authorities as this one."""
+
+
+class OwnSiteBody(Body):
+    """What is left out stays as it is."""
+
+    name: Name | None = None
+    region: Annotated[str, Meta(max_length=256)] | None = None
+    addresses: Annotated[tuple[Name, ...], Meta(max_length=MOST_ADDRESSES)] | None = None
+    """Each HOST:PORT at which other sites reach its controllers. An empty list means their own addresses."""
+    dial_out: bool = False
+    """No other site is to dial it."""
+
+
+class JoinBody(OwnSiteBody, kw_only=True):
+    token: Annotated[str, Meta(max_length=20_000)]
+
+
+class InvitationBody(Body):
+    name: Name | None = None
+    region: Name | None = None
+    guest: bool = False
+    valid_s: Annotated[float, Meta(ge=1, le=365 * DAY_S)] = DAY_S

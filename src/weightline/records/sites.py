@@ -1,12 +1,23 @@
 """The clusters of a fleet, as one of them has them on record."""
 
+import re
+
 from weightline.records.base import Data
 from weightline.records.names import check_name
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import Code, Reason, WeightlineError
 
 ALL = "all"
 ORIGIN = "origin"
 """Stands for the origin wherever sites are named. It lies outside every site."""
+NO_ORIGIN = "https://no-origin.invalid"
+"""The origin in the configuration of a cluster that was made to be a guest."""
+MOST_ADDRESSES = 16
+UNNAMED = Reason(
+    Code.CONFLICT,
+    "this cluster has no name; give it one with `weightline site set --name NAME`",
+    "unnamed_site",
+)
+_ADDRESS = re.compile(r"(?:\[[0-9a-f:.]{2,45}\]|(?:[a-z0-9_-]{1,63}\.){0,20}[a-z0-9_-]{1,63}):([0-9]{1,5})")
 
 
 class Site(Data, tag="site"):
@@ -31,6 +42,8 @@ class Site(Data, tag="site"):
     """It counts the site's own changes to `authority` and `controllers`."""
     stated: bool = False
     """An operator gave `controllers`. Otherwise they follow the catalog's members."""
+    since: float = 0.0
+    """When it last joined, or was named by a call. It only grows."""
 
 
 class Invitation(Data, tag="invitation"):
@@ -45,7 +58,11 @@ class Invitation(Data, tag="invitation"):
     """These two bind the joining site, where they are set. A guest has no say in either."""
     guest: bool = False
     used_by: str = ""
-    """The id of the cluster that has taken it up."""
+    """The site that has taken it up."""
+
+
+def is_address(text: str) -> bool:
+    return bool((found := _ADDRESS.fullmatch(text)) and 0 < int(found[1]) < 65_536)
 
 
 def check_site_name(kind: str, name: str) -> None:

@@ -9,6 +9,7 @@ from weightline.records.sites import Invitation, Site
 from weightline.sites.calls import Calls
 from weightline.sites.holdings import Holdings
 from weightline.sites.home import Home
+from weightline.sites.joining import Joining
 from weightline.sites.links import Link, Links
 from weightline.sites.messages import (
     AboutSites,
@@ -27,13 +28,15 @@ from weightline.sites.summaries import Summaries
 TICK_S = 0.2
 REACH_EVERY_S = 1.0
 REACH_LASTS_S = 4.0
+_MOST_NAMED = 5
 
 
 class Sites:
     """Nothing that a site does for itself waits for any of this."""
 
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, joining: Joining) -> None:
         self.home = home
+        self.joining = joining
         self.links = links = Links(home)
         self.summaries = summaries = Summaries(home, links)
         self._calls = Calls(home, links)
@@ -44,6 +47,7 @@ class Sites:
         self._named = asyncio.Event()
         self._on_linked: list[Callable[[str], None]] = []
 
+        self.named = self._roster.take_name
         self.ask = self._calls.ask
         self.serve = self._calls.serve
         self.publish = summaries.publish
@@ -52,6 +56,7 @@ class Sites:
         self.on_summary = summaries.on_summary
         self.holds = self._holdings.holds
 
+        links.on_stranger = joining.answer
         links.on_open = self._linked
         links.on_message = self._from_site
 
@@ -68,6 +73,10 @@ class Sites:
     def is_reachable(self, site: str) -> bool:
         return self.round_trip_s(site) is not None
 
+    def is_in_step(self, site: str) -> bool:
+        """Whether it has lately had the same records of all sites as this one."""
+        return self.is_reachable(site) and site in self._reach.in_step
+
     def round_trip_s(self, site: str) -> float | None:
         if self.me and site == self.me.name:
             return 0.0
@@ -79,6 +88,17 @@ class Sites:
     def on_linked(self, listener: Callable[[str], None]) -> None:
         """At the leader, the listener is told of each new link: after a cut, a join or a change of leader."""
         self._on_linked.append(listener)
+
+    def notices(self) -> list[str]:
+        if self.me and self.me.removed:
+            return [
+                f"site {self.me.name} has been removed from its fleet; `weightline site join` brings it back"
+            ]
+        away = sorted(name for name in self.others() if not self.is_reachable(name))
+        if not away or self.home.is_drill():
+            return []
+        more = f" and {len(away) - _MOST_NAMED} more" if away[_MOST_NAMED:] else ""
+        return [f"these sites cannot be reached: {', '.join(away[:_MOST_NAMED])}{more}"]
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -133,7 +153,9 @@ class Sites:
             self.summaries.tick()
             has_changed = self._reach.round_trips_s.keys() != self.links.open.keys()
             if has_changed or home.awake_s() - self._reach_s >= REACH_EVERY_S:
-                self._reach = Reach({name: link.round_trip_s for name, link in self.links.open.items()})
+                links = self.links.open
+                in_step = frozenset(name for name, link in links.items() if link.roll == self.links.roll)
+                self._reach = Reach({name: link.round_trip_s for name, link in links.items()}, in_step)
                 self._reach_s = home.awake_s()
                 home.tell_standbys(self._reach)
 
@@ -143,7 +165,7 @@ class Sites:
         self._named.set()
         callers: list[Site | Invitation] = [site for site in state.sites.values() if not site.own]
         callers += state.invitations.values()
-        home.trust.admit("" if home.is_drill() else "".join(each.authority for each in callers))
+        home.trust.admit({} if home.is_drill() else {each.name: each.authority for each in callers})
         self._roster.sites_changed([new for _, new in changed if type(new) is Site])
         for old, new in changed:
             if isinstance(site := new or old, Site):

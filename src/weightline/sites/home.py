@@ -9,7 +9,7 @@ from weightline.common.config import ControllerConfig
 from weightline.net.network import Network
 from weightline.net.pki.site_trust import SiteTrust
 from weightline.records.commands import Command, Outcome
-from weightline.records.sites import Site
+from weightline.records.sites import NO_ORIGIN, Site
 from weightline.sites.messages import AboutSites
 
 
@@ -20,6 +20,7 @@ class Home:
     network: Network
     trust: SiteTrust
     rng: Random
+    now: Callable[[], float]
     monotonic: Callable[[], float]
     awake_s: Callable[[], float]
     """It leaves out this process's pauses, so that other sites are not blamed for them."""
@@ -44,6 +45,16 @@ class Home:
     @property
     def term(self) -> tuple[int, int]:
         return self.catalog.generation, self.catalog.fence.epoch if self.catalog.fence else 0
+
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        return tuple(member.address.lower() for member in self.catalog.members)
+
+    def blank_record(self) -> Site:
+        """This cluster as a fleet of its own, with the name that its configuration gives it, if any."""
+        name, region, authority = self.config.site or "", self.config.region or "", self.trust.own_authority()
+        guest = self.config.origin.url == NO_ORIGIN
+        return Site(name, region, True, guest, authority, self.addresses, fleet=self.catalog.cluster)
 
     def tell_standbys(self, message: AboutSites) -> None:
         for member in self.catalog.members:

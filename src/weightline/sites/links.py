@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
+from weightline.net.pki.site_trust import visitor
 from weightline.policy.sites.membership import are_linked
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
@@ -40,7 +41,8 @@ class Link:
     tenure: int
     term: tuple[int, int]
     channel: Channel[BetweenSites]
-    is_vouched_by: Callable[[str], bool]
+    authority: str
+    """The one that vouched for the other end."""
     dialled: bool
     heard_s: float
     beat_s: float = -math.inf
@@ -48,6 +50,7 @@ class Link:
     lag: float | None = None
     """The other's clock in its last beat, less ours when that came."""
     round_trip_s: float = 0.0
+    roll: int | None = None
 
 
 class Links:
@@ -88,7 +91,7 @@ class Links:
         for site in home.known.values():
             if site.name not in self.open and self._is_wanted(home.me, site):
                 self._unlinked_s.setdefault(site.name, now)
-                self._dial_if_due(site, now)
+                self._dial_if_due(home.me.name, site, now)
 
     def site_changed(self, name: str) -> None:
         home = self._home
@@ -100,7 +103,7 @@ class Links:
             if site and (site.removed or site.tenure != link.tenure):
                 link.channel.send(Dismissed(site))
                 link.channel.close()
-            elif not (site and home.me and are_linked(home.me, site) and link.is_vouched_by(site.authority)):
+            elif not (site and home.me and are_linked(home.me, site) and link.authority == site.authority):
                 link.channel.close()
 
     def accept(self, channel: Channel[BetweenSites]) -> None:
@@ -109,8 +112,9 @@ class Links:
         def greeted(message: BetweenSites) -> None:
             timer.cancel()
             channel.on_message = lambda _: None
-            if isinstance(message, Hello):
-                self._meet(channel, message, lambda pem: self._home.trust.vouches(pem, channel.peer), False)
+            site = self._home.known.get(channel.peer.name)
+            if isinstance(message, Hello) and site and channel.peer == visitor(site.name, site.authority):
+                self._meet(channel, message, site, False)
             else:
                 self.on_stranger(channel, message)
 
@@ -138,30 +142,32 @@ class Links:
             return not (self._has_left or site.removed or site.guest)
         return are_linked(me, site)
 
-    def _dial_if_due(self, site: Site, now: float) -> None:
+    def _dial_if_due(self, own: str, site: Site, now: float) -> None:
         due_s, pause_s = self._attempts.get(site.name, (now, FIRST_PAUSE_S / 2))
         if now >= due_s:
             pause_s = min(2 * pause_s, max(LONGEST_PAUSE_S, len(self._attempts) / DIALS_A_SECOND))
             self._attempts[site.name] = now + pause_s * self._home.rng.uniform(0.7, 1.0), pause_s
             for address in site.controllers:
                 if (site.name, address) not in self._dialling:
-                    self._dialling[site.name, address] = asyncio.create_task(self._dial(site, address))
+                    self._dialling[site.name, address] = asyncio.create_task(self._dial(own, site, address))
 
-    async def _dial(self, site: Site, address: str) -> None:
+    async def _dial(self, own: str, site: Site, address: str) -> None:
         home, answered = self._home, asyncio.Event()
 
         def greeted(message: BetweenSites) -> None:
             answered.set()
-            if isinstance(message, Hello) and message.site.name == site.name and home.term == term:
-                self._meet(channel, message, site.authority.__eq__, True, home.monotonic() - sent_at)
+            if isinstance(message, Hello) and home.term == term:
+                self._meet(channel, message, site, True, home.monotonic() - sent_at)
                 return
             if isinstance(message, Dismissed):
-                self._receive(Link(site.name, site.tenure, (0, 0), channel, bool, True, 0.0), message)
+                self._receive(
+                    Link(site.name, site.tenure, (0, 0), channel, site.authority, True, 0.0), message
+                )
             channel.close()
 
         try:
             with suppress(OSError, WeightlineError):
-                context = home.trust.context_for(site.authority)
+                context = home.trust.context_for(own, site.authority)
                 channel = await home.network.dial(address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S)
                 channel.on_message, channel.on_close = greeted, answered.set
                 term, sent_at = home.term, home.monotonic()
@@ -179,14 +185,19 @@ class Links:
         self,
         channel: Channel[BetweenSites],
         hello: Hello,
-        is_vouched_by: Callable[[str], bool],
+        proven: Site,
         dialled: bool,
         round_trip_s: float = 0.0,
     ) -> None:
         home, said = self._home, hello.site
-        site, me = home.known.get(said.name), home.me
-        link = Link(said.name, said.tenure, hello.term, channel, is_vouched_by, dialled, home.awake_s())
-        if not (self._follow_term() and me and site and is_vouched_by(site.authority)):
+        site, me = home.known.get(proven.name), home.me
+        link = Link(proven.name, said.tenure, hello.term, channel, proven.authority, dialled, home.awake_s())
+        if not (
+            self._follow_term()
+            and me
+            and site
+            and (site.name, site.authority) == (said.name, proven.authority)
+        ):
             return channel.close()
         if said.fleet == me.fleet and (site.tenure, site.removed) > (said.tenure, False):
             channel.send(Dismissed(site))
@@ -219,7 +230,7 @@ class Links:
     def _receive(self, link: Link, message: BetweenSites) -> None:
         link.heard_s, now = self._home.awake_s(), self._home.monotonic()
         if isinstance(message, Beat):
-            link.lag = message.at - now
+            link.lag, link.roll = message.at - now, message.roll
             if message.echo is not None and 0 <= now - message.echo < GREETING_TIMEOUT_S:
                 link.round_trip_s = now - message.echo
         elif isinstance(message, Dismissed):

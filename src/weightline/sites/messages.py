@@ -22,6 +22,17 @@ class Dismissed(Data, tag="dismissed"):
     site: Site
 
 
+class Join(Data, tag="join"):
+    """The first message of a caller that has only an invitation."""
+
+    site: Site
+
+
+class Verdict(Data, tag="verdict"):
+    sites: tuple[Site, ...] = ()
+    refusal: Reason | None = None
+
+
 class Beat(Data, tag="beat"):
     roll: int
     """A checksum of the sender's `Roll`."""
@@ -65,8 +76,9 @@ class Reach(Data, tag="site-reach"):
     """From a leader to its standbys: the round trip to each site that it hears."""
 
     round_trips_s: dict[str, float]
+    in_step: frozenset[str] = frozenset()
 
 
-BetweenSites = Hello | Dismissed | Beat | Roll | Members | Question | Reply | Summary
+BetweenSites = Join | Verdict | Hello | Dismissed | Beat | Roll | Members | Question | Reply | Summary
 AboutSites = Question | Reply | Summary | Reach
 DECODER: "msgpack.Decoder[BetweenSites]" = msgpack.Decoder(BetweenSites)

@@ -79,24 +79,24 @@ class Roster:
             if self._passing:
                 await self._home.submit(MergeSites(tuple(self._passing), teller))
 
-    async def _review_own(self) -> None:
-        home, me = self._home, self._home.me
-        if not (home.leads and (me or home.config.site)) or home.catalog.format < LEVEL or home.is_drill():
-            return
-        addresses = tuple(member.address for member in home.catalog.members)
-        if me is None:
-            # After a loss, the origin may yet say which fleet this cluster is in.
-            if home.config.site and home.catalog.cluster and not home.catalog.recovering:
-                await home.submit(MergeSites(self._first_records(addresses)))
-        elif not me.removed:
-            controllers = me.controllers if me.stated else addresses
-            if (actual := replace(me, authority=home.trust.own_authority(), controllers=controllers)) != me:
-                await home.submit(MergeSites((replace(actual, serial=me.serial + 1),)))
-
-    def _first_records(self, addresses: tuple[str, ...]) -> tuple[Site, ...]:
+    async def take_name(self) -> None:
+        """Commits the name in the configuration, if the catalog has none."""
         home, config = self._home, self._home.config
+        if home.me or not config.site or not home.catalog.cluster or home.catalog.format < LEVEL:
+            return
         if config.sites_file:
             listed = json.decode(Path(config.sites_file).read_bytes(), type=list[Site])
-            return tuple(replace(site, own=site.name == config.site) for site in listed)
-        authority, fleet = home.trust.own_authority(), home.catalog.cluster
-        return (Site(str(config.site), config.region or "", True, False, authority, addresses, fleet=fleet),)
+            records = tuple(replace(site, own=site.name == config.site) for site in listed)
+        else:
+            records = (home.blank_record(),)
+        self._passing = list(records)
+        await home.submit(MergeSites(records))
+
+    async def _review_own(self) -> None:
+        home, me = self._home, self._home.me
+        if home.leads and me is None:
+            await self.take_name()
+        elif home.leads and me and not me.removed and not home.is_drill():
+            controllers = me.controllers if me.stated else home.addresses
+            if (actual := replace(me, authority=home.trust.own_authority(), controllers=controllers)) != me:
+                await home.submit(MergeSites((replace(actual, serial=me.serial + 1),)))

@@ -32,4 +32,6 @@ def site_view(sites: Sites, site: Site, capacity: Capacity | None = None) -> Sit
         received_from=flows.received,
         sent_to=flows.sent,
         addresses=site.controllers,
+        removed=site.removed,
+        in_step=site.own or sites.is_in_step(site.name),
     )

@@ -9,6 +9,8 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from msgspec import msgpack
+
 from weightline.controller.sessions import tls_proxy
 from weightline.controller.sessions.tls_proxy import Event, ProxyChannel
 from weightline.etcd.supervisor import tether
@@ -38,7 +40,7 @@ async def serve(
     def tell_authorities() -> None:
         for each in proxies:
             if each.is_connected:
-                each.line.post(tls_proxy.AUTHORITIES, trust.admitted.encode())
+                each.line.post(tls_proxy.AUTHORITIES, msgpack.encode(trust.admitted))
 
     trust.on_change = tell_authorities
     with listening_socket(*split_address(address)) as listener:

@@ -24,7 +24,7 @@ Event = tuple[int, dict[str, Subject] | bytes | None]
 """A connection's number, and its certificate (it has opened), some bytes, or None (it has closed)."""
 
 AUTHORITIES = -1
-"""In place of a number, from the controller: the bytes are the authorities of other sites."""
+"""In place of a number, from the controller: the bytes give each visitor's authority."""
 HEARTBEAT = frame(Heartbeat())
 HEARTBEAT_WAIT_S = 0.02
 """Heartbeats are batched for this long, so that thousands a second wake the controller only a few times."""
@@ -92,7 +92,7 @@ async def serve(credentials: Credentials, listener: socket.socket, to_controller
     def deliver(events: list[Event]) -> None:
         for number, content in events:
             if number == AUTHORITIES and isinstance(content, bytes):
-                reception.admit(content.decode())
+                reception.admit(msgpack.decode(content, type=dict[str, str]))
             transport = transports.get(number)
             if transport is None or transport.is_closing():
                 continue

@@ -53,18 +53,18 @@ class Authority:
 
     @classmethod
     def create(cls, folder: Path) -> "Authority":
-        key = create_key(folder / "ca-key.pem")
-        name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"weightline {secrets.token_hex(4)}")])
-        signs_only = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
-        certificate = (
-            _draft(name, name, key.public_key(), AUTHORITY_DAYS)
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(signs_only, critical=True)
-            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
-            .sign(key, hashes.SHA256())
-        )
-        write_secret(folder / "ca.pem", certificate.public_bytes(_PEM))
+        write_secret(folder / "ca.pem", _self_signed(create_key(folder / "ca-key.pem"), secrets.token_hex(4)))
         return cls(folder)
+
+    @classmethod
+    def of_secret(cls, secret: bytes) -> "Authority":
+        """One with no folder, which anyone who knows the secret can make again."""
+        authority = cls.__new__(cls)
+        number = int.from_bytes(hashlib.sha256(b"authority" + secret).digest()[:31])
+        authority._key = ec.derive_private_key(number + 1, ec.SECP256R1())
+        authority.pem, authority.also_trusted = _self_signed(authority._key, "invitation"), b""
+        authority._certificate = x509.load_pem_x509_certificate(authority.pem)
+        return authority
 
     def copy_to(self, folder: Path) -> None:
         write_secret(folder / "ca.pem", self.pem)
@@ -150,6 +150,19 @@ def read_signing_request(pem: str) -> tuple[str, ec.EllipticCurvePublicKey]:
     except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion):
         pass
     raise WeightlineError(Code.BAD_REQUEST, "not a signing request with one name, signed by its P-256 key")
+
+
+def _self_signed(key: ec.EllipticCurvePrivateKey, label: str) -> bytes:
+    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"weightline {label}")])
+    signs_only = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+    certificate = (
+        _draft(name, name, key.public_key(), AUTHORITY_DAYS)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(signs_only, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .sign(key, hashes.SHA256())
+    )
+    return certificate.public_bytes(_PEM)
 
 
 def _draft(

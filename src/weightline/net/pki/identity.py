@@ -1,6 +1,5 @@
 """Who a node is, and the TLS contexts that prove it."""
 
-import re
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,7 +15,6 @@ T = TypeVar("T")
 KEY_EXCHANGE = "prime256v1"
 """The curve that every TLS 1.3 client must have. Offered its default list of groups instead, OpenSSL 3.0
 takes seven times as long over a handshake (journal/reconnect-storms.md)."""
-_CERTIFICATE = re.compile(r"-----BEGIN CERTIFICATE-----[A-Za-z0-9+/=\r\n]+-----END CERTIFICATE-----")
 _SUBJECT = ("organizationName", "commonName", "organizationalUnitName")
 OnName = Callable[[Any, str | None, Any], None]
 
@@ -136,10 +134,10 @@ def new_context(
     if isinstance(trusted, Path):
         context.load_verify_locations(trusted)
     else:
-        for each in _CERTIFICATE.findall(trusted):
-            # One site's unreadable certificate must not shut the others out.
-            with suppress(ssl.SSLError):
-                context.load_verify_locations(cadata=each)
+        with suppress(
+            ssl.SSLError, ValueError, TypeError
+        ):  # Another site's text. It then vouches for nobody.
+            context.load_verify_locations(cadata=trusted)
     if context.protocol == ssl.PROTOCOL_TLS_SERVER:
         context.num_tickets = 0
     return context

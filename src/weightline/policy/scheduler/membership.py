@@ -1,17 +1,104 @@
 """The commands that change which sites the catalog knows."""
 
+from msgspec.structs import replace
+
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.sites.membership import believed, news_in, own_site
+from weightline.policy.sites import membership
+from weightline.policy.sites.membership import own_site
 from weightline.records import commands
+from weightline.records.catalog import Deletion
 from weightline.records.levels import LEVEL, require_format
+from weightline.records.names import shown
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import UNNAMED, Invitation, Site
 
 
 def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
     require_format(cache.format, LEVEL, "sites")
-    known, heard = cache.state.sites, list(command.sites)
-    if command.told_by:
-        heard = believed(known, *command.told_by, heard)
-    elif not known and (own := own_site({site.name: site for site in heard})):
-        cache.write(own)
-    for site in news_in(known, heard):
-        cache.write(site)
+    known = cache.state.sites
+    match command:
+        case commands.MergeSites(told_by=(name, tenure)):
+            _merge(cache, *membership.news_in(known, membership.believed(known, name, tenure, command.sites)))
+        case commands.MergeSites():
+            _merge(cache, *command.sites)
+        case commands.DescribeSite():
+            _describe(cache, command)
+        case commands.Invite():
+            _invite(cache, command.invitation)
+        case commands.AdmitSite():
+            _admit(cache, command)
+        case commands.RemoveSite():
+            _remove(cache, command.name)
+
+
+def _merge(cache: SchedulerCache, *sites: Site) -> None:
+    state, before = cache.state, own_site(cache.state.sites)
+    for change in membership.changes_for(state.sites, {site.name: site for site in sites}):
+        cache.write(change)
+    if before and (after := own_site(state.sites)) and after.since != before.since:
+        for name in list(state.invitations):
+            cache.write(Deletion(Invitation, name))
+
+
+def _describe(cache: SchedulerCache, command: commands.DescribeSite) -> None:
+    known = cache.state.sites
+    old = own_site(known) or command.blank
+    new = replace(old, name=command.name or old.name)
+    if not new.name:
+        raise WeightlineError.of(UNNAMED)
+    if command.region is not None:
+        new = replace(new, region=command.region)
+    if new != old:
+        if len(known) > 1:
+            message = (
+                f"{old.name} has joined other sites, so its name and region are fixed; to change them, "
+                "remove it and let it join again"
+            )
+            raise WeightlineError(Code.CONFLICT, message, "already_joined")
+        membership.check_free({}, new)
+        new = replace(new, since=max(cache.now, old.since + 1))
+    if command.addresses is not None:
+        new = replace(new, controllers=command.addresses, stated=command.stated)
+    if new != old:
+        _merge(cache, replace(new, serial=old.serial + 1))
+
+
+def _invite(cache: SchedulerCache, invitation: Invitation) -> None:
+    state = cache.state
+    check_trusted(own_site(state.sites), "invite a site")
+    membership.check_free(state.sites, Site(invitation.site, invitation.region))
+    for each in [each for each in state.invitations.values() if each.expires_at < cache.now]:
+        cache.write(Deletion(Invitation, each.name))
+    if len(state.invitations) >= membership.MOST_SITES:
+        raise WeightlineError(Code.TOO_LARGE, f"{len(state.invitations):,} invitations have yet to expire")
+    cache.write(invitation)
+
+
+def _admit(cache: SchedulerCache, command: commands.AdmitSite) -> None:
+    invitation = cache.state.invitations.get(command.invitation)
+    site = membership.admission(cache.state.sites, invitation, command.site, cache.now)
+    if site.tenure != command.site.tenure:
+        raise membership.name_taken(site.name)
+    cache.write(site)
+    if invitation and not invitation.used_by:
+        cache.write(replace(invitation, used_by=site.name))
+
+
+def _remove(cache: SchedulerCache, name: str) -> None:
+    if (site := cache.state.sites.get(name)) is None:
+        message = f"there is no site called {shown(name)}; `weightline sites` lists them"
+        raise WeightlineError(Code.NOT_FOUND, message, "unknown_site")
+    if not site.own:
+        check_trusted(own_site(cache.state.sites), "remove another site")
+    elif len(cache.state.sites) == 1:
+        raise WeightlineError(Code.CONFLICT, f"{name} has joined no other site, so it has nothing to leave")
+    cache.write(replace(site, removed=True))
+
+
+def check_trusted(own: Site | None, action: str) -> Site:
+    if own is None:
+        raise WeightlineError.of(UNNAMED)
+    if own.guest or own.removed:
+        standing, cause = ("has been removed", "site_removed") if own.removed else ("is a guest", "guest")
+        raise WeightlineError(Code.CONFLICT, f"{own.name} {standing}, so it cannot {action}", cause)
+    return own

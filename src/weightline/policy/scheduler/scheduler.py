@@ -272,7 +272,9 @@ class Scheduler:
                 self._pods.describe(command)
             case commands.AllowVersions():
                 self._pods.allow(command.access)
-            case commands.MergeSites():
+            case commands.MergeSites() | commands.DescribeSite() | commands.RemoveSite():
+                membership.apply(cache, command)
+            case commands.Invite() | commands.AdmitSite():
                 membership.apply(cache, command)
             case _:
                 assert_never(command)
