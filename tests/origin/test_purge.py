@@ -11,7 +11,6 @@ import pytest
 
 from tests.support.origin import listing, noise, read_all, save, write_folder
 from weightline.controller.purging import delete_files
-from weightline.etcd.lasting import Lasting
 from weightline.origin.bucket import Bucket
 from weightline.origin.layout import Claim
 from weightline.publish.upload import upload
@@ -115,9 +114,8 @@ async def test_another_clusters_files_are_not_even_marked(origin, tmp_path):
 
 
 def purge_in_cluster(name: str, writer, manifest):
-    recovery = AsyncMock(facts=Lasting(name), lists_at_origin=AsyncMock(return_value={}))
-    catalog = SimpleNamespace(cluster=name, predecessors=frozenset())
-    core = SimpleNamespace(origin=writer, recovery=recovery, catalog=catalog, now=time.time)
+    recovery = AsyncMock(saver_ids=lambda: {"", name}, lists_at_origin=AsyncMock(return_value={}))
+    core = SimpleNamespace(origin=writer, recovery=recovery, now=time.time)
     return delete_files(core, manifest, [], force=False)
 
 

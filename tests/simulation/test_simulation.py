@@ -1,9 +1,6 @@
-import json
-import os
-import subprocess
-import sys
-
 import pytest
+
+from tests.simulation.running import run
 
 SEEDS = 240
 DISASTER_SEEDS = 40
@@ -69,17 +66,6 @@ recovery.Recovery._whole_facts = with_everyones_retirements
     "another cluster's files were deleted": "purging.users_of = lambda *_: ()",
     "a machine that is gone is awaited": "machines.stop_awaiting = lambda cache, name: None",
 }
-
-
-def run(*options: object, before: str = "", hash_seed: int = 0) -> tuple[dict[str, int], str]:
-    """In processes of their own, since killed nodes leave suspended coroutines behind."""
-    program = f"{before}\nfrom tests.simulation.__main__ import main\nmain()"
-    command = [sys.executable, "-c", program, "--jobs", str(max(2, os.cpu_count() // 4)), *map(str, options)]
-    result = subprocess.run(
-        command, capture_output=True, text=True, env=os.environ | {"PYTHONHASHSEED": str(hash_seed)}
-    )
-    assert result.stdout, result.stderr
-    return json.loads(result.stdout), result.stderr
 
 
 def test_no_invariant_breaks_and_every_run_converges():

@@ -25,6 +25,7 @@ from weightline.controller.sessions.balancer import Balancer
 from weightline.controller.sessions.holders import Holders
 from weightline.controller.sessions.questions import Questions
 from weightline.controller.sessions.relay import Relay
+from weightline.controller.sessions.senior_sites import SeniorSites
 from weightline.controller.sessions.visitors import Visitors
 from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.controller.surroundings import Surroundings
@@ -140,7 +141,7 @@ class Core:
         for_guests = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         proofs = Proofs(self.sites, self.names, for_guests, self.audit.look_into)
         self._submitter.prepare = self.names.prepare
-        self._sessions.on_proving = proofs.answer
+        self._sessions.on_proving = SeniorSites(self.sites, holders, proofs).answer
         self.audit.ask_trusted_site = proofs.damage_for_guest
 
         self.now = clock.now

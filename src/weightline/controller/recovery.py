@@ -237,7 +237,8 @@ class Recovery:
     async def _save(self, versions: list[Saved], facts: Lasting) -> None:
         for each in sorted(versions, key=lambda each: each.purged):
             claim, name = each.claim, each.claim.manifest.version
-            purged, retired = each.purged or name in facts.purged, name in facts.retired
+            purged = each.purged or name in facts.purged
+            retired = name in facts.retired or (name in facts.rulings and facts.rulings[name].binding)
             await self._submitter.submit(claim.to_save(0, retired, purged))
 
     async def _adopt(self, foreign: list[Saved]) -> None:

@@ -6,6 +6,7 @@ So at least one sees the other, and either the purge spares the copy or the publ
 """
 
 import asyncio
+from array import array
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 
@@ -29,7 +30,9 @@ class Purge:
     Its listings can be strict, since the purged version has keys under versions/, which sorts late.
     """
 
-    def __init__(self, bucket: Bucket, copies: Copies, now: float) -> None:
+    def __init__(self, bucket: Bucket, copies: Copies, now: float, holds: "dict[str, array[int]]") -> None:
+        """`holds` remembers those that earlier purges have read. In a fleet there may be very many."""
+        self._holds = holds
         self._bucket = bucket
         self._copies = copies
         self._abandoned_before = now - ABANDONED_S
@@ -57,8 +60,10 @@ class Purge:
     async def _unheld(self, copies: list[StoredCopy], known: set[str]) -> list[StoredCopy]:
         holds = await whole_sizes(self._bucket, layout.HOLDS, strict=True) if copies else {}
         unknown = [(key, size) for key, size in holds.items() if key.rpartition("/")[0] not in known]
-        held = set[str]().union(*await in_parallel(lambda hold: self._held_by(*hold), unknown))
-        return [copy for copy in copies if copy.sha256 not in held]
+        free = {hash(copy.sha256) for copy in copies}
+        for held in await in_parallel(lambda hold: self._held_by(*hold), unknown):
+            free.difference_update(held)
+        return [copy for copy in copies if hash(copy.sha256) in free]
 
     async def _drop_abandoned_holds(self, known: set[str]) -> None:
         """Deletes the old holds of publishes that never claimed their name.
@@ -130,10 +135,14 @@ class Purge:
     def _is_old(self, made_id: str) -> bool:
         return layout.made_at(made_id) < self._abandoned_before
 
-    async def _held_by(self, hold: str, size: int) -> list[str]:
-        content = await read_listed(self._bucket, hold, size)
+    async def _held_by(self, hold: str, size: int) -> Sequence[int]:
+        """Eight bytes for each file, since a collision only spares one. No hold is ever written again."""
+        if hold in self._holds or (content := await read_listed(self._bucket, hold, size)) is None:
+            return self._holds.get(hold, ())
         try:
-            return [] if content is None else msgspec.json.decode(content, type=list[str])
+            return self._holds.setdefault(
+                hold, array("q", map(hash, msgspec.json.decode(content, type=list[str])))
+            )
         except (msgspec.DecodeError, UnicodeDecodeError):
             message = f"{hold} is damaged at the origin, so the files that it protects are unknown"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from array import array
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
 from contextlib import aclosing, suppress
 
@@ -50,6 +51,7 @@ class Origin:
         """The keys of the records that `claims_beyond` had to pass over."""
         self._known: dict[str, list[StoredCopy]] = {}
         self._known_until = 0.0
+        self._holds: dict[str, array[int]] = {}
         self._failed_at: dict[str, float] = {}
         """By the id of a link: when its bucket last failed."""
         self._look_up = SharedCalls(self._list_copies)
@@ -346,7 +348,7 @@ class Origin:
         `others` are the versions that the catalog has and has not purged. It is safe to repeat.
         `now` is the controllers' time, and by default this host's.
         """
-        purge = Purge(self.bucket, self.copies, time.time() if now is None else now)
+        purge = Purge(self.bucket, self.copies, time.time() if now is None else now, self._holds)
         try:
             return await purge.run(manifest, list(others))
         except Gone:

@@ -33,17 +33,16 @@ class SharedProof:
         name = blake3("".join(sorted({file.sha256 for file in self.files})).encode()).hexdigest(16)
         now = asyncio.get_running_loop().time
         began_at, patience_s = now(), PATIENCE[0] + sum(file.bytes for file in self.files) / PATIENCE[1]
-        while (asked_at := now()) < began_at + patience_s:
-            turn = await self.ask(Attempt(name, asked_at - began_at))
+        while True:
+            turn = await self.ask(Attempt(name, (asked_at := now()) - began_at, patience_s))
             if turn.counts_s is not None:
                 if lost := await self.lost_among(False):
                     self.tell(Attempt(name, failed=True))
                     return Turn(lost=lost)
                 return Turn(counts_s=max(0.0, turn.counts_s - (now() - asked_at)))
             if not turn.wait:
-                break
+                return await self._read(name)
             self.on_waiting(turn.progress)
-        return await self._read(name)
 
     async def _read(self, name: str) -> Turn:
         reading, outcome = asyncio.create_task(self.lost_among(True)), Turn()

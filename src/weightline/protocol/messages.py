@@ -163,6 +163,8 @@ class Needed(Data, tag="needed"):
     """How many may be asked to vouch."""
     proved_by: Provers = "agent"
     """Whose read of the origin counts. For the last two, the agent goes on with Proving."""
+    is_saved: bool = False
+    """The files are just those of the version that was named."""
 
 
 class Proving(Data, tag="proving"):
@@ -170,7 +172,9 @@ class Proving(Data, tag="proving"):
 
     id: int
     version: str
-    attempt: Attempt
+    attempt: Attempt = Attempt("")
+    by: Literal["origin", "custody", "reading"] = "origin"
+    """The last two ask for other sites' custodians instead, and the very last lets one read its copy."""
 
 
 class ProvingTurn(Data, tag="proving_turn"):

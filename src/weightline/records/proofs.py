@@ -1,5 +1,7 @@
 """What sites tell each other so that one read of the origin counts for all."""
 
+import math
+
 from weightline.records.base import Data
 
 
@@ -10,6 +12,8 @@ class Attempt(Data):
     """A hash of their SHA-256s."""
     waited_s: float = 0.0
     """Since it first asked. A read that has ended meanwhile counts for it."""
+    patience_s: float = math.inf
+    """It would rather read too than wait for a turn that has lasted so long. Only one waiter gets to."""
     progress: int = 0
     counts_s: float | None = None
     """It has read them right, which counts for so long."""

@@ -22,6 +22,8 @@ from weightline.sites.rulings import Hearsay
 
 WAIT_S = 4.0
 """A caller waits this long. The import goes on, since a large manifest may take longer."""
+BATCH_WAIT_S = 1.5
+"""For a command whose other items must not wait, and that is repeated for those that it refuses."""
 IMPORT_S = 30.0
 ORIGIN_ALONE_S = 0.7
 """Other sites are asked once the origin has taken this long."""
@@ -85,13 +87,14 @@ class SharedNames:
                 await asyncio.sleep(RETRY_S)
 
     async def prepare(self, command: commands.Command) -> None:
-        if self.are_shared:
-            try:
+        if not self.are_shared:
+            return
+        if not isinstance(command, commands.SteerPods | commands.AdoptServers):
+            await self.make_known(_versions_in(command))
+            return
+        with suppress(WeightlineError, TimeoutError):
+            async with asyncio.timeout(BATCH_WAIT_S):
                 await self.make_known(_versions_in(command))
-            except WeightlineError:
-                # These judge each of their versions apart.
-                if not isinstance(command, commands.SteerPods | commands.AdoptServers):
-                    raise
 
     async def make_known(self, versions: Iterable[str]) -> None:
         """Returns once the mirror has those that exist, and that this site may know of."""

@@ -24,13 +24,10 @@ from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.names import SharedNames
 from weightline.sites.peers import nearest_trusted
+from weightline.sites.polled import HOLD_S, Polled
 
-HOLD_S = 1.0
-"""A question is kept for this long before its asker is told to wait."""
 POLL_S = 0.05
 ANSWER_S = 3.0
-UNFETCHED_S = 5.0
-"""A guest has this long to collect a proof that has ended."""
 
 
 class TurnWanted(Data):
@@ -62,8 +59,7 @@ class Proofs:
         self._read_bytes = 0
         examiner.on_read = self._count
         self._turns = Turns()
-        self._proving: dict[str, asyncio.Task[Turn | WeightlineError]] = {}
-        self._awaited: dict[str, int] = {}
+        self._proving = Polled()
         self._telling: set[asyncio.Task[Turn]] = set()
         sites.serve(TAKE_TURN, self._give_turn)
         sites.serve(PROVE, self._prove_for_guest)
@@ -130,29 +126,10 @@ class Proofs:
             return Turn(counts_s=0.0)
         if held.damage:
             return Turn(lost=tuple(each.sha256 for each in held.damage))
-        if name not in self._proving:
-            self._proving[name] = asyncio.create_task(self._try_to_prove(name, held.manifest.files))
-        proving = self._proving[name]
-        await asyncio.wait([proving], timeout=HOLD_S)
-        if not proving.done():
-            progress = self._awaited.get(name, 0) + self._read_bytes
-            return Turn(wait=True, progress=progress)
-        if isinstance(outcome := proving.result(), WeightlineError):
-            raise outcome
-        return outcome
+        turn = await self._proving.answer(name, partial(self._prove, held.manifest.files))
+        return replace(turn, progress=turn.progress + self._read_bytes) if turn.wait else turn
 
-    async def _try_to_prove(self, name: str, files: Sequence[FileEntry]) -> Turn | WeightlineError:
-        try:
-            if (turn := await self._prove(name, files)).lost:
-                await self._look_into(turn.lost)
-            return turn
-        except Exception as error:  # Nothing that the origin answers may stop the controller.
-            return WeightlineError(Code.ORIGIN_UNAVAILABLE, str(error) or repr(error))
-        finally:
-            self._awaited.pop(name, None)
-            asyncio.get_running_loop().call_later(UNFETCHED_S, self._proving.pop, name)
-
-    async def _prove(self, name: str, files: Sequence[FileEntry]) -> Turn:
+    async def _prove(self, files: Sequence[FileEntry], on_waiting: Callable[[int], None]) -> Turn:
         prover, ask = self._prover, partial(self._take_turn, self._home.config.name)
 
         async def lost_among(read: bool) -> tuple[str, ...]:
@@ -164,5 +141,6 @@ class Proofs:
             task.add_done_callback(self._telling.discard)
 
         counts_s, progress = partial(prover.counts_for_s, files), lambda: self._read_bytes
-        on_waiting = partial(self._awaited.__setitem__, name)
-        return await SharedProof(files, ask, tell, lost_among, counts_s, progress, on_waiting).run()
+        turn = await SharedProof(files, ask, tell, lost_among, counts_s, progress, on_waiting).run()
+        await self._look_into(turn.lost)
+        return turn

@@ -6,19 +6,21 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from weightline.origin.turns import SharedProof
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
 from weightline.protocol.messages import GivingUp, Needed, Proving, ProvingTurn, Vouched
 from weightline.records.manifests import FileEntry
 from weightline.records.proofs import Attempt, Turn
-from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.origin_reader import OriginReader
 
 CONTROLLER_S = 5.0
 REPORT_EVERY_S = 1.0
 PAUSE_S = 3.0
 """A question that was out while this process stood still for so long is put again. Its answer may be old."""
+_NO_CONTROLLER = "no controller has asked a trusted site for this guest"
 _PURGED = "it was purged, and only a controller can tell whether another version needs its files"
 
 _Answer = Needed | Vouched | ProvingTurn
@@ -116,8 +118,15 @@ class Confirmations:
 
         if not files:
             return LookedElsewhere(version)
+        if needed.proved_by != "agent" and needed.is_saved:
+            # A custodian's read counts only for a moment, so it is of no use ahead of need.
+            question = Proving(0, version, by="custody" if order.ahead or counts_s() else "reading")
+            if (await self._await_other_sites(question)).turn.counts_s is not None:
+                return LookedElsewhere(version, saved=needed.saved)
         if needed.proved_by == "trusted_site":
-            proof = await self._await_trusted_site(version)
+            answer = await self._await_other_sites(Proving(0, version))
+            if not (proof := answer.turn).lost and proof.counts_s is None:
+                return LookedElsewhere(version, problem=answer.problem or _NO_CONTROLLER)
         elif needed.proved_by == "agent" or counts_s():
             proof = Turn(lost=await lost_among(True), counts_s=counts_s())
         else:
@@ -132,16 +141,12 @@ class Confirmations:
             ).run()
         return LookedElsewhere(version, proof.lost, saved=needed.saved, counts_s=proof.counts_s or 0.0)
 
-    async def _await_trusted_site(self, version: str) -> Turn:
-        while True:
-            answer = await self._ask(Proving(next(self._ids), version, Attempt("")))
-            if not isinstance(answer, ProvingTurn):
-                raise WeightlineError(Code.CATALOG_UNAVAILABLE, "no controller has asked a trusted site")
-            if answer.turn.lost or answer.turn.counts_s is not None:
-                return answer.turn
+    async def _await_other_sites(self, question: Proving) -> ProvingTurn:
+        while isinstance(answer := await self._ask(replace(question, id=next(self._ids))), ProvingTurn):
             if not answer.turn.wait:
-                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, answer.problem)
-            self._emit(Confirming(version, answer.turn.progress, 0))
+                return answer
+            self._emit(Confirming(question.version, answer.turn.progress, 0))
+        return ProvingTurn(0)
 
     async def _lost_among(
         self, order: ConfirmElsewhere, files: Sequence[FileEntry], before: int, read: bool

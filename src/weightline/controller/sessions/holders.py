@@ -84,7 +84,16 @@ class Holders:
             except WeightlineError:
                 return send(Vouched(asked.id, None))
             others = 0 if self._is_upgraded(machine) else len(self._candidates(asked.version, [machine]))
-            send(Needed(asked.id, files, saved if asked.hashes is None else None, others, self._provers()))
+            send(
+                Needed(
+                    asked.id,
+                    files,
+                    saved if asked.hashes is None else None,
+                    others,
+                    self._provers(),
+                    bool(saved),
+                )
+            )
             if version and files and others and hashes <= own:
                 holder = await self.find(
                     version, [machine], machine, lambda read: send(HoldersReading(asked.id, read))
@@ -190,6 +199,13 @@ class Holders:
         record = state.custody.get(version)
         custodian = record.of(holder) if record and record.generation == catalog.generation else None
         return custodian is not None and custodian.sound
+
+    def is_firm(self, custodian: str, version: str) -> bool:
+        """Whether it counts without a read: its disk answers, and it has no doubt of its copy."""
+        report = self._telemetry.reports.get(custodian)
+        custody = report.custody if report else None
+        is_sure = custody is not None and not custody.hung and version not in custody.doubted
+        return is_sure and self.still_counts(custodian, version)
 
     def _is_upgraded(self, name: str) -> bool:
         machine = self._catalog.state.machines.get(name)

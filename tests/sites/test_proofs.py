@@ -1,0 +1,74 @@
+"""Last copies in a lab of sites: on whose word a site or a guest gives one up."""
+
+import os
+
+import pytest
+
+from tests.support.clusters import eventually, publish
+from tests.support.sites import await_state, machines_of, refusal_of, run_in
+from weightline.client import Client, State, WeightlineError
+from weightline.lab.bench.origin_disk import OriginDisk
+from weightline.policy.sites.proofs import seniors
+from weightline.records.sites import Site
+
+SITES = ({"name": "a"}, {"name": "b"}, {"name": "g", "guest": True})
+MODEL_BYTES = 4_000_000
+
+
+@pytest.fixture(scope="module")
+def lab(shared_up):
+    lab = shared_up(sites=SITES, machines=1, controllers=1, disk_bytes=round(2.7 * MODEL_BYTES))
+    for site in "ab":
+        await_state(lab, "g", site, "reachable")
+    return lab
+
+
+def use(client: Client, version: str) -> None:
+    start = run_in(client, version)
+    client.stop([start.id])
+    eventually(lambda: client.get_start(start.id).state is State.STOPPED)
+
+
+def test_a_guest_gives_up_what_a_trusted_site_has_proved_and_keeps_what_the_origin_has_lost(lab):
+    publish(lab, "lost:1", MODEL_BYTES, allow_guest="g", warm=0)
+    with lab.client("g") as guest:
+        start = run_in(guest, "lost:1")
+        for path in OriginDisk(lab.layout.disk("origin")).weights():
+            os.unlink(path)
+        guest.stop([start.id])
+        for number in range(3):
+            publish(lab, f"m:{number}", MODEL_BYTES, allow_guest="g", warm=0)
+            use(guest, f"m:{number}")
+        eventually(lambda: {copy.version for copy in guest.copies()} == {"lost:1", "m:2"})
+        eventually(lambda: guest.get_version("lost:1").origin_broken)
+
+        (machine,) = machines_of(lab, "g")
+        eventually(lambda: refusal_of(guest.manage, "forget", machine).cause == "last_copy")
+        publish(lab, "lost:1", MODEL_BYTES, allow_guest="g", repair=True)
+
+        def is_forgotten() -> bool:
+            try:
+                guest.manage("forget", machine)
+            except WeightlineError as error:
+                assert error.reason.cause in ("last_copy", "last_copy_unchecked"), error
+                return False
+            return True
+
+        eventually(is_forgotten)
+
+
+def test_without_the_origin_only_the_junior_of_two_holders_gives_up_its_last_copy(lab):
+    junior, senior = "ab" if seniors(Site("a"), "both:1", "b") else "ba"
+    publish(lab, "both:1", MODEL_BYTES, warm=0)
+    with lab.client(junior) as lower, lab.client(senior) as upper:
+        for client in lower, upper:
+            use(client, "both:1")
+            eventually(
+                lambda client=client: [copy.custody for copy in client.copies(version="both:1")] == [True]
+            )
+        publish(lab, "large:1", 2 * MODEL_BYTES, warm=0)
+        lab.fault("kill", "origin")
+        (waiting,), _ = upper.start("large:1"), lower.start("large:1")
+        eventually(lambda: not list(lower.copies(version="both:1")))
+        eventually(lambda: (reason := upper.get_start(waiting.id).reason) and reason.cause == "last_copy")
+        assert list(upper.copies(version="both:1"))
