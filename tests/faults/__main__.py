@@ -10,6 +10,7 @@ from typing import Literal
 
 from cyclopts import App
 
+from tests.faults.batch import BatchLoad
 from tests.faults.checks import judge
 from tests.faults.custody import await_custody
 from tests.faults.floods import in_processes
@@ -41,6 +42,7 @@ def run(
     overlaps: bool = False,
     stubborn: bool = False,
     purges: bool = False,
+    batch: bool = False,
     upgrade_from: Path | None = None,
     busy: int = 0,
     nice: int = 0,
@@ -59,6 +61,7 @@ def run(
         overlaps: Also give a node a second fault during the first, or while it recovers.
         stubborn: Also draw faults that outlast a restart or a failover. Needs /dev/fuse.
         purges: Also purge versions, whose copies must then leave the disks.
+        batch: Fill the fleet with preemptible work. Not with --upgrade-from.
         upgrade_from: A folder with an earlier release installed, to upgrade from. Implies --hosts.
         busy: Busy loops for each core, which starve the nodes but not the clients. Implies --hosts.
         nice: The nodes' niceness beside those loops, which have 0.
@@ -103,7 +106,7 @@ def run(
     async def live() -> None:
         try:
             await local.up()
-            await play(local.cluster_file, folder, seed, faults, inspect)
+            await play(local.cluster_file, folder, seed, faults, inspect, BatchLoad if batch else Load)
         finally:
             await local.down()
 

@@ -145,6 +145,23 @@ SAFEGUARDS = {
         {"count_not_kept"},
         seconds=120,
     ),
+    "preemptible": Sabotage(
+        "records/starts.py",
+        {"self.priority < other.priority": "self.priority <= other.priority"},
+        ["stutter"],
+        {"preempted_wrongly"},
+        ("--batch",),
+        elsewhere={
+            "policy/planner/planner.py": {"gains(need.spec.priority)": "gains(need.spec.priority + 1)"}
+        },
+    ),
+    "preemption-drain": Sabotage(
+        "policy/scheduler/preemption.py",
+        {", *map(self._drain_left_s, losers)]": "]"},
+        ["stutter"],
+        {"preempted_undrained"},
+        ("--batch",),
+    ),
     "canary": Sabotage(
         "policy/scheduler/deployments/plan.py",
         {"min(count, deployment.canary or count)": "count"},

@@ -99,6 +99,21 @@ def canaries(at: float, *ids: str) -> Entry:
     return call(at, f"GET {TRIED}/endpoints", *serving)
 
 
+def loser(state: str, **changes: object) -> Entry:
+    reason = {
+        "code": "no_capacity",
+        "message": "it gives way to w, of a higher priority",
+        "cause": "preempted",
+    }
+    return start(
+        state, **{"id": "l", "gpus": [1], "priority": -1, "preemptible": True, "reason": reason} | changes
+    )
+
+
+def winner(state: str, phase: str = "pinned") -> Entry:
+    return start(state, id="w", gpus=[], priority=0, progress={"phase": phase, "done_bytes": 0})
+
+
 def through_client(at: float, route: str, **changes: object) -> Entry:
     return call(at, route, kind="client_call", controller="py", **changes)
 
@@ -221,6 +236,22 @@ BROKEN = [
     ("silent_offered", [SILENCED]),
     ("deployment_reverted", [patch(5, "version", "v:2"), patch(6, "replicas", 2, version="v:1")]),
     ("count_not_kept", [STUCK_ROLL]),
+    ("preempted_wrongly", [call(10, LIVE, loser("running", preemptible=False))]),
+    ("preempted_wrongly", [call(10, LIVE, loser("running", priority=0), winner("queued"))]),
+    ("ended_without_cause", [event(10, loser("stopped", preemptible=False))]),
+    ("left_drained", [event(9, winner("stopped")), call(10, LIVE, loser("running"))]),
+    (
+        "preempted_early",
+        [event(8, loser("stopping")), *(call(at, LIVE, winner("queued", "fetching")) for at in (7, 10))],
+    ),
+    (
+        "preempted_undrained",
+        [
+            call(8, LIVE, loser("running", reason=None)),
+            server(10, "sigterm", start="l"),
+            event(11, loser("stopped")),
+        ],
+    ),
     (
         "move_undone",
         [moved(10, "canary"), call(12, f"GET {TRIED}", reply={"version": "v:2", "canary": None})],

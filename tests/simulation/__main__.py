@@ -17,6 +17,8 @@ from tests.simulation.groups import simulate_groups
 from tests.simulation.losses import simulate_losses
 from tests.simulation.memberships import simulate_memberships
 from tests.simulation.names import simulate_names
+from tests.simulation.priorities import simulate_priorities
+from tests.simulation.queues import simulate_queue
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.world import simulate
@@ -44,6 +46,8 @@ def main() -> None:
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),
+        ("--priorities", simulate_priorities, "simulate faults while starts preempt each other"),
+        ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),

@@ -53,6 +53,12 @@ CONTROL_BREAKAGES = {
     "canary": "Census.missing = property(lambda self: self._deployment.replicas - len(self.current))",
 }
 
+QUEUE_BREAKAGES = {
+    "was not drained": ("--priorities", "Preemptions._drain_left_s = lambda self, loser: 0"),
+    "before its winner was pinned": ("--priorities", "Preemptions._ready_in_s = lambda self, winner: 0"),
+    "starved": ("--queues", "Planner.wait_for_room = lambda self, deployment, spec: None"),
+}
+
 DISASTER_BREAKAGES = {
     "a drill wrote to the origin": "recovery.Recovery.is_drill = False",
     "a version is missing": "recovery.savers_of = lambda facts: {facts.cluster}",
@@ -104,6 +110,25 @@ def test_the_simulation_of_losses_notices(breakage):
     )
     _, failures = run("--losses", "--seeds", 24, before=f"{imports}\n{LOSS_BREAKAGES[breakage]}")
     assert breakage in failures
+
+
+def test_preemption_keeps_its_rules_under_faults():
+    totals, errors = run("--priorities", "--seeds", 40)
+    assert "failures" not in totals, errors
+    assert totals["preempted"] > 40 and totals["spared"] > 40
+
+
+def test_every_group_gets_its_turn_among_small_starts():
+    totals, errors = run("--queues", "--seeds", 40)
+    assert "failures" not in totals, errors
+    assert totals["served"] > 80 and totals["held_back"] and totals["preempted"]
+
+
+@pytest.mark.parametrize("invariant", QUEUE_BREAKAGES)
+def test_the_simulations_of_the_queue_notice(invariant):
+    imports = "from weightline.policy.scheduler.preemption import Planner, Preemptions\n"
+    kind, breakage = QUEUE_BREAKAGES[invariant]
+    assert invariant in run(kind, "--seeds", 4, before=imports + breakage)[1]
 
 
 def test_deployments_keep_their_invariants():

@@ -3,7 +3,9 @@
 import sys
 import time
 from collections.abc import Callable, Iterable
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
+
+from cyclopts import Parameter
 
 from weightline.cli.options import (
     ClusterOption,
@@ -32,6 +34,8 @@ def scale(
     gpus: int | None = None,
     machines: int | None = None,
     same: Literal["rack", "none"] | None = None,
+    priority: int | None = None,
+    preemptible: Annotated[bool | None, Parameter(negative="--no-preemptible")] = None,
     runtime: str | None = None,
     param: ParamOption = None,
     label: LabelOption = None,
@@ -58,6 +62,8 @@ def scale(
         gpus: GPUs on each machine of a replica. Default: the version's.
         machines: How many machines each replica spans. Default: the version's.
         same: What all machines of one replica must share.
+        priority: A higher number goes first, and may stop preemptible starts of a lower one. Default: 0.
+        preemptible: Give way to any start of a higher priority.
         runtime: A runtime from the agents' configuration. Default: each machine's.
         max_surge: Replicas above the count during a roll. Default: a quarter of it.
         max_unavailable: Replicas below the count during a roll. Default: 0.
@@ -86,6 +92,8 @@ def scale(
         "drain_s": drain_seconds,
         "min_ready_s": None if min_ready is None else parse_seconds(min_ready),
         "canary": canary,
+        "priority": priority,
+        "preemptible": preemptible,
     }
     changes: dict[str, Any] = {field: value for field, value in given.items() if value is not None}
     if same:
@@ -222,6 +230,8 @@ def _table(found: Iterable[DeploymentView]) -> None:
 def _detail(deployment: DeploymentView) -> str:
     reason, serving = deployment.reason, deployment.serving_version
     notes = (
+        deployment.priority and f"priority {deployment.priority}",
+        deployment.preemptible and "preemptible",
         deployment.canary and f"canary of {deployment.canary}",
         deployment.serving and serving != deployment.version and f"serving {serving}",
         reason and f"{reason.code}: {reason.message}",

@@ -43,6 +43,8 @@ def start(
     machine: str | None = None,
     machines: int | None = None,
     same: Same | None = None,
+    priority: int = 0,
+    preemptible: Flag = False,
     key: str | None = None,
     no_wait: Flag = False,
     cluster: ClusterOption = None,
@@ -58,6 +60,8 @@ def start(
         machine: Only this machine.
         machines: How many machines each replica spans. Default: the version's.
         same: What all machines of one replica must share.
+        priority: A higher number goes first, and may stop preemptible starts of a lower one.
+        preemptible: Give way to any start of a higher priority.
         key: For a day, the same key returns the same starts.
         no_wait: Return as soon as the starts are queued.
     """
@@ -75,6 +79,8 @@ def start(
         machine=machine,
         machines=machines,
         same=same,
+        priority=priority,
+        preemptible=preemptible,
     )
     try:
         if not no_wait and sys.stderr.isatty() and not json:
@@ -165,6 +171,8 @@ def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fal
     lines = [f"{it.id}: {it.version} is {it.state}" + (f" on {_where(it)}" if it.machine else "")]
     if detail := _detail(it):
         lines.append(f"  {detail}")
+    if it.priority or it.preemptible:
+        lines.append(f"  Its priority is {it.priority}" + ", and it is preemptible" * it.preemptible)
     if it.source:
         lines.append(f"  Its copy came from: {it.source}")
     sections = {

@@ -125,11 +125,14 @@ class Client:
         machine: str | None = None,
         machines: int | None = None,
         same: views.Same | None = None,
+        priority: int = 0,
+        preemptible: bool = False,
     ) -> list[StartView]:
         """Returns once every replica is committed, as queued or refused.
 
         `with_versions` names further versions to pin for each server, and `machine` the only one to use.
-        Each replica spans `machines` machines, with `gpus` on each.
+        Each replica spans `machines` machines, with `gpus` on each. A `preemptible` one gives way to
+        any start of a higher `priority`.
         """
         key = _new_key() if key is None else key
         body = views.StartsBody(
@@ -144,6 +147,8 @@ class Client:
             machine,
             machines,
             same,
+            priority,
+            preemptible,
         )
         try:
             self._given_up.settle()
@@ -356,6 +361,8 @@ class Client:
         canary: int | None = None,
         machines: int | None = None,
         same: views.Same | None = None,
+        priority: int = 0,
+        preemptible: bool = False,
     ) -> views.DeploymentView:
         """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`."""
         body = views.DeploymentBody(
@@ -372,6 +379,8 @@ class Client:
             canary=canary,
             machines=machines,
             same=same,
+            priority=priority,
+            preemptible=preemptible,
             with_versions=dict(with_versions or {}) or None,
         )
         path = f"/v1/deployments/{_segment(name)}"

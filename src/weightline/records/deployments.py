@@ -100,6 +100,8 @@ class Deployment(Desired, tag="deployment"):
     """Its place in the queue for GPUs, while it lacks room."""
     room_awaited: dict[str, int] = {}
     """By machine, how many GPUs it has reserved for that turn."""
+    room_lent: int = 0
+    """How many of those others have been given meanwhile."""
 
     failures: int = 0
     """Servers that ended before they had served, since the count was last served in full."""

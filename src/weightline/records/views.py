@@ -15,6 +15,7 @@ Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Gpus = Annotated[int, Meta(ge=0, le=MAX_GPUS)]
 Machines = Annotated[int, Meta(ge=1, le=MAX_MEMBERS)]
 Same = Literal["rack"]
+Priority = Annotated[int, Meta(ge=-(2**31), lt=2**31)]
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 Size = Annotated[int, Meta(ge=0, le=2**60)]
 Names = Annotated[tuple[Name, ...], Meta(max_length=MAX_PAGE_ITEMS)]
@@ -91,6 +92,8 @@ class StartView(View):
     part: int | None = None
     """The rank, if a Pod mounts only that part of `version`."""
     members: tuple[MemberView, ...] = ()
+    priority: int = 0
+    preemptible: bool = False
 
 
 class StartsBody(Body):
@@ -107,6 +110,8 @@ class StartsBody(Body):
     machine: Name | None = None
     machines: Machines | None = None
     same: Same | None = None
+    priority: Priority = 0
+    preemptible: bool = False
 
 
 class StopBody(Body):
@@ -309,6 +314,8 @@ class DeploymentBody(Body):
     canary: Canary | None = None
     machines: Machines | None = None
     same: Same | None = None
+    priority: Priority = 0
+    preemptible: bool = False
 
 
 class DeploymentPatch(Body):
@@ -329,6 +336,8 @@ class DeploymentPatch(Body):
     canary: Canary | UnsetType | None = UNSET
     machines: Machines | UnsetType | None = UNSET
     same: Same | UnsetType | None = UNSET
+    priority: Priority | UnsetType | None = UNSET
+    preemptible: bool | UnsetType | None = UNSET
 
 
 class DeploymentView(View):
@@ -367,6 +376,8 @@ class DeploymentView(View):
     """Where `rollback` goes."""
     machines: int = 1
     same: str | None = None
+    priority: int = 0
+    preemptible: bool = False
 
 
 class ReleaseView(View):

@@ -15,6 +15,7 @@ from tests.faults.checks import (
     operations,
     pins,
     placements,
+    preemption,
     serving,
     slowness,
     versions,
@@ -32,6 +33,7 @@ PARTS = (
     slowness,
     serving,
     canaries,
+    preemption,
     notices,
     operations,
     bystanders,
@@ -98,6 +100,7 @@ def _coverage(history: History) -> Entry:
         "moves of a canary's deployment that settled": Counter(
             one["move"] for one in history.of["move"] if one["settled"]
         ),
+        "starts that gave way": preemption.coverage(history),
         "reads": len(history.of["read"]),
         "starts by end": dict(ends.most_common()),
         "starts that fetched": sum(bool(one.start["fetched"]) for one in last),

@@ -48,6 +48,7 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
             latest = min(end.at, sigterms.get(name, end.at) + CLOCK_ERROR_S)
             excused = (
                 (end.start["deployment"] and _may_be_replaced(history, end))
+                or (end.start.get("preemptible") and (end.start["reason"] or {}).get("cause") == "preempted")
                 or history.stop_sent.get(name, end.at)
                 < (end.at if _is_mute(end) or name in history.unwell else latest)
                 or (placed and history.suffered(machine, known_from - SETTLING_S, end.at, {"drain"}))

@@ -134,6 +134,8 @@ async def _check_upgraded(api: Api, body: DeploymentBody | DeploymentPatch) -> N
         await api.require_upgrade("`canary` and `min_ready_s`")
     if (body.machines or 1) > 1 or body.same:
         await api.require_upgrade("`machines` and `same`")
+    if body.priority or body.preemptible:
+        await api.require_upgrade("`priority` and `preemptible`")
 
 
 async def _write(

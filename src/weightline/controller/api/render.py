@@ -76,6 +76,8 @@ class Renderer:
             start.source,
             start.spec.part,
             members,
+            start.spec.priority,
+            start.spec.preemptible,
         )
 
     def _news(self, start: Start) -> _News:
@@ -135,7 +137,9 @@ class Renderer:
         if machine.spec.kubernetes:
             free_gpus = machine.node.gpus if machine.node else 0
             gpus = max(gpus, free_gpus)
-        taken = sum(start.spec.gpus or 0 if start.owner else len(start.gpus) for start in starts.values())
+        taken = len({gpu for start in starts.values() for gpu in start.gpus or start.awaited_gpus})
+        if machine.spec.kubernetes:
+            taken += sum(start.spec.gpus or 0 for start in starts.values() if start.owner)
         return views.MachineView(
             name=machine.name,
             rack=machine.spec.rack,
@@ -245,6 +249,8 @@ class Renderer:
             previous_version=previous.version if previous else None,
             machines=spec.machines or 1,
             same=spec.same,
+            priority=spec.priority,
+            preemptible=spec.preemptible,
         )
 
     def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:

@@ -12,7 +12,17 @@ def spec_of(body: StartsBody | DeploymentBody) -> StartSpec:
     further = dict(sorted((body.with_versions or {}).items()))
     machine = body.machine if isinstance(body, StartsBody) else None
     spec = StartSpec(
-        body.version, body.gpus, body.runtime, params, labels, further, machine, body.machines, body.same
+        body.version,
+        body.gpus,
+        body.runtime,
+        params,
+        labels,
+        further,
+        machine,
+        body.machines,
+        body.same,
+        body.priority,
+        body.preemptible,
     )
     spec.check()
     for version in further.values():

@@ -6,7 +6,7 @@ from prometheus_client import Counter, Histogram
 
 from weightline.policy.state import Transition
 from weightline.records.reasons import Code
-from weightline.records.starts import CopySource, Start, State
+from weightline.records.starts import PREEMPTED, CopySource, Start, State
 
 _BUCKETS = (0.05, 0.1, 0.25, 0.5, 1, 2, 3, 5, 7.5, 10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 600, 1200)
 _UNSERVED = (State.REFUSED, State.FAILED, State.LOST)
@@ -18,6 +18,7 @@ PHASES = Histogram("weightline_start_phase_seconds", "The parts of that wait.", 
 UNSERVED = Counter(
     "weightline_starts_unserved", "Starts that were refused, failed or lost.", ["state", "code"]
 )
+PREEMPTIONS = Counter("weightline_starts_preempted", "Replicas that were stopped for a higher priority.")
 
 # Prometheus sees no increase in a series that begins above zero, so it would miss the first burst.
 _WAIT_BY_SOURCE = {source: WAIT.labels(source) for source in CopySource}
@@ -44,3 +45,5 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start]) -> None:
     for start in ended:
         if start.state in _UNSERVED and start.reason and not start.member:
             UNSERVED.labels(start.state, start.reason.code).inc()
+        elif start.reason and start.reason.cause == PREEMPTED and not start.member:
+            PREEMPTIONS.inc()

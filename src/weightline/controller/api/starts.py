@@ -56,6 +56,8 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
     check_could_exist(body.version)
     if (body.machines or 1) > 1 or body.same:
         await api.require_upgrade("`machines` and `same`")
+    if body.priority or body.preemptible:
+        await api.require_upgrade("`priority` and `preemptible`")
     command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
     outcome = await api.core.submit(command, key, backlog)
     notice = notice_of_unused(api.state, command.spec)

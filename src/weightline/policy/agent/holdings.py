@@ -99,6 +99,9 @@ class Holdings:
             start = self._ordered.get(name)
             if hold.phase in ALIVE:
                 # A server is stopped only when the orders say so, and never because they omit its start.
+                if start and start.spec != hold.start.spec:
+                    # A catalog that adopts it must not take it for preemptible once it no longer is.
+                    hold.start = replace(hold.start, spec=hold.start.spec.ranked_as(start.spec))
                 continue
             if start and start.attempt == hold.start.attempt:
                 hold.start = start

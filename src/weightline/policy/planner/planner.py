@@ -172,6 +172,8 @@ class Planner:
                 self._histories.record_end(index.version(name), now)
             return
         host = self._fleet.host(new.machine)
+        if index.leading and self.queue.reserving:
+            self.queue.booked(new, host.name)
         for version in map(index.version, new.spec.versions) if index.leading else ():
             begun = version in host.held or version in host.fetches
             self._budget.used(host, version, 0 if begun else index.missing_bytes(host, version))
@@ -394,7 +396,9 @@ class Planner:
         if isinstance(need, Reason):
             return dict.fromkeys(machines, need.message)
         self._requests.protect_on_standby()
-        return filters.explain(self._fleet, need, [known[name] for name in machines if name in known])
+        return filters.explain(
+            self._fleet, self._preempting(need), [known[name] for name in machines if name in known]
+        )
 
     def notices(self, now: float) -> list[str]:
         self._requests.protect_on_standby()

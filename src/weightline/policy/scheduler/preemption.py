@@ -61,8 +61,14 @@ class Preemptions:
         self._due: dict[str, None] = {}
         self._changed: dict[str, None] = {}
         self._draining_since: dict[str, float] = {}
+        self._uncommitted: dict[str, None] = {}
+        """Losers of whose drain no router can know yet."""
         self._ready_in: dict[str, float] = {}
         cache.listen(Start, self._start_changed)
+
+    def committed(self) -> None:
+        while self._uncommitted:
+            self._draining_since[self._uncommitted.popitem()[0]] = self._cache.working_s
 
     def review(self, machine: str) -> None:
         if machine in self._involved:
@@ -103,7 +109,7 @@ class Preemptions:
     def _follow_loser(self, loser: Start) -> None:
         if loser.state is State.STOPPING:
             return
-        winner = min(self._state.winners_over(loser), key=self._ready_in_s, default=None)
+        winner = min(winners := self._state.winners_over(loser), key=self._ready_in_s, default=None)
         if winner is None:
             self._mark(loser, None)
             return
@@ -116,7 +122,8 @@ class Preemptions:
             self._mark(loser, name)
         elif loser.yields_to:
             is_overdue = self._drain_left_s(loser) <= -OVERDUE_S
-            if is_overdue or 2 * (length_s + 1) < ready_in_s < math.inf:
+            is_orphaned = all(each.replica_id != loser.yields_to for each in winners)
+            if is_orphaned or is_overdue or 2 * (length_s + 1) < ready_in_s < math.inf:
                 self._mark(loser, None)
 
     def _move_to_free_gpus(self, winner: Start) -> bool:
@@ -176,12 +183,13 @@ class Preemptions:
                 del self._involved[old.machine]
             if not (new and new.yields_to):
                 self._draining_since.pop(old.name, None)
+                self._uncommitted.pop(old.name, None)
             self._ready_in.pop(old.name, None)
             self._due[old.machine] = self._changed[old.machine] = None
         if new and new.machine and (new.awaited_gpus or new.yields_to):
             self._involved.setdefault(new.machine, {})[new.name] = None
-            if new.yields_to:
-                self._draining_since.setdefault(new.name, self._cache.working_now_s)
+            if new.yields_to and new.name not in self._draining_since:
+                self._uncommitted[new.name] = None
             self._due[new.machine] = self._changed[new.machine] = None
 
 

@@ -120,6 +120,7 @@ class Scheduler:
         cache.now, cache.format = now, catalog_format
         restored = generation != cache.generation
         cache.committed(generation, revision)
+        self._preemptions.committed()
         if restored:
             for name in self.state.machines:
                 self.liveness.review(name)
@@ -207,10 +208,15 @@ class Scheduler:
         self._groups.settle()
         self._deployments.reconcile()
         self._groups.settle()
+        # A loser serves again in the very commit in which its winner goes.
+        while changed := self._preemptions.settle():
+            self._due |= changed
+            self._groups.settle()
         guidance = self._guide.step()
         self._custodies.commit_kept()
         self._custodies.step()
-        return Step(cache.take_batch(), guidance, self._guide.unfinished or self._custodies.unfinished)
+        unfinished = bool(self._due) or self._guide.unfinished or self._custodies.unfinished
+        return Step(cache.take_batch(), guidance, unfinished)
 
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""

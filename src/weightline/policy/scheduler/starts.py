@@ -126,7 +126,9 @@ class Starts:
         """The new attempt number voids any pin that an earlier machine holds or is about to take."""
         if start.state is not State.QUEUED:
             raise RuntimeError(f"start {start.name} is {start.state} and must not move")
-        decision = spot.why + (f" (moved because {cause})" if cause else "")
+        decision = (
+            spot.why + self._naming_losers(start, spot) + (f" (moved because {cause})" if cause else "")
+        )
         moved = replace(
             start,
             machine=spot.machine,
@@ -138,9 +140,15 @@ class Starts:
             source=farthest_source(self._cache, start, spot.machine),
             decisions=(*start.decisions[1 - MAX_DECISIONS :], decision),
         )
-        self._planner.queue.booked(start.deployment, spot.machine, len(spot.gpus))
         self._cache.write(moved)
         return moved
+
+    def _naming_losers(self, start: Start, spot: Assignment) -> str:
+        if not spot.preempts:
+            return ""
+        winner = replace(start, machine=spot.machine, awaited_gpus=spot.gpus)
+        names = [loser.replica_id for loser in self._cache.state.holders_of_awaited(winner)]
+        return f"; it preempts {', '.join(names[:3])}" + (f" and {len(names) - 3} more" if names[3:] else "")
 
     def _gpus_at(self, spot: Assignment) -> tuple[int, ...]:
         failures = self.faulty.failed_gpus(spot.machine)

@@ -101,6 +101,7 @@ export function explanation({ start, decisions, seconds: taken, others, delays }
       fact("Ended", start.ended_at && clock(start.ended_at)),
       fact("Machine", start.machine && link({ view: "fleet", machine: start.machine }, "", start.machine)),
       fact("Copy was", SOURCES[start.source]), fact("Runtime", start.runtime), fact("Endpoint", start.endpoint),
+      fact("Priority", (start.priority || start.preemptible) && phrases(`${start.priority}`, start.preemptible && "preemptible")),
       fact("Now", progress && `${progress.phase}, ${bytes(progress.done_bytes)} of ${bytes(progress.total_bytes)}`)),
     start.members.length > 0 && section("Members", ...start.members.map(member)),
     phases.length > 0 && section(`${title} ${seconds(total)}`,

@@ -268,6 +268,8 @@ def explain(fleet: Fleet, need: Need, hosts: Sequence[MachineEntry]) -> dict[str
     def verdict(host: MachineEntry) -> str:
         if rule := next((rule for rule, machines in verdicts if not machines & host.bit), None):
             return rule.objection(host, need)
+        if (host.level or 0) < need.gpus:
+            return "has preemptible starts that would give way"
         if fleet.slow_disks & host.bit:
             return "has free GPUs, but its disk is slow"
         held = all(version in host.held for version in need.versions)

@@ -67,7 +67,7 @@ class Placer:
         """Some of the candidates, and at least one. These preferences outrank a copy."""
         if need.gains:
             candidates = prefer(candidates, self._fleet.with_free_gpus(need.gpus))
-        candidates = shun(candidates, self._fleet.slow_disks)
+        candidates = shun(shun(candidates, need.reserved.on_loan), self._fleet.slow_disks)
         return self.spreading.preferred(need, prefer(candidates, need.near))
 
     def assignment(self, need: Need, choice: Choice) -> Assignment:
@@ -76,7 +76,7 @@ class Placer:
         fetch = any(v not in host.held and v.whole not in host.held for v in need.versions)
         if need.gains and (free := max(0, (host.level or 0) - need.reserved.on(host.bit))) < need.gpus:
             gpus = self._yielding.gpus_to_take(host, need, free)
-            return Assignment(host.name, gpus, fetch, f"{why}; preemptible starts give way there", True)
+            return Assignment(host.name, gpus, fetch, why, True)
         gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
         return Assignment(host.name, gpus, fetch, why)
 

@@ -13,10 +13,13 @@ from typing import NamedTuple
 from weightline.policy.planner.index.fleet import Fleet
 from weightline.policy.planner.index.masks import Mask
 from weightline.records.deployments import Deployment
-from weightline.records.starts import StartSpec
+from weightline.records.starts import Start, StartSpec
 
 WHOLE_MACHINE = 1 << 20
 """More GPUs than any machine has. It also keeps off starts that need none."""
+
+LENT_REPLICAS = 4
+"""Starts of a group's priority that have no other room may take this many times its GPUs from it."""
 
 
 @dataclass(slots=True, eq=False)
@@ -33,6 +36,18 @@ class Entry:
     """The machines on which it frees disk room too."""
     awaited: Mapping[str, int] = field(default_factory=dict)
     """GPUs that nobody behind it may take as they come free."""
+    lent: int = 0
+    """How many of those it has let others have since it took its turn."""
+
+    @property
+    def most_lent(self) -> int:
+        """A group leaves many GPUs idle, and most groups get their room without turning anybody away."""
+        size = self.spec.machines or 1
+        return LENT_REPLICAS * size * (self.spec.gpus or 0) if size > 1 else 0
+
+    @property
+    def lends(self) -> bool:
+        return self.lent < self.most_lent
 
     @property
     def place(self) -> tuple[int, float]:
@@ -50,6 +65,8 @@ class Reserved(NamedTuple):
     """The machines, by how many of their free GPUs it must leave."""
     holders: Mapping[str, Entry] = {}
     """By machine: the first in its way."""
+    on_loan: Mask = 0
+    """The machines that it may use only if no other has room."""
 
     def on(self, machine: Mask) -> int:
         return next((gpus for gpus, machines in self.by_gpus.items() if machines & machine), 0)
@@ -79,6 +96,8 @@ class Queue:
             self._seen_by.clear()
         if not leading:
             self._set_turn(entry, deployment.turn)
+            entry.lent = deployment.room_lent
+            self._seen_by.clear()
             self._reserve(entry, deployment.room_due, (), deployment.room_awaited)
 
     def remove(self, name: str) -> None:
@@ -106,12 +125,22 @@ class Queue:
         entry = self.entries[name]
         self.keep(name, {**entry.kept, machine: entry.kept.get(machine, 0) + gpus}, entry.disks)
 
-    def booked(self, name: str | None, machine: str, gpus: int) -> None:
+    def booked(self, start: Start, machine: str) -> None:
         """A booking takes the place of what was kept for it, which frees nothing for others."""
+        name, gpus = start.deployment, len(start.booked_gpus)
+        for lender in self.reserving.values():
+            if machine in lender.awaited and lender.lends and not start.spec.gives_way_to(lender.spec):
+                lender.lent += gpus
+                self._seen_by.clear()
         if (entry := self.reserving.get(name or "")) and machine in entry.kept:
             releases = self.releases
             self.keep_more(entry.name, machine, -gpus)
             self.releases = releases
+
+    def stop_lending(self, entry: Entry) -> None:
+        if entry.lends:
+            entry.lent = entry.most_lent
+            self._seen_by.clear()
 
     def set_awaited(self, entry: Entry, gpus: Mapping[str, int]) -> None:
         self._reserve(entry, entry.kept, entry.disks, gpus)
@@ -146,11 +175,13 @@ class Queue:
         for machine, count in gpus.items():
             if (host := self._fleet.by_name.get(machine)) and (spec.gpus != 0 or count >= WHOLE_MACHINE):
                 by_gpus[min(count, WHOLE_MACHINE)] |= host.bit
-        return Reserved(by_gpus, holders)
+        lenders = (entry for entry in self.reserving.values() if entry.lends and entry is not own)
+        on_loan = self._fleet.mask(machine for entry in lenders for machine in entry.awaited)
+        return Reserved(by_gpus, holders, on_loan if spec.gpus else 0)
 
     def _set_turn(self, entry: Entry, turn: int | None) -> None:
         if turn != entry.turn:
-            entry.turn, self._turns = turn, max(self._turns, turn or 0)
+            entry.turn, entry.lent, self._turns = turn, 0, max(self._turns, turn or 0)
             _list(self.waiting, entry, turn is not None)
             self._seen_by.clear()
 
@@ -175,7 +206,7 @@ def _in_the_way(entry: Entry, machine: str, own: Entry, spec: StartSpec) -> int:
     if entry is own:
         return 0
     kept = WHOLE_MACHINE if machine in entry.disks else entry.kept.get(machine, 0)
-    awaited = entry.awaited.get(machine, 0)
+    awaited = 0 if entry.lends and entry.spec.priority == spec.priority else entry.awaited.get(machine, 0)
     return max(
         kept if kept and not entry.spec.gives_way_to(spec) else 0,
         awaited if awaited and entry.place < own.place and not spec.gives_way_to(entry.spec) else 0,

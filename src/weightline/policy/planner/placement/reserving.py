@@ -60,10 +60,11 @@ class Reserving:
         others = (each for each in self._queue.reserving.values() if each.place < entry.place)
         ahead = [machine for each in others for machine in each.awaited]
         hosts: list[MachineEntry] = []
+        if size > (most := MOST_RESERVED_SHARE * fleet.usable.bit_count()):
+            # A busy fleet never has so much room by chance.
+            self._queue.stop_lending(entry)
         # A start of one GPU takes the next that comes free, so nothing can pass it.
-        if size * need.gpus > 1 and not (
-            ahead and len(ahead) + size > MOST_RESERVED_SHARE * fleet.usable.bit_count()
-        ):
+        if size * need.gpus > 1 and not (ahead and len(ahead) + size > most):
             possible = without(filters.passing(fleet, need, (filters.USABLE,)), fleet.mask(ahead))
             held = self._still_worth_it(entry, search, need, possible)
             choose = self._for_group if size > 1 else self._for_one

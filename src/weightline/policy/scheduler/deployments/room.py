@@ -49,7 +49,11 @@ class Room:
             self._queue.join(self._name)
         entry = self._entry
         return replace(
-            self._deployment, turn=entry.turn, room_due={**entry.kept}, room_awaited={**entry.awaited}
+            self._deployment,
+            turn=entry.turn,
+            room_due={**entry.kept},
+            room_awaited={**entry.awaited},
+            room_lent=entry.lent,
         )
 
     def slots(self, spec: StartSpec, machine: str, leaving: Sequence[Start]) -> int:
@@ -83,14 +87,20 @@ class Room:
         gpus: dict[str, int] = {}
         disks = set()
         for spec, lacking in needs:
-            count = lacking * (spec.machines or 1)
+            size, seats = spec.machines or 1, []
+            count = lacking * size
             for machine in machines:
                 if count > 0:
-                    kept, replicas_kept = self._kept_on(machine, spec, min(count, lacking), stopping[machine])
-                    gpus[machine] = max(gpus.get(machine, 0), kept)
-                    count -= replicas_kept
-                    if replicas_kept and not context.planner.has_disk_room(spec, machine):
-                        disks.add(machine)
+                    kept, members = self._kept_on(machine, spec, min(count, lacking), stopping[machine])
+                    seats.append((machine, kept, members))
+                    count -= members
+            if size > 1 and awaited and count > (lacking - 1) * size:
+                # Two groups that each kept a part of their room could wait for each other.
+                continue
+            for machine, kept, members in seats:
+                gpus[machine] = max(gpus.get(machine, 0), kept)
+                if members and not context.planner.has_disk_room(spec, machine):
+                    disks.add(machine)
         self._queue.keep(self._name, gpus, disks)
         context.planner.wait_for_room(self._name, awaited)
 
