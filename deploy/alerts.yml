@@ -93,6 +93,14 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of API calls fail."
 
+      - alert: WeightlineSiteUnreachable
+        expr: min(weightline_sites{state="unreachable"}) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} other sites cannot be reached. Each still starts what it holds, but no version can be retired without force."
+          action: Run `weightline sites` here and there. If a site is gone for good, run `weightline site remove NAME`.
+
       - alert: WeightlineNotice
         expr: max(weightline_notices) > 0
         for: 15m

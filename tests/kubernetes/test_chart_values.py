@@ -58,3 +58,19 @@ def test_a_controller_has_room_to_found_a_large_catalog_and_no_limit(tmp_path: P
     resources = spec["containers"][0]["resources"]
     assert "limits" not in resources
     assert parse_quantity(resources["requests"]["memory"]) > 3.4e9
+
+
+def test_other_sites_reach_only_the_controllers_second_port_and_only_if_asked(tmp_path: Path) -> None:
+    def services(values: str) -> dict[str, dict]:
+        objects = yaml.safe_load_all(render(tmp_path, f"controller: {{replicas: 3}}\n{values}", "").stdout)
+        return {
+            each["metadata"]["name"]: each["spec"] for each in objects if each and each["kind"] == "Service"
+        }
+
+    (inner,) = services("").values()
+    outer = services("sites: {serviceType: LoadBalancer, sourceRanges: [192.0.2.0/24]}")["release-name-sites"]
+    assert outer["selector"] == inner["selector"] and [port["port"] for port in outer["ports"]] == [7402]
+    assert outer["loadBalancerSourceRanges"] == ["192.0.2.0/24"]
+    assert "controller.replicas" in render(tmp_path, "sites: {serviceType: NodePort}").stderr
+    rendered = render(tmp_path, "sites: {gateways: true}\nnode: {rackLabel: ''}").stdout
+    assert "--gateway-annotation=weightline/gateway" in rendered and "[nodes], verbs: [get]}" in rendered

@@ -44,6 +44,7 @@ HEALTHY = {
     'weightline_api_requests_total{status="200"}': "0+100x60",
     'weightline_api_requests_total{status="503"}': "0+1x60",
     "weightline_notices": "0x60",
+    'weightline_sites{state="unreachable"}': "0x60",
     "weightline_agent_damaged_files_total": "1x60",
 }
 TROUBLE = {
@@ -59,6 +60,7 @@ TROUBLE = {
     "WeightlineRollHalted": {"weightline_deployments_halted": "1x60"},
     "WeightlineFleetFull": {"weightline_free_gpus": "2x60"},
     "WeightlineApiFailing": {'weightline_api_requests_total{status="503"}': "0+20x60"},
+    "WeightlineSiteUnreachable": {'weightline_sites{state="unreachable"}': "1x60"},
     "WeightlineNotice": {"weightline_notices": "1x60"},
     "WeightlineDiskDamage": {"weightline_agent_damaged_files_total": "0+1x60"},
 }

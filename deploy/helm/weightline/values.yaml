@@ -67,3 +67,13 @@ gate:
   strict: false
   selector: {}
   tolerations: []
+
+# For a cluster that is one site of a fleet. With these defaults it only dials out, which is enough to join one.
+sites:
+  # LoadBalancer or NodePort lets other sites dial this one's controllers, on port 7402 alone.
+  serviceType: ""
+  serviceAnnotations: {}
+  # The networks from which the load balancer takes connections, such as [192.0.2.0/24].
+  sourceRanges: []
+  # A Node with the annotation weightline/gateway=HOST[:PORT] takes connections from other sites' machines there.
+  gateways: false

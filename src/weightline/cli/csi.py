@@ -44,6 +44,7 @@ def node_agent(
     memory: str | None = None,
     link: str | None = None,
     rack_label: str | None = None,
+    gateway_annotation: str | None = None,
 ) -> None:
     """Run the agent of a Kubernetes node. It enrols whenever it has no key that the cluster accepts.
 
@@ -73,12 +74,14 @@ def node_agent(
         A cap on transfers each way, such as 10GB/s.
     rack_label
         The label of the Node whose value is its rack.
+    gateway_annotation
+        The annotation of the Node whose value is the HOST[:PORT] at which other sites reach it.
     """
     from weightline.agent.process import run
     from weightline.install import machine
     from weightline.install.renewal import keep_renewing
     from weightline.kubernetes.joining import drop_useless, enrol, load_or_drop
-    from weightline.kubernetes.node import disk_fill, machine_name, rack_of
+    from weightline.kubernetes.node import disk_fill, gateway_of, machine_name, rack_of
     from weightline.net.pki.identity import Credentials
     from weightline.net.pki.refusals import REFUSED
 
@@ -99,6 +102,9 @@ def node_agent(
         "link_bytes_per_s": parse_quantity("--link", "bytes_per_s", link, real=True) if link else None,
         "rack": rack_of(node, rack_label, saved_rack) if rack_label else "default",
     }
+    saved_gateway = (saved.gateway or "off") if saved else None
+    gateway = gateway_of(node, gateway_annotation, saved_gateway) if gateway_annotation else "off"
+    given |= machine.gateway_settings(gateway)
     drop_useless(Credentials(home / "credentials"), ca_file, name)
     settings = machine.prepare(home, given, host, port, join, enrol=partial(enrol, ca_file))
     keep_renewing(lambda: machine.renew(home), REFUSED)

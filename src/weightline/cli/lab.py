@@ -167,7 +167,7 @@ def fault(action: Action, /, *nodes: str, folder: Folder, json: JsonOption = Fal
 
 
 def demo(*, json: JsonOption = False) -> None:
-    """Show a cold burst and a warm one on a local cluster, then clean up."""
+    """Show a cold burst, a warm one and one in several sites, all on this machine, then clean up."""
     from weightline.lab.demo import run_demo
 
     if json:

@@ -23,6 +23,15 @@ def machine_name(node: str) -> str:
 
 def rack_of(node: str, label: str, saved: str | None) -> str:
     """The saved rack serves while the API server is away, since containers' restarts wait for the agent."""
+    return _described(node, "labels", label, saved) or "default"
+
+
+def gateway_of(node: str, annotation: str, saved: str | None) -> str:
+    """The value for `--gateway`. The saved one serves as the saved rack does."""
+    return _described(node, "annotations", annotation, saved) or "off"
+
+
+def _described(node: str, table: str, key: str, saved: str | None) -> str | None:
     from lightkube import Client
 
     from weightline.kubernetes.objects import Node
@@ -33,7 +42,8 @@ def rack_of(node: str, label: str, saved: str | None) -> str:
         if saved:
             return saved
         raise WeightlineError(Code.BAD_CONFIG, f"cannot read Node {node}: {error}") from None
-    return (metadata.labels or {}).get(label) or "default"
+    values: dict[str, str] = getattr(metadata, table) or {}
+    return values.get(key)
 
 
 def disk_fill(store: Path, kubelet_paths: tuple[Path, ...]) -> float:

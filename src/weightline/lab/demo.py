@@ -1,7 +1,9 @@
-"""A cold burst and a warm one, on a cluster that is gone afterwards."""
+"""A cold burst, a warm one, and one in several sites, on clusters that are gone afterwards."""
 
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 from msgspec import Struct
 from rich.console import Console
@@ -25,6 +27,9 @@ MODEL = Model(
     gpus=8,
     files=tuple(ModelFile(f"model-{i}.safetensors", 12_500_000, content=i) for i in range(1, 5)),
 )
+SITES = ("paris", "ohio", "tokyo")
+SITE_MACHINES = 3
+ROUND_TRIP_S = 0.1
 _PATIENCE_S = 180.0
 _REDRAW_S = 0.2
 
@@ -39,6 +44,8 @@ class Outcome(Struct):
     floor_s: float
     cold: DemoBurst
     warm: DemoBurst
+    everywhere: DemoBurst
+    cut_off: DemoBurst
 
 
 def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
@@ -68,8 +75,53 @@ def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
             say(f"\nWarm burst: the servers were stopped, and {MACHINES} more are asked for.")
             warm = _burst(client, meters, show_progress)
             say(f"All ran after {warm.seconds:.2f} s. The origin sent {format_bytes(warm.origin_bytes)}.")
+    everywhere, cut_off = _show_sites(say)
     say("\nCleaned up. For a cluster that stays, run: weightline up --dir DIR")
-    return Outcome(floor_s, cold, warm)
+    return Outcome(floor_s, cold, warm, everywhere, cut_off)
+
+
+def _show_sites(say: Callable[[str], None]) -> tuple[DemoBurst, DemoBurst]:
+    replicas, last = len(SITES) * SITE_MACHINES, SITES[-1]
+    with scratch_folder(roomy_folder((replicas + 2) * MODEL.bytes, say)) as folder, ExitStack() as exits:
+        say(f"\nNow {len(SITES)} sites of {SITE_MACHINES} machines, {ROUND_TRIP_S * 1000:.0f} ms apart.")
+        lab = LocalCluster(folder)
+        rates = dict.fromkeys(("wan_bytes_per_s", "origin_bytes_per_s"), RATE) | {
+            "link_bytes_per_s": 4 * RATE
+        }
+        sites = [{"name": name} for name in SITES]
+        lab.up(sites=sites, machines=SITE_MACHINES, controllers=1, round_trip_s=ROUND_TRIP_S, **rates)
+        clients = {name: exits.enter_context(lab.client(name)) for name in SITES}
+        meters = Meters(clients[SITES[0]], ClusterFile.load(lab.layout.cluster_file_of(SITES[0])))
+        source = write_models([MODEL], folder / "models")[MODEL.version]
+        clients[SITES[0]].publish(MODEL.version, str(source), gpus=MODEL.gpus, warm=0)
+        say(f"Published {MODEL.version} in {SITES[0]}. Every site is asked for {SITE_MACHINES} replicas.")
+        everywhere = _burst_in(list(clients.values()), meters)
+        say(
+            f"All {replicas} ran after {everywhere.seconds:.1f} s. The origin sent "
+            f"{everywhere.origin_bytes / MODEL.bytes:.1f} copies, and the sites passed on the rest."
+        )
+
+        with clients[last].tracker() as tracker:
+            tracker.wait(clients[last].stop(version=MODEL.version), until=(), timeout_s=_PATIENCE_S)
+        lab.fault("cut", f"site:{last}")
+        say(f"\nThe servers in {last} were stopped, and it is cut off from the other sites and the origin.")
+        cut_off = _burst_in([clients[last]], meters)
+        say(f"It still started {SITE_MACHINES} replicas, in {cut_off.seconds:.2f} s.")
+    return everywhere, cut_off
+
+
+def _burst_in(sites: list[Client], meters: Meters) -> DemoBurst:
+    def run(client: Client) -> list[StartView]:
+        return client.wait(client.start(MODEL.version, SITE_MACHINES), _PATIENCE_S)
+
+    meters.begin()
+    began = time.monotonic()
+    try:
+        with ThreadPoolExecutor(len(sites)) as pool:
+            starts = [start for each in pool.map(run, sites) for start in each]
+    except TimeoutError as error:
+        raise WeightlineError(Code.STALLED, f"the burst did not finish: {error}") from None
+    return _outcome(starts, time.monotonic() - began, meters)
 
 
 def _burst(client: Client, meters: Meters, show_progress: bool) -> DemoBurst:
@@ -91,6 +143,10 @@ def _burst(client: Client, meters: Meters, show_progress: bool) -> DemoBurst:
                 label = f"{start.machine:>4} {start.progress.phase if start.progress else start.state}"
                 bars.update(tasks[start.id], description=label, completed=_done_bytes(start))
         seconds = time.monotonic() - began
+    return _outcome(starts, seconds, meters)
+
+
+def _outcome(starts: list[StartView], seconds: float, meters: Meters) -> DemoBurst:
     for start in starts:
         if start.state is not State.RUNNING:
             cause = start.reason.message if start.reason else start.state

@@ -18,7 +18,7 @@ from weightline.policy.sites.membership import are_linked
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
 from weightline.sites.home import Home
-from weightline.sites.messages import DECODER, Beat, BetweenSites, Dismissed, Hello, Members
+from weightline.sites.messages import DECODER, Beat, BetweenSites, Dismissed, Hello, Members, Standby
 
 BEAT_S = 1.0
 BEATS_A_SECOND = 25
@@ -29,6 +29,7 @@ DIAL_TIMEOUT_S = 3.0
 GREETING_TIMEOUT_S = 5.0
 FIRST_PAUSE_S = 0.2
 LONGEST_PAUSE_S = 2.0
+TRIES_FOR_THE_LEADER = 12
 DIALS_A_SECOND = 10
 """While many sites are away, the pauses grow until only this many are dialled."""
 
@@ -113,7 +114,10 @@ class Links:
             timer.cancel()
             channel.on_message = lambda _: None
             site = self._home.known.get(channel.peer.name)
-            if isinstance(message, Hello) and site and channel.peer == visitor(site.name, site.authority):
+            if isinstance(message, Hello) and not self._home.leads:
+                channel.send(Standby())
+                channel.close()
+            elif isinstance(message, Hello) and site and channel.peer == visitor(site.name, site.authority):
                 self._meet(channel, message, site, False)
             else:
                 self.on_stranger(channel, message)
@@ -152,34 +156,39 @@ class Links:
                     self._dialling[site.name, address] = asyncio.create_task(self._dial(own, site, address))
 
     async def _dial(self, own: str, site: Site, address: str) -> None:
-        home, answered = self._home, asyncio.Event()
+        """A site's only address may be that of a load balancer, which leads to any of its controllers."""
+        try:
+            with suppress(OSError, WeightlineError):
+                for _ in range(TRIES_FOR_THE_LEADER if site.stated and not site.controllers[1:] else 1):
+                    if not isinstance(await self._greet(own, site, address), Standby):
+                        break
+        finally:
+            del self._dialling[site.name, address]
+
+    async def _greet(self, own: str, site: Site, address: str) -> BetweenSites | None:
+        home, answers = self._home, asyncio.Queue[BetweenSites | None]()
 
         def greeted(message: BetweenSites) -> None:
-            answered.set()
+            answers.put_nowait(message)
             if isinstance(message, Hello) and home.term == term:
                 self._meet(channel, message, site, True, home.monotonic() - sent_at)
                 return
             if isinstance(message, Dismissed):
-                self._receive(
-                    Link(site.name, site.tenure, (0, 0), channel, site.authority, True, 0.0), message
-                )
+                self._receive(Link(site.name, site.tenure, term, channel, site.authority, True, 0.0), message)
             channel.close()
 
+        context = home.trust.context_for(own, site.authority)
+        channel = await home.network.dial(address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S)
+        channel.on_message, channel.on_close = greeted, lambda: answers.put_nowait(None)
+        term, sent_at = home.term, home.monotonic()
         try:
-            with suppress(OSError, WeightlineError):
-                context = home.trust.context_for(own, site.authority)
-                channel = await home.network.dial(address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S)
-                channel.on_message, channel.on_close = greeted, answered.set
-                term, sent_at = home.term, home.monotonic()
-                try:
-                    if self._follow_term() and home.me:
-                        channel.send(Hello(home.me, term))
-                        await asyncio.wait_for(answered.wait(), GREETING_TIMEOUT_S)
-                finally:
-                    if not answered.is_set():
-                        channel.close()
+            if not (self._follow_term() and home.me):
+                return None
+            channel.send(Hello(home.me, term))
+            return await asyncio.wait_for(answers.get(), GREETING_TIMEOUT_S)
         finally:
-            del self._dialling[site.name, address]
+            if channel.on_message is greeted:
+                channel.close()
 
     def _meet(
         self,

@@ -22,6 +22,10 @@ class Dismissed(Data, tag="dismissed"):
     site: Site
 
 
+class Standby(Data, tag="standby"):
+    """The answer of a controller that does not lead."""
+
+
 class Join(Data, tag="join"):
     """The first message of a caller that has only an invitation."""
 
@@ -79,6 +83,8 @@ class Reach(Data, tag="site-reach"):
     in_step: frozenset[str] = frozenset()
 
 
-BetweenSites = Join | Verdict | Hello | Dismissed | Beat | Roll | Members | Question | Reply | Summary
+BetweenSites = (
+    Join | Verdict | Hello | Dismissed | Standby | Beat | Roll | Members | Question | Reply | Summary
+)
 AboutSites = Question | Reply | Summary | Reach
 DECODER: "msgpack.Decoder[BetweenSites]" = msgpack.Decoder(BetweenSites)

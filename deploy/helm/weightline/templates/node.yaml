@@ -20,7 +20,7 @@ rules:
   - {apiGroups: [""], resources: [events], verbs: [create, patch]}
   # To ask the gate controller to enrol this node.
   - {apiGroups: [certificates.k8s.io], resources: [certificatesigningrequests], verbs: [create, get]}
-  {{- if $node.rackLabel }}
+  {{- if or $node.rackLabel (.Values.sites | default dict).gateways }}
   - {apiGroups: [""], resources: [nodes], verbs: [get]}
   {{- end }}
 ---
@@ -72,6 +72,9 @@ spec:
             - --ca-file=/etc/weightline/ca.pem
             {{- range include "weightline.controllers" . | fromJsonArray }}
             - {{ printf "--join=%s" . | quote }}
+            {{- end }}
+            {{- if (.Values.sites | default dict).gateways }}
+            - --gateway-annotation=weightline/gateway
             {{- end }}
             {{- range $option, $value := dict "disk" $node.disk "memory" $node.memory "link" $node.link "rack-label" $node.rackLabel }}
             {{- if $value }}

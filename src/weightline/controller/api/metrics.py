@@ -11,6 +11,7 @@ from prometheus_client.core import GaugeMetricFamily
 from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import sum_up
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.site_metrics import SiteMetrics
 from weightline.protocol.messages import ReadMetrics
 from weightline.records.custody import Custody
 from weightline.records.reasons import Code, WeightlineError
@@ -39,6 +40,7 @@ async def read_metrics(api: Api) -> web.Response:
     return _exposition(
         generate_latest()
         + generate_latest(_OwnGauges(api, is_current=True))
+        + generate_latest(SiteMetrics(api.core.sites))
         + generate_latest(_ClusterGauges(status, deployments, api.state.custody.values()))
     )
 

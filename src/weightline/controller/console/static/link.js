@@ -2,10 +2,10 @@
 
 const DEFAULTS = {
   view: "fleet", mode: "activity", version: "", machine: "", filter: "",
-  window: "3600", show: "all", search: "", before: "", start: "",
+  window: "3600", show: "all", search: "", before: "", start: "", site: "",
 };
 const ALLOWED = {
-  view: ["fleet", "starts"],
+  view: ["fleet", "starts", "sites"],
   mode: ["activity", "gpus", "disk"],
   window: ["900", "3600", "86400", "604800"],
   show: ["all", "waiting", "live", "unserved", "slowest"],

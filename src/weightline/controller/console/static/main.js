@@ -6,6 +6,7 @@ import { chosen, linkTo, readLink } from "./link.js";
 import { view } from "./looks.js";
 import { FleetMap } from "./map.js";
 import * as panels from "./panels.js";
+import * as sites from "./sites.js";
 import * as starts from "./starts.js";
 
 const POLL_MS = 1000;
@@ -85,6 +86,12 @@ const pollers = [
     accept: (explanation) => show(byId("explanation"), starts.explanation(explanation)),
     fail: failIn("explanation"),
   }),
+  new Poller({
+    path: () => chosen.view === "sites" && "/v1/sites?limit=1000",
+    overdueClass: "old-sites",
+    accept: showSites,
+    fail: failIn("site-list"),
+  }),
 ];
 const poll = () => pollers.forEach((poller) => poller.restart());
 
@@ -132,6 +139,14 @@ function showWaits(fresh, problem) {
   if (snapshot) show(byId("totals"), panels.totals(snapshot.machines, rates, waits));
 }
 
+function showSites({ items }) {
+  const flows = sites.flowsAmong(items, performance.now());
+  show(byId("site-totals"), sites.totals(items));
+  show(byId("ring"), sites.ring(items, flows));
+  show(byId("site-list"), sites.table(items));
+  show(byId("flow-list"), sites.list(flows));
+}
+
 function render() {
   if (!snapshot) return;
   const { machines, focus, detail } = snapshot;
@@ -173,7 +188,7 @@ function follow() {
   for (const button of document.querySelectorAll("[data-key]")) {
     button.setAttribute("aria-pressed", chosen[button.dataset.key] === button.value);
   }
-  for (const name of ["fleet", "starts"]) byId(`${name}-view`).hidden = chosen.view !== name;
+  for (const name of ["fleet", "starts", "sites"]) byId(`${name}-view`).hidden = chosen.view !== name;
   for (const key of ["filter", "search"]) if (document.activeElement !== byId(key)) byId(key).value = chosen[key];
   if (chosen.start !== before.start) show(byId("explanation"), []);
   for (const key of ["version", "machine", "start"]) {
@@ -196,6 +211,7 @@ function signOut(message) {
   snapshot = waits = null;
   rates.fill(0);
   map.clear();
+  sites.forget();
   for (const node of document.querySelectorAll("[data-filled]")) show(node, []);
   byId("console").hidden = true;
   byId("sign-in").hidden = false;
