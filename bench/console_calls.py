@@ -72,6 +72,7 @@ def made_up_core(now: float, tokens_file: str) -> Any:
         read=read,
     )
     return SimpleNamespace(
+        sites=SimpleNamespace(me=None, serve=lambda *_: None, publish=lambda *_: None),
         catalog=catalog,
         config=SimpleNamespace(tokens_file=tokens_file),
         telemetry=Telemetry(),

@@ -40,7 +40,7 @@ def test_every_call_needs_a_token_of_its_role(cluster):
         if route.role != "gate":
             assert Http(cluster, token=tokens["gate"])(route.method, path).refusal == (403, "forbidden"), path
         assert route.role != "gate" or path.startswith("/v1/kubernetes/")
-        assert route.role != "read" or route.method == "GET" or path == "/v1/lookups"
+        assert route.role != "read" or route.method == "GET" or path in ("/v1/lookups", "/v1/estimates")
     assert Http(cluster, token=tokens["read"])("GET", "/v1/machines").status == 200
 
 

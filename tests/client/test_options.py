@@ -18,6 +18,7 @@ def parsed(*words: str) -> dict:
         ("scale", "chat", "--replicas", "5e-1"),
         ("scale", "chat", "--drain-seconds", "nan"),
         ("scale", "chat", "--cluster", ""),
+        ("scale", "chat", "--site", ""),
         ("publish", "m:1", "folder", "--gpus", "0.5"),
         ("start", "m:1", "-n", "1.5"),
     ],

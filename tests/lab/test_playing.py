@@ -105,7 +105,6 @@ def test_each_breach_of_an_expectation_is_a_violation(play):
     ("change", "more", "field"),
     [
         ({"machines": 2}, [], "`machines`"),
-        ({}, [start(1, "a:1", anywhere=True)], "`anywhere`"),
         ({}, [event(1, "update", "a:1", of="first")], "`update`"),
         ({}, [event(1, "attach", "a:1", of="first", hold_s=1)], "`attach`"),
         ({}, [fault(1, "kill", "member:first", 1)], "member:first"),

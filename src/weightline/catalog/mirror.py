@@ -27,6 +27,7 @@ class Mirror:
         self.serials: dict[str, str] = {}
         self.recovering = False
         """Whether versions that were saved may be missing still, after a restore."""
+        self.has_lost_writes = False
         self.fence: Fence | None = None
         self.loaded = False
         self.loads = 0
@@ -74,6 +75,7 @@ class Mirror:
     def _note(self, header: codec.Header) -> None:
         self.format, self.cluster, self.recovering = header.format, header.cluster, header.recovering
         self.serials, self.predecessors = header.serials, header.predecessors
+        self.has_lost_writes = header.has_lost_writes
 
     def _advance(self, revision: int, fence: Fence | None, changes: Sequence[Change]) -> None:
         """Applies a commit without waiting for the watch, if it is the next."""

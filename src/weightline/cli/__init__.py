@@ -20,6 +20,7 @@ _COMMANDS = {
     "Models": {"publish": "publish purge", "versions": "versions copies warm retire verify"},
     "Servers": {
         "starts": "start stop starts explain logs",
+        "estimates": "estimate",
         "deployments": "scale promote rollback deployments releases",
     },
     "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget"},
@@ -101,10 +102,10 @@ def main() -> None:
 
 
 def _command_first(words: list[str]) -> list[str]:
-    """Lets `--cluster FILE` and `--json` stand before the command too."""
+    """Lets `--cluster FILE`, `--site NAME` and `--json` stand before the command too."""
     first = 0
-    while first < len(words) and words[first].partition("=")[0] in ("--cluster", "--json"):
-        first += 2 if words[first] == "--cluster" else 1
+    while first < len(words) and words[first].partition("=")[0] in ("--cluster", "--site", "--json"):
+        first += 2 if words[first] in ("--cluster", "--site") else 1
     return words[first:] + words[:first]
 
 

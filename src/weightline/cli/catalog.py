@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from cyclopts import App, Parameter
 
-from weightline.cli.options import ClusterOption, JsonOption
+from weightline.cli.options import ClusterOption, JsonOption, own_file
 from weightline.cli.output import print_json, print_table, printable
 from weightline.records.reasons import Code, WeightlineError
 
@@ -93,7 +93,7 @@ def restore(
     """
     from weightline.etcd.backup import check_backup
 
-    client = _connect(cluster)
+    client = _connect(own_file(cluster))
     try:
         client.catalog()
     except WeightlineError as error:
@@ -120,7 +120,7 @@ def accept_loss(
     controllers
         Exactly those that `weightline catalog status` names. Make sure first that they are not running.
     """
-    _print_generation(_connect(cluster).accept_loss(_names(controllers)), json)
+    _print_generation(_connect(own_file(cluster)).accept_loss(_names(controllers)), json)
 
 
 @catalog.command
@@ -187,7 +187,7 @@ def add(
 
 
 def _introduce(
-    old: str | None, host: str, dir: Path, name: str | None, cluster: str | None, json: bool
+    old: str | None, host: str, dir: Path, name: str | None, cluster: ClusterOption, json: bool
 ) -> None:
     """Makes a new controller's folder, and tells the catalog to expect it, in place of `old` if given."""
     from weightline.install.addresses import CONTROLLER_PORT, Endpoint
@@ -195,7 +195,7 @@ def _introduce(
     from weightline.install.replacement import FILES_TO_COPY, members_of, update_cluster_file, was_made_for
 
     dir, endpoint = dir.expanduser(), Endpoint.parse("HOST", host, CONTROLLER_PORT)
-    client = _connect(cluster or str(dir))
+    client = _connect(own_file(cluster) or str(dir))
     replicas = client.catalog().replicas
     members = members_of(replica for replica in replicas if not replica.leaving)
     # An earlier run may have been cut short after the catalog had taken the change.
@@ -267,7 +267,7 @@ def _expect(
     return new, members
 
 
-def _connect(cluster: str | None) -> "CatalogClient":
+def _connect(cluster: ClusterOption | str) -> "CatalogClient":
     from weightline.client.catalog import CatalogClient
 
     return CatalogClient.from_file(cluster)

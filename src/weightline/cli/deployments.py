@@ -2,7 +2,7 @@
 
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Annotated, Any, Literal
 
 from cyclopts import Parameter
@@ -156,7 +156,7 @@ def releases(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = 
         )
         for each in found
     )
-    return print_table(("VERSION", "ROLE", "SET", "SERVED", "SERVING", "SETTINGS"), rows)
+    return print_table(("VERSION", "ROLE", "SET", "SERVED", "SERVING", "SETTINGS"), rows, found)
 
 
 def _settings(release: ReleaseView) -> str:
@@ -213,7 +213,7 @@ def _say_reason() -> Callable[[DeploymentView], None]:
     return say
 
 
-def _table(found: Iterable[DeploymentView]) -> None:
+def _table(found: list[DeploymentView]) -> None:
     rows = (
         (
             each.name,
@@ -224,7 +224,7 @@ def _table(found: Iterable[DeploymentView]) -> None:
         )
         for each in found
     )
-    print_table(("NAME", "VERSION", "UP-TO-DATE", "REPLICAS", "DETAIL"), rows)
+    print_table(("NAME", "VERSION", "UP-TO-DATE", "REPLICAS", "DETAIL"), rows, found)
 
 
 def _detail(deployment: DeploymentView) -> str:

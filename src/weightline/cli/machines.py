@@ -117,7 +117,7 @@ def forget(*machines: str, cluster: ClusterOption = None, json: JsonOption = Fal
         print(f"Forgot {', '.join(machines)}.")
 
 
-def _manage(action: MachineAction, names: tuple[str, ...], cluster: str | None) -> list[MachineView]:
+def _manage(action: MachineAction, names: tuple[str, ...], cluster: ClusterOption) -> list[MachineView]:
     _require_names(action, names)
     return Client.from_file(cluster).manage(action, names)
 
@@ -200,6 +200,8 @@ def _say(text: str) -> None:
 def _print(found: list[MachineView], json: bool) -> None:
     if json:
         return print_json(Page(found))
+    # Shorter names first puts m2 before m10.
+    found = sorted(found, key=lambda each: (each.site or "", len(each.name), each.name))
     rows = (
         (
             each.name,
@@ -212,9 +214,8 @@ def _print(found: list[MachineView], json: bool) -> None:
             format_bytes(each.fetched_bytes),
             ",".join(map("=".join, each.labels.items())),
         )
-        # Shorter names first puts m2 before m10.
-        for each in sorted(found, key=lambda each: (len(each.name), each.name))
+        for each in found
     )
     return print_table(
-        ("NAME", "RACK", "STATE", "FREE-GPUS", "STARTS", "COPIES", "DISK", "FETCHED", "LABELS"), rows
+        ("NAME", "RACK", "STATE", "FREE-GPUS", "STARTS", "COPIES", "DISK", "FETCHED", "LABELS"), rows, found
     )

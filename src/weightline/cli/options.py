@@ -6,21 +6,31 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
+from weightline.common.destination import Destination
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import parse_setting
 
 
-def _not_empty(_: object, value: str | None) -> None:
-    """An unset shell variable must not send the command to the default cluster."""
-    if value == "":
-        raise ValueError("it is empty; leave the option out for the default")
+def _not_empty(_: object, value: Destination | str | None) -> None:
+    """An unset shell variable must not send the command to the default cluster or site."""
+    for name, given in vars(value).items() if isinstance(value, Destination) else [("cluster", value)]:
+        if given == "":
+            raise ValueError(f"--{name} was given, but it is empty; leave the option out for the default")
 
 
-ClusterOption = Annotated[
+OwnClusterOption = Annotated[
     str | None,
     Parameter(
         name="--cluster", validator=_not_empty, help="The cluster.json file. Default: $WEIGHTLINE_CLUSTER."
     ),
+]
+ClusterOption = Annotated[Destination | None, Parameter(name="*", validator=_not_empty, converter=None)]
+"""`--cluster` and `--site`."""
+AnywhereOption = Annotated[
+    bool, Parameter(negative=(), help="In whichever sites they will be ready soonest.")
+]
+RegionOption = Annotated[
+    list[str] | None, Parameter(name="--region", help="With --anywhere: only this region or site. Repeats.")
 ]
 JsonOption = Annotated[bool, Parameter(name="--json", negative=(), help="Print JSON.")]
 ParamOption = Annotated[
@@ -51,6 +61,17 @@ def parse_pairs(option: str, words: Iterable[str] | None) -> dict[str, str]:
 def split_commas(words: Iterable[str] | None) -> list[str]:
     """`a=1,b=2` or `a=1,b-` as two words, as kubectl takes labels. Any other comma is part of a value."""
     return [part for word in words or () for part in re.split(r",\s*(?=[\w./-]+=|[\w./-]+-(?:,|$))", word)]
+
+
+def split_names(words: Iterable[str] | None) -> list[str]:
+    return [name.strip() for word in words or () for name in word.split(",")]
+
+
+def own_file(destination: Destination | None) -> str | None:
+    """For a command that works on a site's own folders or controllers."""
+    if destination and destination.site:
+        raise WeightlineError(Code.BAD_REQUEST, "this cannot be forwarded; use that site's own cluster file")
+    return destination.cluster if destination else None
 
 
 def parse_quantity(option: str, setting: str, text: str, *, real: bool = False) -> int:

@@ -7,10 +7,15 @@ from typing import Any
 
 import msgspec
 
+from weightline.common.destination import UNANSWERED
+from weightline.records.views import Page
+
 _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 
 def print_json(value: object) -> None:
+    if isinstance(value, Page) and (unanswered := UNANSWERED.get()) is not None:
+        value = msgspec.structs.replace(value, unanswered=unanswered)
     sys.stdout.flush()
     sys.stdout.buffer.write(msgspec.json.encode(value) + b"\n")
 
@@ -20,8 +25,10 @@ def printable(text: str) -> str:
     return _CONTROLS.sub(lambda match: f"\\x{ord(match[0]):02x}", text)
 
 
-def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    print_columns([_cells(column) for column in zip(headings, *rows, strict=True)])
+def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]], items: Sequence[Any] = ()) -> None:
+    """If the rows' `items` come from `--site all`, their sites make the first column."""
+    sites = [("SITE", *(item.site for item in items))] if items and items[0].site else []
+    print_columns([_cells(column) for column in (*sites, *zip(headings, *rows, strict=True))])
 
 
 def print_columns(texts: Iterable[list[str]]) -> None:

@@ -62,7 +62,7 @@ def simulate(
     workload: Path,
     /,
     *,
-    policy: Literal["weightline", "kubernetes", "serverless"] = "weightline",
+    policy: Literal["weightline", "kubernetes", "serverless", "roomiest"] = "weightline",
     compare: Flag = False,
     plot: Path | None = None,
     disk: str | None = None,
@@ -80,6 +80,7 @@ def simulate(
     policy
         `kubernetes` is the baseline: ImageLocality, MostAllocated, LRU and peer fan-out.
         `serverless` is a stronger rival, which prefers a copy in memory and verifies nothing.
+        `roomiest` is Weightline, but sends `anywhere` to the site with the most free GPUs.
     compare
         Run both policies. With --json, prints one object a line.
     plot

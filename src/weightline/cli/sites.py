@@ -5,7 +5,7 @@ from typing import Annotated
 
 from cyclopts import App, Parameter, validators
 
-from weightline.cli.options import ClusterOption, Flag, JsonOption
+from weightline.cli.options import ClusterOption, Flag, JsonOption, OwnClusterOption
 from weightline.cli.output import print_json, print_table
 from weightline.client import Client
 from weightline.records.joining import DAY_S
@@ -55,7 +55,7 @@ def invite(
     region: str | None = None,
     guest: Flag = False,
     days: Annotated[float, Parameter(validator=validators.Number(gte=0.0001, lte=365))] = 1,
-    cluster: ClusterOption = None,
+    cluster: OwnClusterOption = None,
     json: JsonOption = False,
 ) -> None:
     """Print an invitation, with which one other cluster can join this site's fleet.
@@ -88,7 +88,7 @@ def join(
     region: str | None = None,
     address: AddressOption = None,
     dial_out: DialOutOption = False,
-    cluster: ClusterOption = None,
+    cluster: OwnClusterOption = None,
     json: JsonOption = False,
 ) -> None:
     """Join the fleet that made the invitation. Servers keep running.
@@ -125,7 +125,7 @@ def set_(
     address: AddressOption = None,
     dial_out: DialOutOption = False,
     own_addresses: Flag = False,
-    cluster: ClusterOption = None,
+    cluster: OwnClusterOption = None,
     json: JsonOption = False,
 ) -> None:
     """Name a running cluster, so that it can invite others, or say where other sites reach it.

@@ -11,14 +11,17 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from weightline.cli.options import (
+    AnywhereOption,
     ClusterOption,
     Flag,
     JsonOption,
     LabelOption,
     ParamOption,
+    RegionOption,
     WithOption,
     parse_pairs,
     split_commas,
+    split_names,
 )
 from weightline.cli.output import format_counts, format_seconds, print_columns, print_json, printable
 from weightline.client import Client
@@ -45,6 +48,8 @@ def start(
     same: Same | None = None,
     priority: int = 0,
     preemptible: Flag = False,
+    anywhere: AnywhereOption = False,
+    region: RegionOption = None,
     key: str | None = None,
     no_wait: Flag = False,
     cluster: ClusterOption = None,
@@ -81,6 +86,8 @@ def start(
         same=same,
         priority=priority,
         preemptible=preemptible,
+        anywhere=anywhere,
+        regions=split_names(region),
     )
     try:
         if not no_wait and sys.stderr.isatty() and not json:
@@ -221,6 +228,7 @@ def print_starts(found: Iterable[StartView], json: bool) -> None:
             ["ID", *[each.id for each in rows]],
             ["VERSION", *[each.version for each in rows]],
             ["STATE", *[each.state for each in rows]],
+            *[["SITE", *[each.site or "-" for each in rows]]] * any(each.site for each in rows),
             ["MACHINE", *[_where(each) for each in rows]],
             ["GPUS", *[listed(each.gpus) for each in rows]],
             ["AGE", *[format_seconds(max(0, now - each.created_at)) for each in rows]],

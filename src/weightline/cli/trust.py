@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 from cyclopts import Parameter, validators
 
-from weightline.cli.options import ClusterOption, Flag, JsonOption
+from weightline.cli.options import ClusterOption, Flag, JsonOption, own_file
 from weightline.cli.output import print_json
 from weightline.client import Client, ClusterFile
 from weightline.records.joining import DAY_S
@@ -71,9 +71,9 @@ def authorities(
 
     dir = dir.expanduser()
     if expired := has_expired(dir):
-        members = recorded_members(dir, ClusterFile.load(cluster or dir).api)
+        members = recorded_members(dir, ClusterFile.load(own_file(cluster) or dir).api)
     else:
-        with CatalogClient.from_file(cluster or dir) as client:
+        with CatalogClient.from_file(own_file(cluster) or dir) as client:
             members = members_of(client.catalog().replicas)
             if step == "sign" and not force:
                 _check_sites_have_heard(client)

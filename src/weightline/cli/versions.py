@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Sequence
 
-from weightline.cli.options import ClusterOption, Flag, JsonOption
+from weightline.cli.options import ClusterOption, Flag, JsonOption, LabelOption, parse_pairs, split_commas
 from weightline.cli.output import print_json, print_table
 from weightline.client import Client
 from weightline.records.reasons import WeightlineError
@@ -58,7 +58,7 @@ def copies(
         headings: tuple[str, ...] = ("VERSION", "MACHINE", "PINS", "PATH", "LEASES")
         headings += ("PART",) * any(copy.part is not None for copy in found)
         rows = ((c.version, c.machine, len(c.pins), c.path, _leases_of(c), c.part) for c in found)
-        print_table(headings, (row[: len(headings)] for row in rows))
+        print_table(headings, (row[: len(headings)] for row in rows), found)
 
 
 def _leases_of(copy: CopyView) -> str:
@@ -71,6 +71,7 @@ def warm(
     *,
     copies: int,
     keep: Flag = False,
+    label: LabelOption = None,
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -81,7 +82,8 @@ def warm(
         copies: How many there should be. 0 withdraws an earlier request, with or without --keep.
         keep: Keep that many on disk even while they are idle.
     """
-    _print_version(Client.from_file(cluster).warm(version, copies, keep=keep), json)
+    labels = parse_pairs("--label", split_commas(label))
+    _print_version(Client.from_file(cluster).warm(version, copies, keep=keep, labels=labels), json)
 
 
 def retire(
@@ -157,7 +159,9 @@ def _table(found: Sequence[VersionView]) -> None:
         )[:columns]
         for each in found
     )
-    print_table(("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE", "ONLY IN", "GUESTS")[:columns], rows)
+    print_table(
+        ("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE", "ONLY IN", "GUESTS")[:columns], rows, found
+    )
 
 
 def _state(version: VersionView) -> str:

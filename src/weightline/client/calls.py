@@ -4,18 +4,20 @@ import logging
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from copy import copy
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, TypeVar, Unpack, overload
+from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, TypeVar, Unpack, cast, overload
 from urllib.parse import quote, urlencode
 
 import msgspec
 
 from weightline.client.cluster_file import ClusterFile
-from weightline.client.controllers import HEDGE_S, Call, Controllers
+from weightline.client.controllers import HEDGE_S, Call, Controllers, at_site
 from weightline.client.events import EventStream
 from weightline.client.given_up import GivenUp
 from weightline.client.rolls import wait_until_settled
 from weightline.client.tracker import SETTLED, OnChange, Tracker
+from weightline.common.destination import UNANSWERED, Destination
 from weightline.records import views
 from weightline.records.joining import DAY_S, JoinToken, JoinTokenBody
 from weightline.records.limits import MAX_PAGE_ITEMS
@@ -48,6 +50,27 @@ _MAX_SEGMENT_BYTES = 4_000
 log = logging.getLogger(__name__)
 
 
+class StartOptions(TypedDict, total=False):
+    """The options of `weightline start`."""
+
+    gpus: int | None
+    runtime: str | None
+    params: Params | None
+    labels: Mapping[str, str] | None
+    with_versions: Mapping[str, str] | None
+    """Further versions to pin for each server."""
+    machine: str | None
+    """The only one to use."""
+    machines: int | None
+    """How many each replica spans, with `gpus` on each."""
+    same: views.Same | None
+    priority: int
+    preemptible: bool
+    """It gives way to any start of a higher `priority`."""
+    anywhere: bool
+    regions: str | Sequence[str]
+
+
 class PublishOptions(TypedDict, total=False):
     """The options of `weightline publish`."""
 
@@ -77,7 +100,13 @@ class Client:
     """
 
     def __init__(
-        self, api: str | Sequence[str], token: str, *, ca_file: str | None = None, timeout_s: float = 9.0
+        self,
+        api: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | None = None,
+        timeout_s: float = 9.0,
+        site: str | None = None,
     ) -> None:
         token = token.strip()
         if not (token.isascii() and token.isprintable()):
@@ -88,17 +117,40 @@ class Client:
         self._timeout_s = timeout_s
         self._described: ClusterFile | None = None
         self._last_notice = ""
+        self._by_site: dict[str | None, Client] = {site: self}
+        self._address(site)
+
+    def _address(self, site: str | None) -> None:
+        if site == "":
+            raise WeightlineError(Code.BAD_REQUEST, "the site is empty; leave it out for the cluster's own")
+        self.site = site
         self._given_up = GivenUp(
             lambda key: self.call("DELETE", f"/v1/deployments/{_NO_NAME}", Page[StartView], key=key)
         )
 
     @classmethod
-    def from_file(cls, path: str | os.PathLike[str] | None = None, *, timeout_s: float = 9.0) -> Self:
+    def from_file(
+        cls, path: _Path | Destination | None = None, *, timeout_s: float = 9.0, site: str | None = None
+    ) -> Self:
         """Makes a client from a cluster file. With no path, uses the file that WEIGHTLINE_CLUSTER names."""
+        if isinstance(path, Destination):
+            site, path = path.site, path.cluster
         cluster = ClusterFile.load(path)
         client = cls(cluster.api, cluster.token, ca_file=cluster.ca_file, timeout_s=timeout_s)
         client._described = cluster
-        return client
+        return client.at(site)
+
+    def at(self, site: str | None) -> Self:
+        """A client on the same connections, whose calls that site answers. With `all`, lists are merged."""
+        if site not in self._by_site:
+            (other := copy(self))._address(site)
+            self._by_site.setdefault(site, other)
+        return cast(Self, self._by_site[site])
+
+    @property
+    def unanswered(self) -> tuple[str, ...]:
+        """The sites whose items are missing from the list of `all` that this thread read last."""
+        return UNANSWERED.get() or ()
 
     def __enter__(self) -> Self:
         return self
@@ -112,44 +164,11 @@ class Client:
     # Starts
 
     def start(
-        self,
-        version: str,
-        replicas: int = 1,
-        *,
-        gpus: int | None = None,
-        runtime: str | None = None,
-        params: Params | None = None,
-        labels: Mapping[str, str] | None = None,
-        key: str | None = None,
-        with_versions: Mapping[str, str] | None = None,
-        machine: str | None = None,
-        machines: int | None = None,
-        same: views.Same | None = None,
-        priority: int = 0,
-        preemptible: bool = False,
+        self, version: str, replicas: int = 1, *, key: str | None = None, **options: Unpack[StartOptions]
     ) -> list[StartView]:
-        """Returns once every replica is committed, as queued or refused.
-
-        `with_versions` names further versions to pin for each server, and `machine` the only one to use.
-        Each replica spans `machines` machines, with `gpus` on each. A `preemptible` one gives way to
-        any start of a higher `priority`.
-        """
+        """Returns once every replica is committed, as queued or refused."""
         key = _new_key() if key is None else key
-        body = views.StartsBody(
-            version,
-            replicas,
-            gpus,
-            runtime,
-            dict(params or {}),
-            dict(labels or {}),
-            key,
-            dict(with_versions or {}) or None,
-            machine,
-            machines,
-            same,
-            priority,
-            preemptible,
-        )
+        body = _starts_body(version, replicas, {**options, "key": key})
         try:
             self._given_up.settle()
             return self._told(self.call("POST", "/v1/starts", Page[StartView], body)).items
@@ -157,7 +176,14 @@ class Client:
             if error.reason.code is not Code.CATALOG_UNAVAILABLE:
                 raise
             message = f"{error}; the outcome is unknown, so retry with the key {key}"
-            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, error.reason.cause) from None
+
+    def estimate(
+        self, version: str, replicas: int = 1, **options: Unpack[StartOptions]
+    ) -> list[views.Estimate]:
+        """Where `start` would put the replicas, and how soon they would be ready. It reserves nothing."""
+        body = _starts_body(version, replicas, options)
+        return self._told(self.call("POST", "/v1/estimates", Page[views.Estimate], body)).items
 
     def wait(self, starts: Iterable[StartView], timeout_s: float | None = None) -> list[StartView]:
         """Returns the starts once none is queued or placed. Raises TimeoutError."""
@@ -173,7 +199,7 @@ class Client:
 
     def events(self, after: str | None = None) -> EventStream:
         """Every change to a start from now, or from an earlier stream's `last_id`."""
-        return EventStream(self._controllers, self._headers, after, self._timeout_s)
+        return EventStream(self._controllers, self._headers, after, self._timeout_s, self.site)
 
     def get_start(self, start_id: str) -> StartView:
         return self.call("GET", f"/v1/starts/{_segment(start_id)}", StartView)
@@ -315,8 +341,10 @@ class Client:
         # The controller checks every file at the origin first.
         return self.call("PUT", path, views.VersionView, body, timeout_s=self._timeout_s + len(listed) / 20)
 
-    def warm(self, version: str, copies: int, *, keep: bool = False) -> views.VersionView:
-        body = views.WarmBody(copies, keep)
+    def warm(
+        self, version: str, copies: int, *, keep: bool = False, labels: Mapping[str, str] | None = None
+    ) -> views.VersionView:
+        body = views.WarmBody(copies, keep, dict(labels or {}) or None)
         return self._change("POST", f"/v1/versions/{_segment(version)}/warm", views.VersionView, body)
 
     def retire(self, version: str, *, force: bool = False) -> views.VersionView:
@@ -543,13 +571,16 @@ class Client:
             encoded = None if body is None else msgspec.json.encode(body)
         except UnicodeEncodeError as error:
             raise WeightlineError(Code.BAD_REQUEST, f"{error.object!r} is not valid text") from None
-        call = Call(method, path, encoded, headers, timeout_s or self._timeout_s)
+        call = Call(method, at_site(path, self.site), encoded, headers, timeout_s or self._timeout_s)
         answer = self._controllers.ask(call, hedge_s)
         try:
-            return msgspec.json.decode(answer.body, type=reply)
+            decoded = msgspec.json.decode(answer.body, type=reply)
         except msgspec.DecodeError as error:
             message = f"cannot read the reply of {answer.controller.url}: {error}"
             raise WeightlineError(Code.BAD_CONFIG, message) from None
+        if isinstance(decoded, Page):
+            UNANSWERED.set(None if decoded.unanswered is msgspec.UNSET else decoded.unanswered)
+        return decoded
 
     def _slow_call(self, path: str, reply: type[Reply], body: object) -> Reply:
         """For one that waits for the origin and for another site."""
@@ -617,13 +648,27 @@ class Client:
             raise WeightlineError(
                 Code.BAD_REQUEST, f"the {empty[0]} to list is empty; to list all, leave it out"
             )
+        missing: set[str] = set()
         while True:
             reply = self.call("GET", f"{path}?{urlencode(query, errors='replace')}", page)
-            self._told(reply, "Note" if reply.items else "Nothing is listed")
+            self._told(reply, "Note" if reply.items or reply.unanswered else "Nothing is listed")
+            if missing := missing.union(reply.unanswered or ()):
+                UNANSWERED.set(tuple(sorted(missing)))
             yield from reply.items
             if reply.next is None:
                 return
             query["cursor"] = reply.next
+
+
+def _starts_body(version: str, replicas: int, options: Mapping[str, Any]) -> views.StartsBody:
+    fields = {
+        name: dict(value) or None if isinstance(value, Mapping) else value for name, value in options.items()
+    }
+    regions = fields.pop("regions", None) or ()
+    body = views.StartsBody(
+        version, replicas, regions=(regions,) if isinstance(regions, str) else tuple(regions)
+    )
+    return msgspec.structs.replace(body, **fields)
 
 
 def _new_key() -> str:

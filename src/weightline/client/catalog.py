@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from weightline.client.calls import LONG_CALL_S, Client, _segment
-from weightline.client.controllers import Call
+from weightline.client.controllers import Call, at_site
 from weightline.common.files import sync
 from weightline.etcd.backup import BackupInfo, backup_target, check_backup
 from weightline.records import replicas as views
@@ -56,7 +56,9 @@ class CatalogClient(Client):
         """The file appears only once it is whole, checked and on disk. A link is followed, and stays."""
         path = backup_target(path)
         with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
-            answer = self._controllers.ask(Call("GET", "/v1/catalog/backup", None, self._headers, 30.0, True))
+            answer = self._controllers.ask(
+                Call("GET", at_site("/v1/catalog/backup", self.site), None, self._headers, 30.0, True)
+            )
             try:
                 shutil.copyfileobj(answer.response, draft)
             except (ConnectionError, TimeoutError, HTTPException):
@@ -124,6 +126,13 @@ class CatalogClient(Client):
         """Goes to one controller only. A second would begin another, or advise discarding the first one's."""
         advice = "see with `weightline catalog status` whether a new generation has begun"
         headers = self._headers | {"Content-Type": content_type}
-        call = Call("POST", f"/v1/catalog/{how}", body, headers, LONG_CALL_S, instead_of_retrying=advice)
+        call = Call(
+            "POST",
+            at_site(f"/v1/catalog/{how}", self.site),
+            body,
+            headers,
+            LONG_CALL_S,
+            instead_of_retrying=advice,
+        )
         self.catalog()  # Finds a controller that answers.
         return msgspec.json.decode(self._controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)

@@ -13,6 +13,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from http.client import HTTPException, HTTPResponse
 from queue import Empty, SimpleQueue
+from urllib.parse import quote
 
 import msgspec
 
@@ -20,6 +21,7 @@ from weightline.client.connections import Controller
 from weightline.client.forking import await_before_fork
 from weightline.net import lookup
 from weightline.net.pki.identity import KEY_EXCHANGE
+from weightline.records.anywhere import RECALLING_SHARES, SITE_UNREACHABLE
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Failure
@@ -52,6 +54,7 @@ _LOCAL = (
 )
 """These can come from one controller's certificate, tokens, network or release, so the others are asked."""
 _OUTCOME_UNKNOWN = (Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE, Code.INTERNAL)
+_OF_OTHER_SITES = (SITE_UNREACHABLE, RECALLING_SHARES)
 
 
 @dataclass(frozen=True)
@@ -64,6 +67,12 @@ class Call:
     stream: bool = False
     instead_of_retrying: str | None = None
     """If set, a copy that may have had its effect is not sent again, and this tells the user what to do."""
+
+
+def at_site(path: str, site: str | None) -> str:
+    return (
+        f"{path}{'&' if '?' in path else '?'}site={quote(site, safe='', errors='replace')}" if site else path
+    )
 
 
 class Attempt:
@@ -299,6 +308,8 @@ class _Race:
         errors = list(self._errors.values())
         if harmless and errors and all(error.reason.code is Code.OVERLOADED for error in errors):
             return errors[0]
+        if errors and all(error.reason.cause in _OF_OTHER_SITES for error in errors):
+            return errors[-1]
         causes = dict.fromkeys(
             str(self._errors.get(each) or f"{each.url}: no answer") for each in self._order
         )

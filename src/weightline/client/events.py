@@ -7,11 +7,12 @@ from typing import Self
 
 import msgspec
 
-from weightline.client.controllers import Attempt, Call, Controllers
+from weightline.client.controllers import Attempt, Call, Controllers, at_site
 from weightline.records.views import StartView
 
 SILENCE_S = 1.2
 """A controller that is keeping up with the catalog writes several times within this."""
+FORWARDED_SILENCE_S = 3.0
 
 _decode_start = msgspec.json.Decoder(StartView).decode
 
@@ -23,12 +24,18 @@ class EventStream:
     """
 
     def __init__(
-        self, controllers: Controllers, headers: Mapping[str, str], after: str | None, timeout_s: float
+        self,
+        controllers: Controllers,
+        headers: Mapping[str, str],
+        after: str | None,
+        timeout_s: float,
+        site: str | None = None,
     ) -> None:
         self.last_id = after
         self._controllers = controllers
         self._headers = headers
         self._timeout_s = timeout_s
+        self._site = site
         self._closed = False
         self._attempt = self._connect()
 
@@ -58,11 +65,11 @@ class EventStream:
     def _connect(self) -> Attempt:
         headers = {**self._headers, "Last-Event-ID": self.last_id} if self.last_id else self._headers
         attempt = self._controllers.ask(
-            Call("GET", "/v1/events", None, headers, self._timeout_s, stream=True)
+            Call("GET", at_site("/v1/events", self._site), None, headers, self._timeout_s, stream=True)
         )
         self.last_id = attempt.response.getheader("Last-Event-ID", self.last_id)
         if attempt.connection.sock:
-            attempt.connection.sock.settimeout(SILENCE_S)
+            attempt.connection.sock.settimeout(FORWARDED_SILENCE_S if self._site else SILENCE_S)
         return attempt
 
     def _read(self) -> Iterator[StartView]:

@@ -39,10 +39,11 @@ from weightline.policy.scheduler.settings import Amendment
 from weightline.policy.state import Transition
 from weightline.policy.telemetry import DEAF, FAILOVER_S, Telemetry
 from weightline.protocol.messages import Answer
+from weightline.records.anywhere import Offer
 from weightline.records.machines import Machine
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
-from weightline.records.starts import Start
+from weightline.records.starts import Start, StartSpec
 from weightline.sites import Sites
 from weightline.sites.consent import Consents
 from weightline.sites.feeding import Feeding
@@ -221,6 +222,9 @@ class Core:
 
     def explain(self, start: Start, machines: list[str]) -> dict[str, str]:
         return self._leadership.scheduler.planner.explain(start.spec, machines, self.now(), start.deployment)
+
+    def offer(self, site: str, spec: StartSpec) -> Offer:
+        return self._leadership.scheduler.anywhere.offer(site, spec)
 
     def notices(self) -> list[str]:
         notices = self.catalog.notices() + self.recovery.notices() + self.audit.notices()

@@ -425,4 +425,6 @@ def _commands_to_keep(facts: Lasting, state: CatalogState) -> Iterator[commands.
         if version and not version.retired and version.keep < kept.copies:
             known = Kept.of(version)
             if known is None or known < kept:
-                yield commands.WarmVersion(name, kept.copies, keep=True, was_accepted=True)
+                yield commands.WarmVersion(
+                    name, kept.copies, keep=True, was_accepted=True, labels=dict(kept.labels)
+                )

@@ -102,8 +102,7 @@ class Submitter:
             self._mesh.send(fence.leader, submit)
 
     async def _look_up(self, command: Command, ids: tuple[str, ...]) -> tuple[Start, ...]:
-        live = self._catalog.state.starts
-        found = {name: live[name] for name in ids if name in live}
+        found = {start.name: start for start in map(self._catalog.state.live_start, ids) if start}
         if gone := [name for name in ids if name not in found]:
             found |= {
                 name: ended.start for name, ended in (await self._catalog.read(EndedStart, gone)).items()

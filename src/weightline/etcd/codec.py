@@ -42,6 +42,8 @@ class Header(Data):
     """Writes were lost, and the versions that only the origin remembers have yet to be saved again."""
     predecessors: frozenset[str] = frozenset()
     """The clusters that it went on from, in a takeover or a drill."""
+    has_lost_writes: bool = False
+    """It has been restored at some time, so other sites may run starts that it has forgotten."""
 
 
 class _Format(Data):

@@ -49,12 +49,13 @@ class Kept(Data, order=True):
 
     at: float
     copies: int
+    labels: tuple[tuple[str, str], ...] = ()
 
     @classmethod
     def of(cls, version: Version) -> "Kept | None":
         """None if it is as it was saved, which a restore may have done anew."""
         if version.keep_set_at is not None:
-            return cls(version.keep_set_at, version.keep)
+            return cls(version.keep_set_at, version.keep, tuple(version.keep_labels.items()))
         if version.warm != version.keep:
             # The time is that of a plain `warm`, which says nothing of keeping.
             return cls(0.0, version.keep) if version.keep else None

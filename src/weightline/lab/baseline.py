@@ -1,6 +1,7 @@
 """The placements that Weightline is measured against. Neither verifies a copy before its server reads it."""
 
 import dataclasses
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -11,6 +12,8 @@ from weightline.policy.planner.index.entities import MachineEntry, VersionState
 from weightline.policy.planner.index.masks import Mask, sample, without
 from weightline.policy.planner.placement.soonest import Choice, ChooserFactory, SoonestReady
 from weightline.policy.scheduler import SchedulerSettings
+from weightline.policy.sites.splitting import Pick, split
+from weightline.records.anywhere import Offer
 
 # Kubernetes' thresholds are 23 and 1000 MiB. They are scaled from a 3.8 TB disk to the fleet's own,
 # because otherwise a scaled-down fleet would get no locality at all and be too easy to beat.
@@ -31,7 +34,16 @@ class Serverless(Baseline):
     """A stronger rival, for the simulator only. Like ServerlessLLM, it knows what is in each memory."""
 
 
-POLICIES = {"weightline": PlannerSettings(), "kubernetes": Baseline(), "serverless": Serverless()}
+class Roomiest(PlannerSettings):
+    """Weightline within each site, but `anywhere` goes to the site with the most free GPUs."""
+
+
+POLICIES = {
+    "weightline": PlannerSettings(),
+    "kubernetes": Baseline(),
+    "serverless": Serverless(),
+    "roomiest": Roomiest(),
+}
 
 
 def settings_of(policy: str) -> PlannerSettings:
@@ -46,6 +58,14 @@ def chooser_for(settings: PlannerSettings) -> ChooserFactory:
     if isinstance(settings, Serverless):
         return NearestTier
     return KubernetesScores if Feature.SECONDS in settings.without else SoonestReady
+
+
+def by_free_gpus(offers: Sequence[Offer], replicas: int) -> list[Pick]:
+    """Fills the site with the most free GPUs, and then the next. It knows them all at once, and exactly."""
+    picks: list[Pick] = []
+    for offer in sorted(offers, key=lambda offer: -offer.free_gpus):
+        picks += split([offer], replicas - sum(pick.replicas for pick in picks))
+    return picks
 
 
 def _best_fit(index: CopyIndex, machines: Mask) -> MachineEntry:

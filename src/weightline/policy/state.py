@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, cast
 
+from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.catalog import Change, Deletion, MirroredRecord
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
@@ -67,6 +68,9 @@ class CatalogState:
         self.custody: dict[str, Custody] = {}
         self.sites: dict[str, Site] = {}
         self.invitations: dict[str, Invitation] = {}
+        self.remote_starts: dict[str, RemoteStart] = {}
+        self.splits: dict[str, Split] = {}
+        self.dealings: dict[str, Dealings] = {}
         self.teams: dict[str, Team] = {}
         self.tokens: dict[str, NamedToken] = {}
         self.tables: dict[type, dict[str, Any]] = {
@@ -86,6 +90,9 @@ class CatalogState:
             Custody: self.custody,
             Site: self.sites,
             Invitation: self.invitations,
+            RemoteStart: self.remote_starts,
+            Split: self.splits,
+            Dealings: self.dealings,
             Team: self.teams,
             NamedToken: self.tokens,
         }
@@ -101,6 +108,8 @@ class CatalogState:
         self.leases_on: defaultdict[str, dict[str, Lease]] = defaultdict(dict)
         self.custody_on: defaultdict[str, dict[str, None]] = defaultdict(dict)
         """By machine: the versions of which it has custody."""
+        self.remote_starts_at: defaultdict[str, dict[str, RemoteStart]] = defaultdict(dict)
+        """By the site that was given them."""
         self.start_of_pod: dict[str, Start] = {}
         """By the Pod's UID."""
 
@@ -135,6 +144,11 @@ class CatalogState:
         """The machines with the version or a part of it."""
         names = copy_names(self.versions[version]) if version in self.versions else [version]
         return {machine: None for name in names for machine in self.holders.get(name, ())}
+
+    def live_start(self, id: str) -> Start | None:
+        """Whether it is here or at another site."""
+        remote = self.remote_starts.get(id)
+        return self.starts.get(id, remote.start if remote else None)
 
     def count_copies(self, version: str) -> int:
         """Dead machines have none. One of each of its parts counts as a copy."""
@@ -197,6 +211,8 @@ class CatalogState:
             self._derive_parts(old, new)
         elif table is self.custody:
             self._index_custody(change.name, old, new)
+        elif table is self.remote_starts:
+            self._index_remote(old, new)
         elif table is self.leases:
             self._index_lease(old, new)
         elif table is self.machines and new and new.dead:
@@ -238,6 +254,12 @@ class CatalogState:
                     if share.version not in self._shares:
                         self._shares[share.version] = part_record(new, share), []
                     self._shares[share.version][1].append(manifest.version)
+
+    def _index_remote(self, old: RemoteStart | None, new: RemoteStart | None) -> None:
+        if old:
+            del self.remote_starts_at[old.start.site][old.name]
+        if new:
+            self.remote_starts_at[new.start.site][new.name] = new
 
     def _index_custody(self, version: str, old: Custody | None, new: Custody | None) -> None:
         for machine in old.machines if old else ():

@@ -1,5 +1,6 @@
 """Everything that the catalog stores. A record's key is its tag and its name."""
 
+from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.base import Data
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
@@ -61,6 +62,9 @@ MirroredRecord = (
     | Consent
     | Site
     | Invitation
+    | RemoteStart
+    | Split
+    | Dealings
     | Team
     | NamedToken
 )

@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from weightline.records.anywhere import Dealings, Offer, Split
 from weightline.records.base import Data
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.machines import Duty, MachineSpec, Node
@@ -13,6 +14,7 @@ from weightline.records.rulings import Ruling
 from weightline.records.sites import Invitation, Site
 from weightline.records.starts import Start, StartSpec
 from weightline.records.versions import Claimant, Damage, Terms
+from weightline.records.views import StartView
 
 
 class CreateStarts(Data, tag=True):
@@ -47,6 +49,8 @@ class WarmVersion(Data, tag=True):
     keep: bool
     was_accepted: bool = False
     """A restore has lost it, and perhaps the machines that it fits too."""
+    labels: dict[str, str] = {}
+    """Needs format 3."""
 
 
 class RetireVersion(Data, tag=True):
@@ -239,6 +243,90 @@ class RemoveSite(Data, tag=True):
 
 AboutMembership = MergeSites | DescribeSite | Invite | AdmitSite | RemoveSite
 
+
+class SplitStarts(CreateStarts, tag=True):
+    """`anywhere`. Only the fields up to `regions` are the caller's, and count for its key."""
+
+    regions: tuple[str, ...] = ()
+    site: str = ""
+    """This site's name."""
+    generation: int = 0
+    offers: tuple[Offer, ...] = ()
+    """This site's own is made anew, if it is among them."""
+    unrecalled: tuple[str, ...] = ()
+    """The sites that may hold a share of this key which a restore has lost."""
+    recalled: tuple[str, ...] = ()
+    """The ids that the key had before a restore. Nothing is started."""
+
+
+class TakeShare(CreateStarts, tag=True):
+    """Replicas that another site was asked for. Of all copies of it, the first decides."""
+
+    ids: tuple[str, ...] = ()
+    stopped: tuple[str, ...] = ()
+    """These are recorded as ended, and never begin."""
+    held: bytes = b""
+    """Kept with the key, for the asker."""
+    generation: int = 0
+    askers_generation: int = 0
+
+
+class MoveStarts(Data, tag=True):
+    """Gives a split's declined replicas to other sites, or ends them."""
+
+    split: str
+    site: str
+    generation: int
+    offers: tuple[Offer, ...]
+
+
+class HearOfStarts(Data, tag=True):
+    """How another site shows starts that it was given, at that point of its catalog."""
+
+    site: str
+    generation: int
+    revision: int
+    starts: tuple[StartView, ...]
+
+
+class NoteSilence(Data, tag=True):
+    """Gives a reason to all the starts at that site, or to those of `ids` that it has yet to take."""
+
+    site: str
+    reason: Reason
+    ids: tuple[str, ...] = ()
+
+
+class RestoreSplits(Data, tag=True):
+    site: str
+    """This site's name."""
+    splits: tuple[Split, ...]
+    ended: tuple[str, ...]
+    """Those of their starts whose end is on record."""
+
+
+class BuryStarts(Data, tag=True):
+    """Records the end of starts that a restore has lost. A server that turns up later is stopped."""
+
+    starts: tuple[Start, ...]
+
+
+class NoteDealings(Data, tag=True):
+    """Generations only rise, and the first secret stays."""
+
+    dealings: Dealings
+
+
+AnywhereCommand = (
+    SplitStarts
+    | TakeShare
+    | MoveStarts
+    | HearOfStarts
+    | NoteSilence
+    | RestoreSplits
+    | BuryStarts
+    | NoteDealings
+)
 Command = (
     CreateStarts
     | StopStarts
@@ -264,6 +352,7 @@ Command = (
     | DescribeNodes
     | AllowVersions
     | AboutMembership
+    | AnywhereCommand
 )
 
 

@@ -239,6 +239,8 @@ class Start(Data, tag="start"):
     team: str = ""
     site: str = ""
     """The site that runs it, if this one was only asked."""
+    shown: bytes = b""
+    """That site's latest view of it, in MessagePack."""
     awaited_gpus: tuple[int, ...] = ()
     """The GPUs that it gets once preemptible starts have left them. Until then it is queued, with none."""
     yields_to: str | None = None
@@ -326,6 +328,8 @@ class Request(Data, tag="request"):
     """No caller repeats it after some minutes, so it may be deleted early."""
     saving: str = ""
     """The version whose save took this key before it claimed the name at the origin."""
+    held: bytes = b""
+    """For another site's share: the whole request, which that site asks back if it is restored."""
 
     @classmethod
     def of(cls, name: str, body_digest: str, starts: Sequence[Start], refusal: Reason | None) -> "Request":

@@ -95,6 +95,9 @@ class Version(Data, tag="version"):
     archived: Archived | None = None
     """Set once its manifest has moved to a `PurgedManifest`. `manifest` then lists no files."""
     terms: Terms = Terms()
+    warm_labels: dict[str, str] = {}
+    """Only the copies on machines that carry these count towards `warm`."""
+    keep_labels: dict[str, str] = {}
     claimant: Claimant = Claimant()
     barred: bool = False
     """Its terms do not admit this site, which therefore only knows of it."""

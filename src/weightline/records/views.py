@@ -19,6 +19,8 @@ Priority = Annotated[int, Meta(ge=-(2**31), lt=2**31)]
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 Size = Annotated[int, Meta(ge=0, le=2**60)]
 Names = Annotated[tuple[Name, ...], Meta(max_length=MAX_PAGE_ITEMS)]
+ItsSite = str | UnsetType | None
+"""Sent for `site=all`."""
 
 
 @dataclass_transform(frozen_default=True, field_specifiers=(field,))
@@ -40,6 +42,8 @@ class Page(View, Generic[Item]):
     next: str | None = None
     notice: str | UnsetType = UNSET
     """Sent if a filter names nothing, a verification left something out, or a `with` is not used."""
+    unanswered: tuple[str, ...] | UnsetType = UNSET
+    """Sent for `site=all`: the sites whose items are missing."""
 
 
 class ProgressView(View):
@@ -94,6 +98,8 @@ class StartView(View):
     members: tuple[MemberView, ...] = ()
     priority: int = 0
     preemptible: bool = False
+    site: str | None = None
+    """The site that runs it. It is null in a cluster that has no name."""
 
 
 class StartsBody(Body):
@@ -112,6 +118,19 @@ class StartsBody(Body):
     same: Same | None = None
     priority: Priority = 0
     preemptible: bool = False
+    anywhere: bool = False
+    regions: Annotated[tuple[Name, ...], Meta(max_length=1_000)] = ()
+    """With `anywhere`: only these regions or sites."""
+
+
+class Estimate(View):
+    """So many replicas would be ready at that site within `ready_in_s`, or be refused for `reason`."""
+
+    site: str | None
+    replicas: int
+    source: CopySource | None
+    ready_in_s: float | None
+    reason: Reason | None = None
 
 
 class StopBody(Body):
@@ -180,6 +199,7 @@ class VersionView(View):
     """By rank. One of each counts as one of `copies`."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """Sent only if a forced retirement has yet to reach these sites."""
+    site: ItsSite = UNSET
 
 
 class VersionBody(Body):
@@ -210,6 +230,7 @@ class VersionBody(Body):
 class WarmBody(Body):
     copies: Count
     keep: bool = False
+    labels: dict[str, str] | None = None
 
 
 class Purged(View):
@@ -250,6 +271,7 @@ class MachineView(View):
     """How many of its copies are in custody."""
     room_ready: bool = True
     """Whether the largest version would fit with no read of a last copy."""
+    site: ItsSite = UNSET
 
 
 class MachinesBody(Body):
@@ -270,6 +292,7 @@ class CopyView(View):
     """It has no lease, and goes at once when its room is needed."""
     part: int | None = None
     """The rank, if the copy is not whole."""
+    site: ItsSite = UNSET
 
 
 class VerifyBody(Body):
@@ -378,6 +401,7 @@ class DeploymentView(View):
     same: str | None = None
     priority: int = 0
     preemptible: bool = False
+    site: ItsSite = UNSET
 
 
 class ReleaseView(View):
@@ -399,6 +423,7 @@ class ReleaseView(View):
     with_versions: dict[str, str] = field(name="with", default_factory=dict)
     machines: int = 1
     same: str | None = None
+    site: ItsSite = UNSET
 
 
 class ScrapeTarget(View):

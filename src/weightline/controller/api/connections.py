@@ -2,12 +2,13 @@
 
 import asyncio
 from dataclasses import dataclass
-from typing import cast
+from typing import NamedTuple, cast
 
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError, LineTooLong
 
 from weightline.controller.api.errors import failure_response
+from weightline.controller.api.routes import Role
 from weightline.records.reasons import Code, Reason
 
 SWEEP_S = 0.5
@@ -68,6 +69,13 @@ class Strangers:
             stranger.is_new = False
 
 
+class Forwarded(NamedTuple):
+    """The trusted site that vouches for a caller, and that caller's role there."""
+
+    site: str
+    role: Role
+
+
 class Connection(web.RequestHandler):
     """Bodies are left packed, so that nothing is inflated for a caller who has not been checked."""
 
@@ -75,6 +83,7 @@ class Connection(web.RequestHandler):
         loop = asyncio.get_running_loop()
         super().__init__(server, loop=loop, auto_decompress=False, access_log=None)  # type: ignore[arg-type]
         self._strangers = strangers
+        self.forwarded: Forwarded | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._strangers.add(self, cast(asyncio.Transport, transport))

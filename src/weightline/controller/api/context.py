@@ -3,11 +3,15 @@
 import asyncio
 from collections import deque
 from collections.abc import Collection, Sequence
+from random import SystemRandom
 
 from aiohttp import web
 
 from weightline.catalog.archive import with_files
 from weightline.controller.api import start_metrics
+from weightline.controller.api.across.asking import Asking
+from weightline.controller.api.across.own_site import OwnSite
+from weightline.controller.api.connections import Connection, Forwarded
 from weightline.controller.api.eventlog import EventLog, Position
 from weightline.controller.api.index import Gap, Names, StartIndex, Term
 from weightline.controller.api.paging import Pacer
@@ -19,6 +23,7 @@ from weightline.controller.core import Core
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import unknown_version
 from weightline.policy.state import Transition, machines_in
+from weightline.records.anywhere import RemoteStart
 from weightline.records.catalog import STILL_RECOVERING, Record
 from weightline.records.levels import LEVEL, require_format
 from weightline.records.machines import Inventory, Machine
@@ -30,7 +35,6 @@ from weightline.records.versions import Version
 from weightline.records.views import MachineState
 from weightline.sites.capacity import CAPACITY, Capacity
 
-READ_BATCH = 500
 SCAN_BATCH = 8_000
 """Records read at once.
 
@@ -48,6 +52,9 @@ class Api:
         self.core = core
         self.state = core.catalog.state
         self.render = Renderer(core)
+        self.own = OwnSite(core, self.render)
+        self.read_records = self.own.read
+        self.anywhere = Asking(self.own, SystemRandom())
         self.pacer = Pacer()
         self.shared = SharedResults()
         self.events = EventLog(self.render.start)
@@ -72,10 +79,13 @@ class Api:
     def close(self) -> None:
         self.closing = True
         self._unsubscribe()
+        self.anywhere.close()
         if self._indexing:
             self._indexing.cancel()
 
     def role_of(self, request: web.Request) -> Role | None:
+        if forwarded := forwarded_by(request):
+            return forwarded.role
         token = token_of(request)
         role = None if token is None else self._tokens.role_of(token)
         return None if role == "join" else role
@@ -149,21 +159,10 @@ class Api:
             await self._indexed_more.wait()
 
     async def read_starts(self, ids: Sequence[str]) -> list[Start]:
-        """Clients know replicas, so a member's id names nothing."""
-        return [start for start in await self.read_records(ids) if not start.member]
-
-    async def read_records(self, ids: Sequence[str]) -> list[Start]:
-        """Those that exist, in order, once each.
-
-        The transaction that takes a start out of the mirror also stores its last form, which never
-        changes. So a start that is not in the mirror now is either in the history or unknown.
-        """
-        found = {id: self.state.starts.get(id) for id in ids}
-        missing = [id for id, start in found.items() if start is None]
-        for first in range(0, len(missing), READ_BATCH):
-            ended = await self.core.catalog.read(EndedStart, missing[first : first + READ_BATCH])
-            found.update((id, record.start) for id, record in ended.items())
-        return [start for start in found.values() if start]
+        """Those that exist, in order. Clients know replicas, so a member's id names nothing."""
+        return await self.anywhere.with_progress(
+            [start for start in await self.read_records(ids) if not start.member]
+        )
 
     async def recall_events(self, position: Position) -> None:
         """Extends the log back to a position from before this mirror was loaded, if etcd still has it."""
@@ -189,6 +188,7 @@ class Api:
         self._tally.touch(machines_in(transitions, (Machine, Inventory)))
         starts = [new for _, new in transitions if type(new) is Start and not new.member]
         starts += (start for start in ended if not start.member)
+        starts += [new.start for _, new in transitions if type(new) is RemoteStart]
         for start in starts:
             self.starts.put(start)
         self.events.append(revision, starts)
@@ -211,7 +211,7 @@ class Api:
         self._indexing = asyncio.create_task(self._index_starts())
 
     async def _index_starts(self) -> None:
-        await self.pacer.collect(map(self._index_live, list(self.state.starts)))
+        await self.pacer.collect(map(self._index_live, [*self.state.starts, *self.state.remote_starts]))
         self.live_indexed.set()
         self._announce_indexed()
         # A full history takes seconds. Most lists want one of its ends, so those come first.
@@ -256,8 +256,12 @@ class Api:
             self.starts.put(record.start)
 
     def _index_live(self, id: str) -> None:
-        if (start := self.state.starts.get(id)) and not start.member:
+        if (start := self.state.live_start(id)) and not start.member:
             self.starts.put(start)
+
+
+def forwarded_by(request: web.Request) -> Forwarded | None:
+    return request.protocol.forwarded if isinstance(request.protocol, Connection) else None
 
 
 def token_of(request: web.Request) -> str | None:
@@ -266,7 +270,7 @@ def token_of(request: web.Request) -> str | None:
 
 
 def _starts_among(records: Sequence[Record]) -> list[Start]:
-    starts = (record.start if isinstance(record, EndedStart) else record for record in records)
+    starts = (record.start if isinstance(record, EndedStart | RemoteStart) else record for record in records)
     return [start for start in starts if isinstance(start, Start) and not start.member]
 
 

@@ -140,7 +140,7 @@ class StartIndex:
         summary = StartSummary(
             start.state,
             sys.intern(start.spec.version),
-            _shared(start.machines),
+            _shared(() if start.site else start.machines),
             start.deployment and sys.intern(start.deployment),
             f"{start.owner.namespace}/{start.owner.name}" if start.owner else None,
             start.reason.code if start.reason else None,

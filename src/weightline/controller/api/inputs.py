@@ -18,6 +18,7 @@ from weightline.records.reasons import Code, WeightlineError
 B = TypeVar("B", bound=msgspec.Struct)
 
 MAX_KEY_LENGTH = 256
+SITE, ALL_SITES = "site", "all"
 _EITHER_HEADER = 32 + zlib.MAX_WBITS
 
 
@@ -26,8 +27,8 @@ async def read_arguments(route: Route, request: web.Request) -> dict[str, Any]:
     if not all(value.isprintable() for value in (*arguments.values(), *request.query.values())):
         raise WeightlineError(Code.BAD_REQUEST, "the URL holds characters that no name has")
     if "query" in route.takes:
-        arguments["query"] = _query(request, route.takes["query"])
-    elif request.query:
+        arguments["query"] = read_query(request, route.takes["query"])
+    elif request.query.keys() - {SITE}:
         raise WeightlineError(Code.BAD_REQUEST, f"{route.method} {route.path} takes no query parameters")
     if "body" in route.takes:
         arguments["body"] = await read_body(request, route.takes["body"])
@@ -41,10 +42,18 @@ async def read_arguments(route: Route, request: web.Request) -> dict[str, Any]:
     return arguments
 
 
-def _query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
+def read_site(request: web.Request) -> str | None:
+    """The parameter that every call takes."""
+    if len(sites := request.query.getall(SITE, ())) > 1:
+        raise WeightlineError(Code.BAD_REQUEST, "`site` is given twice")
+    return sites[0] or None if sites else None
+
+
+def read_query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
     given = {
         name: value for name, value in request.query.items() if value or name not in kind.__struct_fields__
     }
+    given.pop(SITE, None)
     if len(set(request.query)) < len(request.query):
         raise WeightlineError(Code.BAD_REQUEST, "a query parameter is given twice")
     try:
@@ -62,7 +71,7 @@ def _query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
 
 async def read_body(request: web.Request, kind: type[B], most_bytes: int = MAX_REQUEST_BYTES) -> B:
     try:
-        return msgspec.json.decode(await _unpacked(request, most_bytes), type=kind)
+        return msgspec.json.decode(await unpacked(request, most_bytes), type=kind)
     except msgspec.ValidationError as error:
         raise _invalid("body", error, kind) from None
     except (msgspec.DecodeError, UnicodeError, RecursionError, zlib.error, web.RequestPayloadError) as error:
@@ -71,7 +80,7 @@ async def read_body(request: web.Request, kind: type[B], most_bytes: int = MAX_R
         raise WeightlineError(Code.BAD_REQUEST, "the body's chunks are not valid HTTP") from None
 
 
-async def _unpacked(request: web.Request, most_bytes: int) -> bytes | bytearray:
+async def unpacked(request: web.Request, most_bytes: int) -> bytes | bytearray:
     def check_size(size: int) -> None:
         if size > most_bytes:
             raise WeightlineError(Code.TOO_LARGE, f"the body is over {most_bytes:,} bytes")

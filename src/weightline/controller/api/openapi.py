@@ -7,8 +7,9 @@ from typing import Any
 
 import msgspec
 
+from weightline.controller.api.across.merging import can_merge
 from weightline.controller.api.errors import STATUSES
-from weightline.controller.api.inputs import MAX_KEY_LENGTH
+from weightline.controller.api.inputs import MAX_KEY_LENGTH, SITE
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Route
 from weightline.records.views import Failure
 
@@ -54,6 +55,16 @@ def _operation(route: Route, schema_of: dict[Any, Schema], components: Schema) -
             # A parameter is left out rather than null.
             schema = schema.get("anyOf", [schema])[0]
             parameters.append({"name": name, "in": "query", "allowEmptyValue": True, "schema": schema})
+    about_site = "The site that is to answer" + (", or `all`." if can_merge(route) else ".")
+    parameters.append(
+        {
+            "name": SITE,
+            "in": "query",
+            "allowEmptyValue": True,
+            "description": about_site,
+            "schema": {"type": "string"},
+        }
+    )
     if "key" in route.takes:
         schema = {"type": "string", "maxLength": MAX_KEY_LENGTH}
         parameters.append({"name": "Idempotency-Key", "in": "header", "schema": schema})

@@ -4,6 +4,9 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 
+from msgspec import msgpack
+from msgspec.structs import replace
+
 from weightline.controller.core import Core
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import Progress, runs_outdated_runtime
@@ -24,6 +27,7 @@ LIVE_STATES = tuple(state for state in State if state not in ENDED_STATES)
 _UNDER_WAY = (State.QUEUED, State.PLACED)
 _SLOWEST_FIRST = (Phase.FETCHING, Phase.VERIFYING, *Phase)
 _News = tuple[Progress | None, Reason | None]
+_decode_view = msgpack.Decoder(views.StartView).decode
 
 
 class Renderer:
@@ -37,7 +41,13 @@ class Renderer:
         self._state = core.catalog.state
         self._sizes: dict[str, int] = {}
 
+    @property
+    def site(self) -> str | None:
+        return self._core.sites.me.name if self._state.sites and self._core.sites.me else None
+
     def start(self, start: Start) -> views.StartView:
+        if start.shown:
+            return self._remote_start(start)
         members: tuple[views.MemberView, ...] = ()
         if group := start.group:
             by_rank = self._news_of_members(start)
@@ -48,7 +58,7 @@ class Renderer:
                 for seen, _ in [by_rank.get(rank, (None, None))]
             )
         else:
-            progress, reason = self._news(start)
+            progress, reason = (None, start.reason) if start.site else self._news(start)
         head = group.seats[0] if group else start
         # By position, which is twice as fast for a long list.
         return views.StartView(
@@ -78,6 +88,23 @@ class Renderer:
             members,
             start.spec.priority,
             start.spec.preemptible,
+            site=start.site or self.site,
+        )
+
+    def _remote_start(self, start: Start) -> views.StartView:
+        """What this site has on record holds, whatever the other has said."""
+        return replace(
+            _decode_view(start.shown),
+            id=start.name,
+            version=start.spec.version,
+            with_versions=start.spec.with_versions,
+            state=start.state,
+            reason=start.reason,
+            created_at=start.created_at,
+            site=start.site,
+            deployment=None,
+            owner=None,
+            **({"endpoint": None, "progress": None, "ended_at": start.ended_at} if start.ended_at else {}),
         )
 
     def _news(self, start: Start) -> _News:

@@ -18,6 +18,7 @@ from weightline.controller.api import (
     catalog,
     cors,
     deployments,
+    estimates,
     events,
     fleet,
     joining,
@@ -30,11 +31,14 @@ from weightline.controller.api import (
     versions,
     waits,
 )
+from weightline.controller.api.across.forwarding import Forwarder
+from weightline.controller.api.across.merging import Merge
+from weightline.controller.api.across.tunnels import Tunnels
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter, Programs, RejectionPacer
 from weightline.controller.api.connections import Connection, Strangers
-from weightline.controller.api.context import Api, token_of
+from weightline.controller.api.context import Api, forwarded_by, token_of
 from weightline.controller.api.errors import failure_response
-from weightline.controller.api.inputs import read_arguments
+from weightline.controller.api.inputs import ALL_SITES, read_arguments, read_site
 from weightline.controller.api.openapi import describe
 from weightline.controller.api.replies import UnreadReplies
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Role, Route, Routes
@@ -67,6 +71,8 @@ MOST_WHILE_STARVED = 4
 OPEN_PATHS = ("/v1/enrolment", "/console", "/readyz")
 """Enrolment checks its own credentials, and the console's static files and /readyz hold no data."""
 
+_ABOUT_A_SERVER = "/v1/starts/{id}/"
+"""Such calls go to the site that runs the start."""
 _UNTIMED = (Lane.LONG, Lane.STREAM)
 _LATE = Reason(Code.CATALOG_UNAVAILABLE, "no answer in time, so the outcome is unknown; retry")
 
@@ -75,6 +81,7 @@ ROUTES = Routes(
     for part in (
         starts,
         stops,
+        estimates,
         versions,
         deployments,
         fleet,
@@ -115,16 +122,18 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
     )
     api = Api(core)
     serve_lists(api)
-    front = _Front(api)
+    tunnels = Tunnels(lambda: connect())
+    front = _Front(api, Forwarder(api, tunnels))
     app = front.application(others)
     # A caller that has gone, say because it hedged, must not have its work done late.
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.5)
     await runner.setup()
     assert runner.server
-    connect = partial(Connection, runner.server, front.strangers)
+    connect: Callable[[], Connection] = partial(Connection, runner.server, front.strangers)
     async with AsyncExitStack() as stack:
         stack.push_async_callback(runner.cleanup)
         stack.callback(api.close)
+        stack.callback(tunnels.close)
         stack.callback(asyncio.create_task(front.strangers.run()).cancel)
         if secure:
             accept_queue = AcceptQueue(
@@ -145,7 +154,8 @@ async def serve(core: Core, others: Iterable[web.AbstractRouteDef] = ()) -> Asyn
 
 
 class _Front:
-    def __init__(self, api: Api) -> None:
+    def __init__(self, api: Api, forwarder: Forwarder) -> None:
+        self._forwarder = forwarder
         self.waited_s: Callable[[socket.socket], float] = unread_s
         self.strangers = Strangers()
         self._api = api
@@ -230,7 +240,7 @@ class _Front:
     def _waited_s(self, route: Route, request: web.Request) -> float:
         """How much of its deadline the call has spent before it was read."""
         connection = request.get_extra_info("socket")
-        waited_s = self.waited_s(connection) if connection else 0.0
+        waited_s = self.waited_s(connection) if connection and not forwarded_by(request) else 0.0
         return 0.0 if route.lane in _UNTIMED else waited_s
 
     def _admits(self, route: Route, caller: Caller, waited_s: float) -> bool:
@@ -250,9 +260,20 @@ class _Front:
         self, request: web.Request, caller: Caller | None = None, waited_s: float = 0.0
     ) -> web.StreamResponse:
         route = self._route_of[request.match_info.route]
+        site = read_site(request)
+        site = None if site == self._api.render.site else site
         try:
             with self._places[route.lane].held_by(caller or _caller(request)) as backlog:
                 async with asyncio.timeout(ANSWER_WITHIN_S - waited_s) as deadline:
+                    if site == ALL_SITES:
+                        return _json(await Merge(self._api, self._forwarder, route, request).page())
+                    if not site and route.pattern.startswith(_ABOUT_A_SERVER):
+                        site = await self._api.anywhere.site_of(request.match_info["id"])
+                    if site:
+                        call = await self._forwarder.call_of(route, request)
+                        if route.lane in _UNTIMED:
+                            deadline.reschedule(None)
+                        return await self._forwarder.forward(site, route, request, call)
                     arguments = await read_arguments(route, request)
                     if "backlog" in route.takes:
                         arguments["backlog"] = backlog
@@ -261,10 +282,12 @@ class _Front:
                     reply = await route.handler(self._api, **arguments)
         except TimeoutError:
             raise WeightlineError.of(_LATE) from None
-        if isinstance(reply, web.StreamResponse):
-            return reply
-        headers = {"ETag": f'"{reply.etag}"'} if hasattr(reply, "etag") else None
-        return web.Response(body=msgspec.json.encode(reply), headers=headers, content_type="application/json")
+        return reply if isinstance(reply, web.StreamResponse) else _json(reply)
+
+
+def _json(reply: object) -> web.Response:
+    headers = {"ETag": f'"{reply.etag}"'} if hasattr(reply, "etag") else None
+    return web.Response(body=msgspec.json.encode(reply), headers=headers, content_type="application/json")
 
 
 async def _in_time(handler: Handler, request: web.Request) -> web.StreamResponse:
@@ -278,4 +301,6 @@ async def _in_time(handler: Handler, request: web.Request) -> web.StreamResponse
 
 def _caller(request: web.Request) -> Caller:
     """Tells programs apart, for fairness. Only a token's holder gets as far as holding a place."""
-    return Caller((request.remote, token_of(request)), request.headers.get("User-Agent"))
+    return Caller(
+        forwarded_by(request) or (request.remote, token_of(request)), request.headers.get("User-Agent")
+    )

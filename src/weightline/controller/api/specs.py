@@ -1,6 +1,7 @@
 """Checks what a start or a deployment asks for."""
 
 from weightline.controller.api.context import check_could_exist
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec
 from weightline.records.views import DeploymentBody, StartsBody
 
@@ -25,6 +26,10 @@ def spec_of(body: StartsBody | DeploymentBody) -> StartSpec:
         body.preemptible,
     )
     spec.check()
+    if isinstance(body, StartsBody) and body.regions and not body.anywhere:
+        raise WeightlineError(Code.BAD_REQUEST, "`regions` limits `anywhere`, so it needs that too")
+    if isinstance(body, StartsBody) and body.machine and body.anywhere:
+        raise WeightlineError(Code.BAD_REQUEST, "a `machine` is in one site; name that site, not `anywhere`")
     for version in further.values():
         check_could_exist(version)
     return spec

@@ -43,7 +43,7 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start]) -> None:
                 if phase != "running":
                     _PHASE_BY_NAME[phase].observe(seconds)
     for start in ended:
-        if start.state in _UNSERVED and start.reason and not start.member:
+        if start.state in _UNSERVED and start.reason and not (start.member or start.shown):
             UNSERVED.labels(start.state, start.reason.code).inc()
         elif start.reason and start.reason.cause == PREEMPTED and not start.member:
             PREEMPTIONS.inc()

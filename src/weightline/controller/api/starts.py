@@ -59,6 +59,8 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
     if body.priority or body.preemptible:
         await api.require_upgrade("`priority` and `preemptible`")
     command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
+    if body.anywhere and (body.regions or await api.anywhere.is_site()):
+        return await page_of(api, await api.anywhere.start(command, body.regions, key, backlog))
     outcome = await api.core.submit(command, key, backlog)
     notice = notice_of_unused(api.state, command.spec)
     return replace(await page_of(api, outcome.starts), notice=notice or UNSET)

@@ -27,6 +27,7 @@ from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
 from weightline.records.names import copy_name, shown
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import StartSpec
 from weightline.records.views import CopyView, Page, VersionView
 
 VERIFY_AT_ONCE = 500
@@ -60,8 +61,14 @@ async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
 
 @routes(f"POST {_VERSION}/warm", "start", Lane.WRITE)
 async def warm_version(api: Api, version: str, body: views.WarmBody, key: str | None) -> VersionView:
-    """Fetch copies ahead of any start. With `keep`, that many stay on disk while idle."""
-    await api.core.submit(WarmVersion(version, body.copies, body.keep), key)
+    """Fetch copies ahead of any start. With `keep`, that many stay on disk while idle.
+
+    With `labels`, only machines that carry them get a copy or count.
+    """
+    if labels := dict(sorted((body.labels or {}).items())):
+        StartSpec(version, labels=labels).check()
+        await api.require_upgrade("warming by label")
+    await api.core.submit(WarmVersion(version, body.copies, body.keep, labels=labels), key)
     if body.keep:
         await api.core.recovery.secure()
     return api.render.version(api.version(version))

@@ -26,6 +26,7 @@ from weightline.controller.leader.history import (
 from weightline.controller.leader.sizes import refusal_for_size
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
+from weightline.records.anywhere import RECALLING_SHARES
 from weightline.records.catalog import STILL_RECOVERING, Change, Fence
 from weightline.records.commands import (
     AllowVersions,
@@ -38,8 +39,10 @@ from weightline.records.commands import (
     Outcome,
     SaveVersion,
     SetDeployment,
+    SplitStarts,
     SteerPods,
     StopStarts,
+    TakeShare,
 )
 from weightline.records.deployments import Deployment
 from weightline.records.guidance import Guidance
@@ -221,13 +224,15 @@ class Term:
         refusal = outcome.refusal
         if refusal and refusal.code is Code.UNKNOWN_VERSION and self._catalog.recovering:
             return Outcome(refusal=STILL_RECOVERING)
-        if refusal is None or refusal.code is not Code.OVERLOADED:
+        if refusal is None or (refusal.code is not Code.OVERLOADED and refusal.cause != RECALLING_SHARES):
             names = keys[:1] if refusal is None and isinstance(submit.command, CreateStarts) else call_keys
             request = Request.of(names[0], digest, outcome.starts, refusal)
             if refusal is None and isinstance(submit.command, SetDeployment | ChangeDeployment):
                 written = self._scheduler.state.deployments[submit.command.name]
                 outcome = replace(outcome, deployment=written.as_shown)
                 request = replace(request, deployment=msgpack.encode(outcome.deployment))
+            if refusal is None and isinstance(submit.command, TakeShare):
+                request = replace(request, held=submit.command.held)
             request = request.shortened()
             # A key that is not the one out of time stays free, for a retry with a new one beside it.
             for key in (name for name in names if not late or times[name]):
@@ -334,6 +339,10 @@ def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcom
 
 def _as_requested(command: Command) -> Command:
     """Without what a controller has added, which may differ when the request is repeated."""
+    if isinstance(command, SplitStarts):
+        return SplitStarts(command.key, command.spec, command.replicas, command.regions)
+    if isinstance(command, TakeShare):
+        return TakeShare(command.key, command.spec, command.replicas)
     return replace(command, relying_on=()) if isinstance(command, ForgetMachines) else command
 
 

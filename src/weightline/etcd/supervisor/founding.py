@@ -66,6 +66,7 @@ async def found(
         voters_needed=founding.voters_needed,
         era=founding.era,
         recovering=header.recovering or founding.after_loss,
+        has_lost_writes=header.has_lost_writes or founding.after_loss,
         serials=header.serials | {name: serial.number for name, serial in lasting.serials.items()},
     )
     await _write(etcd, [*writes, (codec.HEADER_KEY, codec.seal(codec.HEADER_KEY, header))])

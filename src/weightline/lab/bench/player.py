@@ -288,6 +288,7 @@ class Player:
             runtime=RUNTIME if self._has_runtime else "checksum",
             params={"digest": self._versions.digests.get(event.version, "")} if self._has_runtime else None,
             key=os.urandom(16).hex(),
+            anywhere=event.anywhere,
         )
         asked_s = self.now_s()
         try:

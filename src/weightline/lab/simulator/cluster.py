@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from itertools import count
 from random import Random
@@ -22,6 +22,7 @@ from weightline.policy.planner import Planner, PlannerSettings
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.scheduler.scheduler import SWEEP_S
 from weightline.records import commands
+from weightline.records.anywhere import Offer
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, Machine, MachineSpec
@@ -53,6 +54,7 @@ class SimulatedReplica:
     fetch_wait_s: float = 0.0
     loaded_at: float = 0.0
     ready: bool = False
+    estimate_s: float | None = None
 
 
 class _WantsOnly:
@@ -101,6 +103,8 @@ class SimulatedCluster:
         self.state, self.planner = self._scheduler.state, self._scheduler.planner
         self.network = Network(fleet, clock, self._has_source, uplink)
         self.manifests: dict[str, Manifest] = {}
+        self.saved: Mapping[str, Model] = {}
+        """What any site has saved."""
         self._sizes: dict[str, int] = {}
         self.on_lost: Callable[[StartEvent, float], None] = lambda event, until_s: None
         """A replica has ended before its hold."""
@@ -155,18 +159,37 @@ class SimulatedCluster:
         self.manifests[name], self._sizes[name] = _manifest(name, model), sum(model.distinct_files().values())
         self._submit(commands.SaveVersion(self.manifests[name], model.gpus, model.warm))
 
+    def learn(self, name: str) -> None:
+        """Imports a version at its first use here."""
+        if name not in self.manifests and name in self.saved:
+            self.publish(name, replace(self.saved[name], warm=0))
+
     def retire(self, version: str) -> bool:
+        self.learn(version)
         return self._submit(commands.RetireVersion(version)).refusal is None
 
     def purge(self, version: str) -> bool:
         return self._submit(commands.PurgeVersion(version)).refusal is None
 
     def request(self, event: StartEvent, replicas: int, at_s: float, until_s: float = math.inf) -> None:
-        starts = self._submit(commands.CreateStarts("", StartSpec(event.version), replicas)).starts
+        self.refuse(event, replicas - self.admit(event, [None] * replicas, at_s, until_s), at_s)
+
+    def admit(self, event: StartEvent, estimates_s: list[float | None], at_s: float, until_s: float) -> int:
+        """Asks for a replica for each estimate, and returns how many were queued."""
+        self.learn(event.version)
+        starts = self._submit(commands.CreateStarts("", StartSpec(event.version), len(estimates_s))).starts
         queued = [start for start in starts if start.state is State.QUEUED]
-        self._replicas |= {start.name: SimulatedReplica(event, start, at_s, until_s) for start in queued}
+        for start, estimate_s in zip(queued, estimates_s, strict=False):
+            self._replicas[start.name] = SimulatedReplica(event, start, at_s, until_s, estimate_s=estimate_s)
         self.unready += len(queued)
-        self.refuse(event, replicas - len(queued), at_s)
+        return len(queued)
+
+    def offer(self, site: str, version: str) -> Offer:
+        self.learn(version)
+        return self._scheduler.anywhere.offer(site, StartSpec(version))
+
+    def gpus_of(self, version: str) -> int:
+        return self.saved[version].gpus * self.saved[version].machines if version in self.saved else 0
 
     def refuse(self, event: StartEvent, replicas: int, at_s: float) -> None:
         self.samples += [Sample(event.version, at_s, None, refused=True, label=event.label)] * replicas
@@ -273,6 +296,7 @@ class SimulatedCluster:
                     replica.fetch_wait_s,
                     start.fetched,
                     moved=moved,
+                    estimate_s=replica.estimate_s,
                     label=event.label,
                 )
             )

@@ -6,7 +6,7 @@ from functools import partial
 
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.disk import Disk
-from weightline.lab.simulator.network import Flow, Network
+from weightline.lab.simulator.network import Flow, Network, SharedProofs
 from weightline.origin.proof import AHEAD, REREAD_BYTES_PER_S
 from weightline.policy.agent.actions import ActionQueue, ConfirmElsewhere, Inspect
 from weightline.policy.agent.custodian import Custodian
@@ -25,6 +25,8 @@ from weightline.records.orders import Orders
 
 _LOOK_S = 0.05
 """A question to a controller, and a look at the origin's files."""
+_ASK_AGAIN_S = 0.5
+"""While another machine has the turn to read."""
 
 
 class Dispatcher:
@@ -117,7 +119,8 @@ class Proofs:
         self._machine, self._network, self._clock = machine, network, clock
         self._tell, self._wake = tell, wake
         self._open: dict[str, Flow] = {}
-        self._counts_until: dict[str, float] = {}
+        shared = network.shared_proofs or SharedProofs()
+        self._counts_until, self._reading = shared.counts_until, shared.reading
 
     def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:
         """`is_needed`: it has not been purged."""
@@ -125,11 +128,20 @@ class Proofs:
         is_read = is_needed and now >= self._counts_until.get(version, -math.inf)
         done = partial(self._done, order, manifest, is_needed)
         flow = self._open[version] = Flow(self._machine, version, manifest.bytes * is_read, done, True)
-        if flow.size and self._network.reaches_origin:
+        if flow.size and version in self._reading and self._reading[version].turn >= 0:
+            flow.turn = -1
+            self._clock.after(_ASK_AGAIN_S, self._ask_again, flow, order, manifest)
+        elif flow.size and self._network.reaches_origin:
+            self._reading[version] = flow
             self._network.begin(flow)
         else:
             flow.turn = -1
             self._clock.after(_LOOK_S, done, flow)
+
+    def _ask_again(self, waiting: Flow, order: ConfirmElsewhere, manifest: Manifest) -> None:
+        if self._open.get(order.version) is waiting:
+            self._tell(Confirming(order.version, int(self._reading[order.version].done)))
+            self.begin(order, manifest, True)
 
     def call_off(self, version: str) -> None:
         if flow := self._open.pop(version, None):

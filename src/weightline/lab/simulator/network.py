@@ -2,16 +2,19 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import islice
 from typing import NamedTuple
 
 from weightline.lab.simulator.clock import VirtualClock
-from weightline.lab.workloads.fleet import Fleet
+from weightline.lab.workloads.fleet import ORIGIN, Fleet
+from weightline.lab.workloads.summary import Crossings
 
 EFFICIENCY = 0.97
 """The share of a link that a pipelined fan-out delivers."""
-_ROUND_TRIPS_TO_BEGIN = 8
+ROUND_TRIPS_TO_BEGIN = 8
 """What connecting, finding the files and widening the reads cost a fetch from the origin."""
+_SAMPLED_FLOWS = 8
 
 
 @dataclass(slots=True, eq=False)
@@ -37,6 +40,14 @@ class Flow:
         return f"{self.version} for {self.machine}" if self.is_proof else self.version
 
 
+@dataclass
+class SharedProofs:
+    """Among sites, one machine reads a version at the origin, and its read counts for all."""
+
+    counts_until: dict[str, float] = field(default_factory=dict)
+    reading: dict[str, Flow] = field(default_factory=dict)
+
+
 class Origin:
     """The origin, which shares its rate evenly among the copies that it sends into all the sites."""
 
@@ -44,6 +55,7 @@ class Origin:
         self.networks: list[Network] = []
         self.gone: set[str] = set()
         """The versions that it has lost."""
+        self.proofs: SharedProofs | None = None
         self.share = bytes_per_s
         """The rate of one copy, unless its site's link allows less."""
         self._bytes_per_s = bytes_per_s
@@ -60,6 +72,21 @@ class Origin:
     def lose(self, versions: Iterable[str]) -> None:
         self.gone.update(versions)
         self.review(*self.networks)
+
+    def has_lost(self, version: str) -> bool:
+        """Whether nothing outside a site could send it."""
+        return version in self.gone
+
+    def rate_into(self, network: "Network", stream: str) -> float:
+        return min(self.share, network.wan_share) * network.is_connected(stream)
+
+    def take_crossings(self) -> Crossings:
+        """The bytes that have entered the sites since the last call."""
+        crossings: Crossings = Counter()
+        for network in self.networks:
+            crossings.update({(ORIGIN, network.site, v): count for v, count in network.origin_bytes.items()})
+            network.origin_bytes.clear()
+        return crossings
 
     def review(self, *changed: "Network") -> None:
         """Gives the others what a site behind a narrow link cannot use."""
@@ -82,6 +109,7 @@ class Uplink(NamedTuple):
     origin: Origin
     bytes_per_s: float
     round_trip_s: float
+    site: str = ""
 
 
 class Network:
@@ -90,28 +118,31 @@ class Network:
     def __init__(
         self, fleet: Fleet, clock: VirtualClock, has_source: Callable[[str], bool], uplink: Uplink
     ) -> None:
-        self._origin, self._wan_bytes_per_s, self._round_trip_s = uplink
+        self._origin, self._wan_bytes_per_s, self._round_trip_s, self.site = uplink
         self._origin.networks.append(self)
+        self.shared_proofs = self._origin.proofs
         self._flowing_at: dict[str, float] = {}
-        """When the first bytes of each version in `_from_origin` come."""
+        """When the first bytes of each version in `entering` come."""
         self._cuts = 0
         self._fleet = fleet
         self._clock = clock
-        self._has_source = has_source
+        self.has_source = has_source
         self.links = [fleet.link_of(index) for index in range(fleet.machines)]
         self._on_machine: list[list[Flow]] = [[] for _ in self.links]
         self.of_version: dict[str, dict[Flow, None]] = {}
         self._entering_rack: defaultdict[int, dict[str, int]] = defaultdict(dict)
-        self._from_origin: dict[str, float] = {}
+        self.entering: dict[str, float] = {}
         """Versions that no machine can supply, with the bytes that the origin has sent so far."""
+        self.copies: dict[str, None] = {}
+        """Those of them that are no proofs."""
         self._offline: set[int] = set()
         self.fetched_bytes = self.proof_bytes = 0.0
         self.origin_bytes: Counter[str] = Counter()
-        """By version."""
+        """By version. Where sites feed each other, it has only the proofs' bytes."""
 
     @property
     def copies_entering(self) -> int:
-        return len(self._from_origin)
+        return len(self.entering)
 
     @property
     def reaches_origin(self) -> bool:
@@ -120,6 +151,23 @@ class Network:
     @property
     def wan_share(self) -> float:
         return 0.0 if self._cuts else self._wan_bytes_per_s / max(1, self.copies_entering)
+
+    @property
+    def is_cut(self) -> bool:
+        return bool(self._cuts)
+
+    def is_connected(self, stream: str) -> bool:
+        return self._clock.now >= self._flowing_at[stream]
+
+    @property
+    def proofs_demand(self) -> float:
+        return (len(self.entering) - len(self.copies)) * self._fleet.link_bytes_per_s
+
+    def demand(self, stream: str) -> float:
+        """The best rate at which any of its receivers could take it in."""
+        return max(
+            map(self._link_share, islice(self.of_version.get(stream, ()), _SAMPLED_FLOWS)), default=0.0
+        )
 
     def is_lost(self, version: str) -> bool:
         return version in self._origin.gone
@@ -154,18 +202,21 @@ class Network:
 
     def review_source(self, version: str) -> None:
         flows = self.of_version.get(version, {})
-        needs_origin = bool(flows) and (next(iter(flows)).is_proof or not self._has_source(version))
-        if needs_origin == (version in self._from_origin):
+        needs_origin = bool(flows) and (next(iter(flows)).is_proof or not self.has_source(version))
+        if needs_origin == (version in self.entering):
             return
         for flow in flows:
             self.settle(flow)
         if needs_origin:
-            self._from_origin[version] = max(flow.done for flow in flows)
-            self._flowing_at[version] = self._clock.now + _ROUND_TRIPS_TO_BEGIN * self._round_trip_s
+            self.entering[version] = max(flow.done for flow in flows)
+            self._flowing_at[version] = self._clock.now + ROUND_TRIPS_TO_BEGIN * self._round_trip_s
+            if not next(iter(flows)).is_proof:
+                self.copies[version] = None
             if self._round_trip_s:
-                self._clock.at(self._flowing_at[version], self.rerate_origin)
+                self._clock.at(self._flowing_at[version], self.rerate_origin, [version])
         else:
-            del self._from_origin[version], self._flowing_at[version]
+            del self.entering[version], self._flowing_at[version]
+            self.copies.pop(version, None)
             self._rerate(flows)
         self._origin.review(self)
 
@@ -177,9 +228,10 @@ class Network:
             self.proof_bytes += moved
         else:
             self.fetched_bytes += moved
-        if flow.done > self._from_origin.get(stream := flow.stream, flow.size):
-            self.origin_bytes[flow.version] += round(flow.done) - round(self._from_origin[stream])
-            self._from_origin[stream] = flow.done
+        if flow.done > self.entering.get(stream := flow.stream, flow.size):
+            if flow.is_proof or not self.shared_proofs:
+                self.origin_bytes[flow.version] += round(flow.done) - round(self.entering[stream])
+            self.entering[stream] = flow.done
 
     def settle_all(self) -> None:
         for flows in self.of_version.values():
@@ -198,13 +250,13 @@ class Network:
                 self._rerate(f for flows in self._on_machine[rack :: self._fleet.racks] for f in flows)
         self._rerate(self._on_machine[flow.machine])
 
-    def rerate_origin(self) -> None:
-        self._rerate(flow for version in self._from_origin for flow in self.of_version[version])
+    def rerate_origin(self, streams: Iterable[str] = ()) -> None:
+        self._rerate(flow for each in streams or self.entering for flow in self.of_version.get(each, ()))
 
     def _rerate(self, flows: Iterable[Flow]) -> None:
         for flow in flows:
             rate = EFFICIENCY * self._share(flow)
-            if rate and self.is_lost(flow.version) and flow.stream in self._from_origin:
+            if self._finds_nothing(flow):
                 rate, flow.lost = 0.0, True
                 self._clock.after(0.0, self._finish, flow)
             if rate != flow.rate:
@@ -214,16 +266,23 @@ class Network:
                 if rate:
                     self._clock.after((flow.size - flow.done) / rate, self._finish, flow, flow.turn)
 
+    def _finds_nothing(self, flow: Flow) -> bool:
+        if not (self.is_lost(flow.version) and flow.stream in self.entering and self.reaches_origin):
+            return False
+        is_lost = flow.is_proof or self._origin.has_lost(flow.version)
+        return is_lost and flow.machine not in self._offline and self.is_connected(flow.stream)
+
     def _share(self, flow: Flow) -> float:
+        rate = self._link_share(flow)
+        return min(rate, self._origin.rate_into(self, flow.stream)) if flow.stream in self.entering else rate
+
+    def _link_share(self, flow: Flow) -> float:
         if flow.machine in self._offline:
             return 0.0
-        # The link's sharers, one copy into each rack, and one copy from the origin.
+        # The link's sharers, and one copy into each rack.
         rate = self.links[flow.machine] / len(self._on_machine[flow.machine])
         if uplink := self._fleet.rack_bytes_per_s:
             rate = min(rate, uplink / max(1, len(self._entering_rack[flow.machine % self._fleet.racks])))
-        if flow.stream in self._from_origin:
-            rate = min(rate, self._origin.share, self.wan_share)
-            rate *= self._clock.now >= self._flowing_at[flow.stream]
         return rate
 
     def _finish(self, flow: Flow, turn: int | None = None) -> None:

@@ -7,11 +7,13 @@ from dataclasses import dataclass
 from functools import partial
 from random import Random
 
-from weightline.lab.baseline import policy_of
+from weightline.lab.baseline import Baseline, policy_of
+from weightline.lab.simulator.anywhere import Anywhere
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.faults import hit_origin, outage_s
 from weightline.lab.simulator.network import Origin
 from weightline.lab.simulator.site import SimulatedSite
+from weightline.lab.simulator.wan import Wan
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, breaches
 from weightline.lab.workloads.fleet import ORIGIN
 from weightline.lab.workloads.model import (
@@ -24,7 +26,7 @@ from weightline.lab.workloads.model import (
     StartEvent,
     Workload,
 )
-from weightline.lab.workloads.summary import Crossings, Sample, Summary, summarize
+from weightline.lab.workloads.summary import Sample, Summary, summarize
 from weightline.policy.agent.room import SETTLED_S
 from weightline.policy.planner import PlannerSettings
 
@@ -62,22 +64,27 @@ def simulate(workload: Workload, settings: PlannerSettings, seed: int = 0) -> Re
 
 
 class _Player:
-    """One play of a workload. Sites do not share their names, so each is told of every version."""
+    """One play of a workload."""
 
     def __init__(self, workload: Workload, settings: PlannerSettings, seed: int) -> None:
         self._workload = workload
         self._policy = policy_of(settings)
         self._clock = VirtualClock()
-        self._origin = Origin(workload.fleet.origin_bytes_per_s)
+        self._saved: dict[str, Model] = {}
+        fleet = workload.fleet
+        # Under a rival, each site pulls from the origin for itself.
+        relays = fleet.sites and not isinstance(settings, Baseline)
+        self._origin = Wan(fleet, self._clock, self._saved) if relays else Origin(fleet.origin_bytes_per_s)
         self._sites = {
             site.name: SimulatedSite(workload, site, settings, self._origin, self._clock, seed + index)
             for index, site in enumerate(workload.fleet.every_site())
         }
         self._clusters = [site.cluster for site in self._sites.values()]
+        self._anywhere = Anywhere(fleet, self._sites, settings, self._clock, self._at)
         for site in self._sites.values():
             site.cluster.on_lost = partial(self._ask_again, site)
+            site.cluster.saved = self._saved
         self._models = {model.version: model for model in workload.models}
-        self._saved: dict[str, Model] = {}
         self._publishes_left = Counter(e.saved_as for e in workload.events if isinstance(e, PublishEvent))
         self._unpublished: defaultdict[str, list[Event]] = defaultdict(list)
         self._done: set[int] = set()
@@ -91,18 +98,20 @@ class _Player:
         models = self._workload.published_at_outset()
         for model in models:
             self._saved[model.version] = model
-            for cluster in self._clusters:
-                cluster.publish(model.version, model)
+            self._clusters[0].publish(model.version, model)
         sites = sorted(self._sites.values(), key=lambda site: site.indexes.start)
         machines = [machine for site in sites for machine in site.cluster.machines]
         manifests = self._clusters[0].manifests
+        cluster_of = {machine: cluster for cluster in self._clusters for machine in cluster.machines}
         for disk in self._workload.preload:
             for age, version in enumerate(disk.versions, -len(disk.versions)):
+                cluster_of[machines[disk.machine]].learn(version)
                 machines[disk.machine].preload(manifests[version], age)
         rng.shuffle(models)
         for model in models:
             for machine in rng.sample(machines, min(model.copies, len(machines))):
                 if not machine.store.listed(model.version):
+                    cluster_of[machine].learn(model.version)
                     machine.preload(manifests[model.version], -_DAY_S * rng.random(), _FULL_SHARE)
         for machine in machines:
             machine.advance()
@@ -168,16 +177,23 @@ class _Player:
         elif isinstance(event, StartEvent) and is_away:
             site.cluster.refuse(event, event.replicas, event.at_s)
         elif isinstance(event, StartEvent):
-            self._once_serving(site, site.cluster.request, event, event.replicas, event.at_s)
+            self._once_serving(site, self._request, site, event, event.replicas, event.at_s, math.inf)
         elif isinstance(event, RetireEvent | DeleteEvent) and not is_away:
             self._once_serving(site, self._remove, event)
+
+    def _request(
+        self, site: SimulatedSite, event: StartEvent, replicas: int, at_s: float, until_s: float
+    ) -> None:
+        if event.anywhere:
+            self._anywhere.request(site, event, replicas, at_s, until_s)
+        else:
+            site.cluster.request(event, replicas, at_s, until_s)
 
     def _publish(self, event: PublishEvent) -> None:
         name, model = event.saved_as, self._models[event.version]
         if name not in self._saved:
             self._saved[name] = model
-            for site in self._sites.values():
-                self._once_serving(site, site.cluster.publish, name, model)
+            self._site_of(event).cluster.publish(name, model)
         if set(self._saved[name].files) == set(model.files):
             self._done.add(id(event))
         self._end_publish(event)
@@ -200,7 +216,7 @@ class _Player:
 
     def _ask_again(self, site: SimulatedSite, event: StartEvent, until_s: float) -> None:
         now = self._clock.now
-        self._at(now, self._once_serving, site, site.cluster.request, event, 1, now, until_s)
+        self._at(now, self._once_serving, site, self._request, site, event, 1, now, until_s)
 
     def _inject(self, event: FaultEvent) -> None:
         kind, _, which = event.target.partition(":")
@@ -220,8 +236,8 @@ class _Player:
         for cluster in self._clusters:
             cluster.network.settle_all()
             cluster.network.fetched_bytes = cluster.network.proof_bytes = 0.0
-            cluster.network.origin_bytes.clear()
             cluster.used_copies.clear()
+        self._origin.take_crossings()
         self._copies_before = [[machine.versions() for machine in c.machines] for c in self._clusters]
 
     def _note_bytes(self) -> None:
@@ -237,16 +253,14 @@ class _Player:
         played = [
             (e, Outcome.DONE if id(e) in done else Outcome.REFUSED) for e in workload.schedule() if e.expect
         ]
-        crossings: Crossings = Counter()
-        for name, site in self._sites.items():
-            crossings.update({(ORIGIN, name, v): n for v, n in site.cluster.network.origin_bytes.items()})
+        crossings = self._origin.take_crossings()
         summary = summarize(
             workload,
             samples,
             policy=self._policy,
             simulated=True,
             fetched_bytes=round(fetched_bytes),
-            origin_bytes=crossings.total(),
+            origin_bytes=sum(count for (sender, _, _), count in crossings.items() if sender == ORIGIN),
             violations=sum(cluster.violations for cluster in clusters) + len(list(breaches(played))),
             crossings=crossings,
         )

@@ -33,7 +33,7 @@ class SimulatedSite:
         self.name, self.indexes = site.name, site.indexes
         caps = (site.wan_bytes_per_s, _MOST_CONNECTIONS * (whole.flow_bytes_per_s or math.inf))
         round_trip_s = round_trips_s(whole.round_trips).get(frozenset((site.name, ORIGIN)), 0.0)
-        uplink = Uplink(origin, min(filter(None, caps)), round_trip_s)
+        uplink = Uplink(origin, min(filter(None, caps)), round_trip_s, site.name)
         from_origin = min(fleet.origin_bytes_per_s, site.wan_bytes_per_s or math.inf)
         told = replace(settings, link_bytes_per_s=fleet.link_bytes_per_s, origin_bytes_per_s=from_origin)
         self.cluster = SimulatedCluster(fleet, told, uplink, clock, Random(seed))

@@ -188,8 +188,6 @@ class Workload(Data):
         for event in self.events:
             which = f"the event at {event.at_s:g} s"
             match event:
-                case StartEvent(anywhere=True):
-                    yield f"{which} has `anywhere`", "starts across sites"
                 case UpdateEvent():
                     yield f"{which} is an `update`", "way to move a running start to another version"
                 case AttachEvent():

@@ -157,7 +157,7 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
         wan_bytes_per_s=(1e6, 1e6),
     ),
     "world": SitesBurst(
-        "25,000 machines in 100 sites; a burst of 140 GB and about 2,000 replicas in 20 of them",
+        "25,000 machines in 100 sites and 70,000 versions; about 2,000 replicas of 140 GB in 20 sites",
         sites=100,
         machines=25_000,
         model_bytes=140 * 10**9,
@@ -165,8 +165,23 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
         wan_bytes_per_s=(1.25e9, 12.5e9),
         bursting_sites=20,
         busy_share=0.4,
+        old_versions=70_000,
+        old_shares=(0.5, 10.0),
+        disk_bytes=3_800 * 10**9,
     ),
     "sites-mixed": SitesTraffic("mixed-lab over 4 uneven sites with tastes of their own", _LAB),
+    "anywhere-lab": SitesTraffic(
+        "the same with GPUs 90% busy, where every start may run in any site",
+        replace(_LAB, load=0.9),
+        anywhere=True,
+    ),
+    "anywhere": SitesTraffic(
+        "a day of mixed traffic on 2,000 machines in 20 sites, 90% busy; every start may run in any site",
+        replace(_READS, load=0.9, warm_up_days=0.5, days=1.0),
+        sites=20,
+        machines=2_000,
+        anywhere=True,
+    ),
 }
 
 

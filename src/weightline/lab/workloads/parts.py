@@ -1,6 +1,7 @@
 """What the generators have in common."""
 
 from collections.abc import Iterable, Sequence
+from itertools import accumulate
 from random import Random
 
 from weightline.lab.workloads.model import Model, ModelFile, Preload, Values
@@ -13,6 +14,8 @@ _BOOKKEEPING_BYTES = 32 * BLOCK_BYTES
 """At least what an agent books for such a model's folder, manifest and last blocks."""
 _CHUNK_LIST_SHARE = 1 / 2048
 _SKEW = 0.7
+_MOST_RANKED, _DRAWS = 5_000, 100
+"""Of more models than the first, each machine considers only as many as the second."""
 
 
 def make_model(
@@ -46,11 +49,15 @@ def fill_disks(
 ) -> tuple[Preload, ...]:
     """Gives each machine its own draw from the models, until no further one fits under its cap."""
     costs = [model.bytes * (1 + _CHUNK_LIST_SHARE) + _BOOKKEEPING_BYTES for model in models]
-    disks = []
+    disks, summed = [], list(accumulate(weights))
     for machine in machines:
         room: float = DiskBudget.of_cap(disk_bytes).store_bytes
         held = []
-        for index in sorted(range(len(models)), key=lambda index: rng.expovariate(weights[index])):
+        if len(models) > _MOST_RANKED:
+            order = list(dict.fromkeys(rng.choices(range(len(models)), cum_weights=summed, k=_DRAWS)))
+        else:
+            order = sorted(range(len(models)), key=lambda index: rng.expovariate(weights[index]))
+        for index in order:
             if costs[index] <= room:
                 room -= costs[index]
                 held.append(models[index].version)

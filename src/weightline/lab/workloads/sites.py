@@ -60,6 +60,12 @@ class SitesBurst:
     busy_share: float = _BUSY_SHARE
     values: Values = "random"
     twist: Literal["held", "origin-away", "one-dies", "cut-off"] | None = None
+    old_versions: int = 20
+    """Those that fill the disks."""
+    old_shares: tuple[float, float] = (0.05, 0.2)
+    """Their sizes, as shares of the model's."""
+    disk_bytes: int | None = None
+    """Default: one and a half models."""
 
     def generate(self, name: str, rng: Random) -> Workload:
         sites, round_trips = uneven_sites(
@@ -68,7 +74,7 @@ class SitesBurst:
         fleet = Fleet(
             racks=max(2, self.machines // self.sites // 40),
             gpus=_GPUS,
-            disk_bytes=self.model_bytes * 3 // 2,
+            disk_bytes=self.disk_bytes or self.model_bytes * 3 // 2,
             origin_bytes_per_s=2 * self.wan_bytes_per_s[1],
             disk_bytes_per_s=2 * self.link_bytes_per_s,
             page_cache_bytes=int(1.1 * self.model_bytes),
@@ -78,7 +84,8 @@ class SitesBurst:
             controllers=1,
         )
         model = make_model("cold-0:1", self.model_bytes, _GPUS, rng, 0, self.values)
-        others = old_models(20, 0.05 * self.model_bytes, 0.2 * self.model_bytes, rng)
+        least, most = (share * self.model_bytes for share in self.old_shares)
+        others = old_models(self.old_versions, least, most, rng)
         by_speed = sorted(fleet.sites, key=lambda site: site.wan_bytes_per_s or 0)
         holding = {"held": fleet.sites[::2], "origin-away": by_speed[:1], "cut-off": fleet.sites[:2]}
         holders = {site.indexes.start for site in holding.get(self.twist or "", ())}
@@ -135,6 +142,7 @@ class SitesTraffic:
     traffic: MixedTraffic
     sites: int = 4
     machines: int = 48
+    anywhere: bool = False
 
     def generate(self, name: str, rng: Random) -> Workload:
         link = self.traffic.link_bytes_per_s
@@ -151,6 +159,8 @@ class SitesTraffic:
             if isinstance(event, FaultEvent):
                 return event
             [site] = rng.choices(sites, tastes[event.version.partition(":")[0]])
+            if isinstance(event, StartEvent):
+                event = replace(event, anywhere=self.anywhere)
             return replace(event, site=site.name)
 
         return replace(whole, fleet=fleet, events=tuple(map(placed, whole.events)))

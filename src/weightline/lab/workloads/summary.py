@@ -27,6 +27,8 @@ class Sample(Data):
     refused: bool = False
     moved: bool = False
     label: str | None = None
+    estimate_s: float | None = None
+    """For `anywhere`: the wait that was expected."""
 
 
 Crossings = Counter[tuple[str, str, str | None]]
@@ -78,6 +80,8 @@ class Summary(Struct, frozen=True):
     violations: int
     labels: dict[str, LabelFigures]
     sites: dict[str, SiteFigures]
+    estimate_error_p90: float | None = None
+    """How far estimates were off, as a share of the wait."""
 
     def rows(self) -> dict[str, str]:
         """The results as labelled text."""
@@ -95,6 +99,11 @@ class Summary(Struct, frozen=True):
             "fetched": format_bytes(self.fetched_bytes),
             "from the origin": format_bytes(self.origin_bytes),
             "violations": f"{self.violations:,}",
+            **(
+                {}
+                if self.estimate_error_p90 is None
+                else {"p90 error of estimates": f"{self.estimate_error_p90:.1%}"}
+            ),
             **{
                 f"{label}: mean, p99": f"{each.wait_mean_s:.3g} s, {each.wait_p99_s:.3g} s"
                 for label, each in self.labels.items()
@@ -161,6 +170,7 @@ def summarize(
     link = workload.fleet.link_bytes_per_s
     whole_fetch_s = {name: model.bytes / link for name, model in workload.models_by_name().items()}
     fetch_waits = [whole_fetch_s[s.version] if s.wait_s is None else s.fetch_wait_s for s in measured]
+    errors = [abs(s.estimate_s / s.wait_s - 1) for s in measured if s.estimate_s and s.wait_s]
     return Summary(
         workload=workload.name,
         policy=policy,
@@ -180,6 +190,7 @@ def summarize(
         violations=violations,
         labels=_labels(workload, measured),
         sites=_sites(workload, crossings),
+        estimate_error_p90=percentile(errors, 0.9) if errors else None,
     )
 
 

@@ -25,6 +25,7 @@ from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.grouping import Grouping
+from weightline.policy.planner.placement.outlook import outlook
 from weightline.policy.planner.placement.placer import Assignment, Moves, Placer
 from weightline.policy.planner.placement.queue import Queue
 from weightline.policy.planner.placement.reserving import Reserving
@@ -33,6 +34,7 @@ from weightline.policy.planner.placement.yielding import Yielding
 from weightline.policy.planner.settings import Feature, PlannerSettings
 from weightline.policy.state import CatalogState
 from weightline.records import leases
+from weightline.records.anywhere import Tier
 from weightline.records.catalog import MirroredRecord
 from weightline.records.demand import Demand
 from weightline.records.deployments import Deployment
@@ -317,6 +319,19 @@ class Planner:
         near = sum(fleet.having("rack", rack) for rack in {fleet.host(name).spec.rack for name in others})
         far = without(fleet.registered, near) if keeps_rack else 0
         return need._replace(avoided=need.avoided | fleet.mask(others) | far, near=near)
+
+    def outlook(self, spec: StartSpec, now: float) -> list[Tier] | Reason:
+        """How many replicas there is room for and how soon, or why there is none."""
+        if isinstance(need := self._need(spec), Reason):
+            return need
+        need, size = self._preempting(need), spec.machines or 1
+        tiers = outlook(self._index, [self._for_rank(need, rank) for rank in range(size)], now)
+        cramped = Reason(Code.NO_DISK_SPACE, f"too few machines with free GPUs have room for {need.names}")
+        return tiers or filters.refusal(self._fleet, need, size=size) or cramped
+
+    @property
+    def free_gpus(self) -> int:
+        return self._fleet.slots(self._fleet.usable, 1)
 
     def could_ever_place(self, spec: StartSpec) -> Reason | None:
         """None if it could be placed once machines were ready and empty. Otherwise, why not."""

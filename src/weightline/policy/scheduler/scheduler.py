@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines, membership, versions
+from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.custody import Custodies, end_custody
 from weightline.policy.scheduler.deployments import Context, Deployments
@@ -99,6 +100,7 @@ class Scheduler:
         self._deployments = Deployments(
             Context(cache, self.planner, self._starts, self._drains, self.liveness, self._health)
         )
+        self.anywhere = Anywhere(cache, self.planner, self._starts, self._create)
         self._guide: Guiding | None = None
         self._inventories: dict[str, Inventory] = {}
         self._heard: set[str] = set()
@@ -135,6 +137,7 @@ class Scheduler:
         self.planner.lead(now)
         self._custodies.lead()
         self._waiting.lead()
+        self.anywhere.lead()
         self._groups.lead()
         self._deployments.lead()
 
@@ -204,6 +207,7 @@ class Scheduler:
         self._reconcile_machines()
         for start, spot in self.planner.moves(now, self._faulty.shunned_by):
             self._starts.attempt(start, spot)
+        self.anywhere.step()
         self._health.publish()
         self._groups.settle()
         self._deployments.reconcile()
@@ -225,6 +229,8 @@ class Scheduler:
 
     def _apply(self, command: Command) -> list[Start] | None:
         cache = self._cache
+        if isinstance(command, commands.AnywhereCommand):
+            return self.anywhere.apply(command)
         match command:
             case commands.CreateStarts():
                 return self._create(command)
@@ -311,14 +317,17 @@ class Scheduler:
             raise WeightlineError.of(refusal)
 
     def _stop(self, command: commands.StopStarts) -> list[Start]:
-        live = self.state.starts
-        chosen = {name: live[name] for name in command.ids if name in live and not live[name].member}
+        remotes = self.state.remote_starts
+        chosen = {s.name: s for s in map(self.state.live_start, command.ids) if s and not s.member}
         if command.version is not None:
+            live = {name: each.start for name, each in remotes.items()} | self.state.starts
             names = sorted(n for n, s in live.items() if s.spec.version == command.version and not s.member)
             chosen |= {name: live[name] for name in names[-STOP_SLICE:]}
             if not chosen:
                 self._cache.version(command.version)
-        return [self._starts.stop(start) for start in chosen.values()]
+        return [
+            self.anywhere.stop(remotes[s.name]) if s.site else self._starts.stop(s) for s in chosen.values()
+        ]
 
     def _reconcile_machines(self) -> None:
         cache, known = self._cache, self.state.machines

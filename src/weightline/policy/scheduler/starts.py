@@ -1,5 +1,6 @@
 """Creating, moving and stopping starts."""
 
+from collections import deque
 from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -28,6 +29,8 @@ class Starts:
         self.faulty = faulty
         self.load = Load(cache, planner)
         self._created = 0
+        self.given_ids: deque[str] = deque()
+        """For the next replicas that a caller asks for, if another command has chosen their ids."""
 
     def resolve(self, spec: StartSpec) -> StartSpec:
         if spec.runtime == POD_RUNTIME:
@@ -200,5 +203,6 @@ class Starts:
         """Makes a start, which is not written until it has an attempt or is refused."""
         self._created += 1
         cache = self._cache
-        name = start_id(cache.now, cache.epoch, self._created)
+        is_given = self.given_ids and deployment is None
+        name = self.given_ids.popleft() if is_given else start_id(cache.now, cache.epoch, self._created)
         return Start(name, spec, State.QUEUED, cache.now, deployment=deployment, owner=owner)

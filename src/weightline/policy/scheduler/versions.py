@@ -87,9 +87,14 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
     sized = (part_names(version) or [version.name]) if command.copies and not command.was_accepted else ()
     if reason := next(filter(None, map(planner.too_large, sized)), None):
         raise WeightlineError.of(reason)
-    version = replace(version, warm=command.copies, warm_requested_at=cache.now)
+    labels = command.labels if command.copies else {}
+    carried = (machine.spec.labels.items() for machine in cache.state.machines.values())
+    if labels and not command.was_accepted and not any(labels.items() <= each for each in carried):
+        named = ", ".join(map("=".join, labels.items()))
+        raise WeightlineError(Code.NO_CAPACITY, f"the cluster has no machine labelled {named}")
+    version = replace(version, warm=command.copies, warm_requested_at=cache.now, warm_labels=labels)
     if command.keep or command.copies == 0:
-        cache.write(replace(version, keep=command.copies, keep_set_at=cache.now))
+        cache.write(replace(version, keep=command.copies, keep_set_at=cache.now, keep_labels=labels))
     else:
         cache.write(replace(version, keep_set_at=version.keep_set_at or 0.0))
 

@@ -10,9 +10,11 @@ from weightline.policy.planner.caching.value import NONE_SPARED, Spared
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.entities import Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, members, prefer, shun, without
+from weightline.records.starts import StartSpec
 from weightline.records.units import format_bytes
 
 _LAST_COPIES = 3
+_EVERY_MACHINE: Mask = -1
 
 
 @dataclass(slots=True)
@@ -69,15 +71,26 @@ class Requests:
                 f"{name}: the origin has lost it, so {wanted} machines should keep it, but there is room on "
                 f"{room}; repair the origin, stop servers, or keep fewer copies of other versions"
             )
-        wanted = max(keep, asked)
-        if (room := self._room(version, wanted, fleet.staying, fleet.usable)) >= wanted:
-            return None
-        closed = without(fleet.staying, fleet.usable | version.holders).bit_count()
-        return (
-            f"{name}: {wanted} asked for, but there is room on {room} of {fleet.staying.bit_count()} machines"
-            + f", since {closed} are cordoned, silent or set aside" * bool(closed)
-            + "; ask for fewer with `weightline warm`, or keep fewer of other versions"
-        )
+        for wanted, among in sorted(zip((keep, asked), self._labelled(version), strict=True), reverse=True):
+            staying = fleet.staying & among
+            if (room := self._room(version, wanted, staying, fleet.usable & among)) < wanted:
+                closed = without(staying, fleet.usable | version.holders).bit_count()
+                return (
+                    f"{name}: {wanted} asked for, but there is room on {room} of {staying.bit_count()}"
+                    + " machines"
+                    + " with those labels" * (staying != fleet.staying)
+                    + f", since {closed} are cordoned, silent or set aside" * bool(closed)
+                    + "; ask for fewer with `weightline warm`, or keep fewer of other versions"
+                )
+        return None
+
+    def _labelled(self, version: VersionState) -> list[Mask]:
+        """The machines whose copies count for keeping, and those whose copies count for a `warm` request."""
+        record = version.record
+        return [
+            self._fleet.labelled(StartSpec(version.name, labels=labels)) if labels else _EVERY_MACHINE
+            for labels in ((record.keep_labels, record.warm_labels) if record else ({}, {}))
+        ]
 
     def _room(self, version: VersionState, wanted: int, counted: Mask, able: Mask) -> int:
         """How many of the `counted` machines have it, and of the `able` ones could, up to `wanted`."""
@@ -123,21 +136,26 @@ class Requests:
         self._protect(version)
         if self._salvage.steer(version, now):
             return True
-        held = (version.holders & fleet.staying).bit_count()
+        keeping, among = self._labelled(version)
+        held = (version.holders & fleet.staying & among).bit_count()
         if (version in self._values.asked) != bool(asked and held <= asked):
             self._values.asked ^= {version}
             self._index.dirty_machines |= {fleet.hosts[i]: None for i in members(version.holders)}
         if asked:
             self._asks[version].met |= held >= asked
-        wanted = max(keep, asked if asked and not self._asks[version].met else 0)
-        missing = wanted - held - (version.incoming & fleet.staying).bit_count()
+        wanted = asked if asked and not self._asks[version].met else 0
+        kept = (version.holders & fleet.staying & keeping).bit_count()
+        coming = (version.holders | version.incoming) & fleet.staying
+        missing, among = max(
+            (wanted - (coming & among).bit_count(), among), (keep - (coming & keeping).bit_count(), keeping)
+        )
         unrescued = self._rescued(version, last) - (version.holders & fleet.dependable).bit_count()
         unsought = unrescued - (version.incoming & fleet.dependable).bit_count()
-        yielding = self._asks[version] if asked and not last and held >= keep else None
-        self._fetch(version, max(missing, unsought) if last else missing, unsought, now, yielding)
+        yielding = self._asks[version] if asked and not last and kept >= keep else None
+        self._fetch(version, max(missing, unsought) if last else missing, unsought, now, yielding, among)
         if not (keep or asked or last):
             del self.in_force[version]
-        return held < wanted or unrescued > 0
+        return held < wanted or kept < keep or unrescued > 0
 
     def _protect(self, version: VersionState) -> None:
         """Copies on machines that are leaving count for nothing, unless they are among the last."""
@@ -146,7 +164,9 @@ class Requests:
         staying = version.holders & fleet.staying
         leaving = without(version.holders, staying) if last or not staying else 0
         silent = staying & fleet.silent if last else 0
-        groups = (without(staying, silent), leaving & fleet.alive, silent, without(leaving, fleet.alive))
+        groups = [without(staying, silent), leaving & fleet.alive, silent, without(leaving, fleet.alive)]
+        keeping = self._labelled(version)[0]
+        groups = [group & keeping for group in groups] + [without(group, keeping) for group in groups if last]
         # Those that are protected already stay so.
         order = (part for group in groups for part in (group & protected, without(group, protected)))
         chosen = sum(1 << i for i in islice(chain.from_iterable(map(members, order)), max(keep, last)))
@@ -164,7 +184,9 @@ class Requests:
         }
         return self.asked_on | later
 
-    def _fetch(self, version: VersionState, missing: int, rescues: int, now: float, ask: _Ask | None) -> None:
+    def _fetch(
+        self, version: VersionState, missing: int, rescues: int, now: float, ask: _Ask | None, among: Mask
+    ) -> None:
         """Makes up the missing copies, across racks, or calls off those that are no longer asked for.
 
         So many of them are `rescues`, which go to a cordoned machine if no other can take them.
@@ -172,14 +194,18 @@ class Requests:
         """
         fleet, warmer, racks_used = self._fleet, self._warmer, 0
         idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.waiting]
-        for fetch in idle[max(0, len(idle) + missing) :]:
+        (keep, _, last), (keeping, asking) = self._counts(version), self._labelled(version)
+        wanted_on = _EVERY_MACHINE if last else asking | (keeping if keep else 0)
+        astray = [fetch for fetch in idle if not wanted_on & fetch.host.bit]
+        idle = [fetch for fetch in idle if wanted_on & fetch.host.bit]
+        for fetch in astray + idle[max(0, len(idle) + missing) :]:
             warmer.call_off(fetch, now)
         if missing <= 0 or not warmer.origin_has_room(version):
             return
         spared = self._going_before(version, ask) if ask else NONE_SPARED
         for begun in range(missing):
             roomy = fleet.large_enough(version.room_bytes) & fleet.not_known_cramped((version,))
-            able = warmer.lacking(version) & roomy
+            able = warmer.lacking(version) & roomy & (among if begun >= rescues else _EVERY_MACHINE)
             if ask:
                 # Each is tried again once all have been.
                 ask.contested = ask.contested if spared and without(able, ask.contested) else 0

@@ -1,0 +1,217 @@
+"""The site that is asked for `anywhere`: it gathers offers, splits, and keeps its couriers going."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection, Hashable, Sequence
+from contextlib import suppress
+from functools import partial
+from random import Random
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from weightline.controller.api.across.courier import Courier, persist
+from weightline.controller.api.across.hosting import Hosting
+from weightline.controller.api.across.offers import Offers
+from weightline.controller.api.across.own_site import OwnSite
+from weightline.policy.state import Transition
+from weightline.records.anywhere import SITE_UNREACHABLE, Dealings, RemoteStart, asker_of
+from weightline.records.commands import CreateStarts, MoveStarts, SplitStarts
+from weightline.records.reasons import WeightlineError
+from weightline.records.sites import Site
+from weightline.records.starts import Start, State
+from weightline.sites import shares
+
+AWAIT_ANSWERS_S = 1.5
+"""So long a reply waits for the sites to take their shares, and a request for those of a restore's recall."""
+AWAIT_PROGRESS_S = 1.0
+
+log = logging.getLogger(__name__)
+
+
+class Asking:
+    def __init__(self, own: OwnSite, rng: Random) -> None:
+        self._own, self._rng = own, rng
+        self._core = core = own.core
+        self._catalog, self._state = core.catalog, core.catalog.state
+        self.offers = Offers(own)
+        self._hosting = Hosting(own, rng)
+        self._term: tuple[int, int] | None = None
+        self._couriers: dict[str, Courier] = {}
+        self._jobs: dict[Hashable, asyncio.Task[None]] = {}
+        self._again: set[Hashable] = set()
+        self._changed = asyncio.Event()
+        self._unsubscribe = core.subscribe(self._catalog_changed)
+
+    def close(self) -> None:
+        self._unsubscribe()
+        self._end_term()
+
+    async def is_site(self) -> bool:
+        if self._core.sites.me is None:
+            await self._core.barrier()
+        return self._core.sites.me is not None
+
+    async def site_of(self, id: str) -> str | None:
+        """The other site that has taken this start, if any."""
+        if not asker_of(id):
+            return None
+        await self._core.barrier()
+        return next((start.site for start in await self._own.read([id]) if start.shown), None)
+
+    async def start(
+        self, asked: CreateStarts, regions: Collection[str], key: str | None = None, backlog: int = 0
+    ) -> list[Start]:
+        """Commits every replica for some site, and gives the sites a moment to take them."""
+        began = self._core.monotonic()
+        eligible = await self.offers.eligible(asked.spec, regions)
+        await self._until(lambda: not self._unrecalled(eligible), AWAIT_ANSWERS_S)
+        generation, unrecalled = self._catalog.generation, self._unrecalled(eligible)
+        offers = () if unrecalled else await self.offers.gather(asked.spec, asked.replicas, eligible)
+        command = SplitStarts(
+            asked.key,
+            asked.spec,
+            asked.replicas,
+            tuple(sorted(set(regions))),
+            self._own.name,
+            generation,
+            tuple(offers),
+            unrecalled,
+        )
+        made, remotes = (await self._core.submit(command, key, backlog)).starts, self._state.remote_starts
+        untaken = [start.name for start in made if start.site]
+
+        def all_taken() -> bool:
+            while untaken and not (untaken[-1] in remotes and remotes[untaken[-1]].split):
+                untaken.pop()
+            return not untaken
+
+        await self._until(
+            all_taken, min(AWAIT_ANSWERS_S, began + 2 * AWAIT_ANSWERS_S - self._core.monotonic())
+        )
+        latest = {start.name: start for start in await self._own.read([s.name for s in made if s.site])}
+        return [latest.get(start.name, start) for start in made]
+
+    async def with_progress(self, starts: list[Start]) -> list[Start]:
+        """Progress is not committed, so it is asked of the sites whose starts are under way."""
+        waiting: defaultdict[str, dict[str, Start]] = defaultdict(dict)
+        for start in starts if self._state.remote_starts else ():
+            is_silent = start.reason and start.reason.cause == SITE_UNREACHABLE
+            if start.shown and start.state in (State.QUEUED, State.PLACED) and not is_silent:
+                waiting[start.site][start.name] = start
+        fresh: dict[str, Start] = {}
+
+        async def look(site: str, known: dict[str, Start]) -> None:
+            with suppress(WeightlineError):
+                news = await self._core.sites.ask(
+                    site, shares.LOOK, shares.Look(tuple(known)), AWAIT_PROGRESS_S
+                )
+                for view in news.starts:
+                    if (start := known.get(view.id)) and (view.state, view.machine) == (
+                        start.state,
+                        start.machine,
+                    ):
+                        fresh[view.id] = replace(start, reason=view.reason, shown=msgpack.encode(view))
+
+        if waiting:
+            await asyncio.gather(*(look(*each) for each in waiting.items()))
+        return [fresh.get(start.name, start) for start in starts] if fresh else starts
+
+    async def _until(self, condition: Callable[[], bool], timeout_s: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    await self._changed.wait()
+
+    def _unrecalled(self, sites: Collection[str]) -> tuple[str, ...]:
+        dealings, generation = self._state.dealings, self._catalog.generation
+        others = [site for site in sites if site != self._own.name] if self._catalog.has_lost_writes else []
+        return tuple(site for site in others if dealings.get(site, Dealings(site)).recalled_in != generation)
+
+    # The leader's work
+
+    def _catalog_changed(self, transitions: list[Transition], ended: list[Start], revision: int) -> None:
+        self._changed.set()
+        self._changed.clear()
+        if not (self._state.sites or self._term):
+            return
+        self._hosting.catalog_changed(transitions, ended)
+        catalog, fence = self._catalog, self._catalog.fence
+        leads = catalog.loaded and fence and fence.leader == self._core.config.name
+        term = (catalog.generation, fence.epoch) if fence and leads else None
+        changed: Sequence[object] = [new for _, new in transitions]
+        if term != self._term:
+            self._end_term()
+            self._term, changed = term, [*self._state.sites.values(), *self._state.remote_starts.values()]
+        for record in changed if term else ():
+            if type(record) is RemoteStart:
+                self._see_to_start(record)
+            elif type(record) is Site and not record.own:
+                self._see_to_site(record)
+
+    def _see_to_start(self, remote: RemoteStart) -> None:
+        courier = self._courier(site := remote.start.site)
+        self._run((site, "follow"), courier.follow)
+        if remote.declined:
+            self._run(("", remote.split), partial(self._move, remote.split))
+        elif remote.split:
+            self._run(
+                (site, remote.split, remote.share), partial(courier.deliver, remote.split, remote.share)
+            )
+        elif remote.owes_stop:
+            self._run((site, "stop"), courier.stop)
+
+    def _see_to_site(self, site: Site) -> None:
+        if site.removed:
+            if job := self._jobs.pop((site.name, "recall"), None):
+                job.cancel()
+            return
+        if site.guest:
+            self._run((site.name, "secret"), self._courier(site.name).make_secret)
+        if self._unrecalled([site.name]) and (site.name, "recall") not in self._jobs:
+            self._run((site.name, "recall"), self._courier(site.name).recall)
+
+    def _courier(self, site: str) -> Courier:
+        if site not in self._couriers:
+            self._couriers[site] = Courier(self._own, site, self._rng)
+        return self._couriers[site]
+
+    async def _move(self, name: str) -> bool:
+        plan, remotes, generation = (
+            self._state.splits.get(name),
+            self._state.remote_starts,
+            self._catalog.generation,
+        )
+        declined = [remotes[id] for id in plan.ids if id in remotes and remotes[id].declined] if plan else []
+        if plan and declined:
+            eligible = await self.offers.eligible(plan.spec, plan.regions, must_exist=False)
+            if self._unrecalled(eligible):
+                return False
+            tried = [share.site for share in plan.shares if declined[0].name in share.ids]
+            untried = [site for site in eligible if site not in tried]
+            offers = await self.offers.gather(plan.spec, len(declined), untried)
+            await self._core.submit(MoveStarts(name, self._own.name, generation, tuple(offers)))
+        return True
+
+    def _run(self, key: Hashable, step: Callable[[], Awaitable[bool]]) -> None:
+        """Sees to it that the step begins after this call, and is repeated until it is done."""
+        self._again.add(key)
+        if key not in self._jobs:
+            self._jobs[key] = asyncio.create_task(self._work(key, step))
+
+    async def _work(self, key: Hashable, step: Callable[[], Awaitable[bool]]) -> None:
+        while key in self._again:
+            self._again.remove(key)
+            try:
+                await persist(step)
+            except Exception:
+                log.exception("dealing with another site failed")
+                self._again.add(key)
+                await asyncio.sleep(5)
+        del self._jobs[key]
+
+    def _end_term(self) -> None:
+        for job in self._jobs.values():
+            job.cancel()
+        self._jobs, self._again, self._couriers = {}, set(), {}

@@ -1,0 +1,77 @@
+"""What both sides of `anywhere` need of their own site."""
+
+from collections.abc import Mapping, Sequence
+
+from weightline.controller.api.render import Renderer
+from weightline.controller.core import Core
+from weightline.records.anywhere import Offer
+from weightline.records.commands import BuryStarts, CreateStarts
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import EndedStart, Start, StartSpec, State
+
+READ_BATCH = 500
+AWAIT_MACHINES_S = 60.0
+"""After a restore, a start is not given up for this long while a machine that might run it is unheard."""
+
+_LOST = Reason(
+    Code.MACHINE_DEAD, "its site's catalog was restored, and no machine there runs it", "site_restored"
+)
+
+
+class OwnSite:
+    def __init__(self, core: Core, render: Renderer) -> None:
+        self.core, self.render = core, render
+        self._catalog, self._state = core.catalog, core.catalog.state
+        self._missed_at: dict[int, float] = {}
+        """By generation: when a start was first found missing."""
+
+    @property
+    def name(self) -> str:
+        return self.render.site or ""
+
+    async def read(self, ids: Sequence[str]) -> list[Start]:
+        """Those that exist, in order, once each.
+
+        The transaction that takes a start out of the mirror also stores its last form, which never
+        changes. So a start that is not in the mirror now is either in the history or unknown.
+        """
+        found = {id: self._state.live_start(id) for id in ids}
+        missing = [id for id, start in found.items() if start is None]
+        for first in range(0, len(missing), READ_BATCH):
+            ended = await self._catalog.read(EndedStart, missing[first : first + READ_BATCH])
+            found.update((id, record.start) for id, record in ended.items())
+        return [start for start in found.values() if start]
+
+    async def offer(self, spec: StartSpec) -> Offer:
+        try:
+            await self.core.names.make_known(spec.versions)
+        except WeightlineError as error:
+            return Offer(self.name, reason=error.reason)
+        return self.core.offer(self.name, spec)
+
+    async def submit_again(self, command: CreateStarts) -> None:
+        """For a command of which an earlier copy may have landed long ago."""
+        try:
+            await self.core.submit(command)
+        except WeightlineError as error:
+            if error.reason.code not in (Code.STARTS_EXPIRED, Code.KEY_CONFLICT):
+                raise
+
+    async def bury_lost(self, versions: Mapping[str, str]) -> bool:
+        """Ends those of these starts that a restore has lost. Returns whether all have a record now."""
+        known = {start.name for start in await self.read(list(versions))}
+        if not (missing := [id for id in versions if id not in known]):
+            return True
+        core, reports = self.core, self.core.telemetry.reports
+        waited_s = core.monotonic() - self._missed_at.setdefault(self._catalog.generation, core.monotonic())
+        unheard = any(not each.dead and each.name not in reports for each in self._state.machines.values())
+        if (unheard or self._catalog.recovering) and waited_s < AWAIT_MACHINES_S:
+            return False
+        # The scheduler is about to adopt these.
+        held = {holding.start_id for report in reports.values() for holding in report.holdings}
+        held |= {id.rpartition("-")[0] for id in held}
+        lost = [id for id in missing if id not in held]
+        if lost:
+            ended = (Start(id, StartSpec(versions[id]), State.LOST, core.now(), reason=_LOST) for id in lost)
+            await core.submit(BuryStarts(tuple(ended)))
+        return len(lost) == len(missing)

@@ -1,0 +1,332 @@
+"""The records of `anywhere`: splitting a request, following its starts elsewhere, and taking a share.
+
+One rule keeps a replica from running twice: its id is committed for one site before that site hears of it,
+and goes to another only after the first, which must be trusted, has committed its refusal.
+"""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Sequence
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from weightline.policy.planner import Planner
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.further_versions import refuse_unused
+from weightline.policy.scheduler.lifecycle import REMEMBERED_ENDS
+from weightline.policy.scheduler.starts import Starts
+from weightline.policy.scheduler.startups import Startups
+from weightline.policy.sites.splitting import less_promised, shortage, split
+from weightline.records import commands
+from weightline.records.anywhere import (
+    AWAITING_SITE,
+    RECALLING_SHARES,
+    Dealings,
+    Offer,
+    RemoteStart,
+    Share,
+    Split,
+    asked_id,
+    asker_of,
+)
+from weightline.records.catalog import Deletion
+from weightline.records.limits import MAX_QUEUED_STARTS
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.sites import Site
+from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
+from weightline.records.views import StartView
+
+MOST_SITES_TRIED = 4
+
+
+class Anywhere:
+    def __init__(
+        self,
+        cache: SchedulerCache,
+        planner: Planner,
+        starts: Starts,
+        create: Callable[[commands.CreateStarts], list[Start]],
+    ) -> None:
+        self._cache, self._state = cache, cache.state
+        self._planner = planner
+        self._starts = starts
+        self._create = create
+        self._startups = Startups(cache)
+        self._sites_changed = True
+        cache.listen(Site, self._site_changed)
+        self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
+        cache.end_listeners.append(lambda start: self._lately_ended.append(start.name))
+
+    def offer(self, site: str, spec: StartSpec) -> Offer:
+        """What this site, which has that name, could start now. A standby can say so too."""
+        cache = self._cache
+        offer = Offer(site, generation=cache.generation, revision=cache.revision)
+        try:
+            spec = self._starts.resolve(spec)
+            refuse_unused(self._state, spec)
+        except WeightlineError as error:
+            return replace(offer, reason=error.reason)
+        tiers = cache.retirement(spec) or self._planner.outlook(spec, cache.now)
+        if isinstance(tiers, Reason):
+            return replace(offer, reason=tiers)
+        startup_s, is_timed = self._startups.of(spec)
+        return replace(
+            offer,
+            tiers=tuple(tiers),
+            startup_s=startup_s,
+            is_timed=is_timed,
+            replica_gpus=(spec.gpus or 0) * (spec.machines or 1),
+            free_gpus=self._planner.free_gpus,
+        )
+
+    def apply(self, command: commands.AnywhereCommand) -> list[Start] | None:
+        match command:
+            case commands.SplitStarts():
+                return self._split(command)
+            case commands.TakeShare():
+                return self._take(command)
+            case commands.MoveStarts():
+                self._move(command)
+            case commands.HearOfStarts():
+                self._hear(command)
+            case commands.NoteSilence():
+                self._note_silence(command)
+            case commands.RestoreSplits():
+                self._restore(command)
+            case commands.BuryStarts():
+                self._bury(command.starts)
+            case commands.NoteDealings(new):
+                old = self._state.dealings.get(new.name, new)
+                ours, theirs = (
+                    max(old.recalled_in, new.recalled_in),
+                    max(old.their_generation, new.their_generation),
+                )
+                self._cache.write(Dealings(new.name, ours, theirs, old.secret or new.secret))
+        return None
+
+    def stop(self, remote: RemoteStart) -> Start:
+        """It may be running, so it ends only once its site says so."""
+        if remote.declined and self._state.splits[remote.split].generation == self._cache.generation:
+            stopped = self._end(remote, State.STOPPED, None)
+            self._close(remote.split)
+            return stopped
+        return self._write(remote, replace(remote.start, state=State.STOPPING)).start
+
+    def lead(self) -> None:
+        self._sites_changed = True
+
+    def step(self) -> None:
+        """Gives up the starts of sites that have been removed."""
+        if not self._sites_changed:
+            return
+        self._sites_changed = False
+        for name, starts in list(self._state.remote_starts_at.items()):
+            if name not in self._state.sites or self._state.sites[name].removed:
+                reason = Reason(Code.MACHINE_DEAD, f"the site {name} was removed", "site_removed")
+                lost = list(starts.values())
+                for remote in lost:
+                    self._end(remote, State.LOST, reason)
+                self._close(*{remote.split: None for remote in lost})
+
+    def _site_changed(self, old: Site | None, new: Site | None) -> None:
+        self._sites_changed = True
+
+    # The site that was asked
+
+    def _split(self, command: commands.SplitStarts) -> list[Start]:
+        cache, spec = self._cache, command.spec
+        if command.recalled:
+            # Only the key is recorded again.
+            return [Start(id, spec, State.QUEUED, cache.now) for id in command.recalled]
+        if command.unrecalled or command.generation != cache.generation:
+            raise WeightlineError.of(_recalling(command.unrecalled))
+        if len(self._state.remote_starts) + command.replicas > MAX_QUEUED_STARTS:
+            message = f"the limit of {MAX_QUEUED_STARTS} live starts at other sites is reached"
+            raise WeightlineError(Code.OVERLOADED, message)
+        ids = tuple(asked_id(self._starts.new(spec).name, command.site) for _ in range(command.replicas))
+        plan = Split(ids[0], command.key, spec, command.regions, ids, cache.now, cache.generation)
+        return self._assign(plan, ids, command.site, command.offers)
+
+    def _assign(self, plan: Split, ids: tuple[str, ...], own: str, offers: Sequence[Offer]) -> list[Start]:
+        """Gives out the ids in order. Those that are refused come last, as a key's record expects."""
+        given = self._state.remote_starts_at
+        offers = [
+            less_promised(offer, plan.spec, given.get(offer.site, {}).values())
+            if offer.site != own
+            else self.offer(own, plan.spec)
+            for offer in offers
+        ]
+        counts = Counter[str]()
+        for pick in split(offers, len(ids)):
+            counts[pick.offer.site] += pick.replicas
+        made: list[Start] = []
+        for offer in sorted(offers, key=lambda offer: offer.site == own):
+            if part := ids[len(made) : len(made) + counts[offer.site]]:
+                plan = replace(plan, shares=(*plan.shares, Share(offer.site, part, offer.generation)))
+                if offer.site == own:
+                    made += self._create_with(part, plan.spec)
+                else:
+                    made += [self._send(plan, len(plan.shares) - 1, id) for id in part]
+        if counts.keys() - {own} or plan.name in self._state.splits:
+            self._cache.write(plan)
+        reason = shortage(offers) if len(made) < len(ids) else None
+        return made + [self._cache.end(self._new(plan, id), State.REFUSED, reason) for id in ids[len(made) :]]
+
+    def _new(self, plan: Split, id: str) -> Start:
+        spec, version = plan.spec, self._state.versions.get(plan.spec.version)
+        if version and spec.gpus is None:
+            spec = replace(spec, gpus=version.gpus)
+        return Start(id, spec, State.QUEUED, plan.created_at)
+
+    def _send(self, plan: Split, share: int, id: str, state: State = State.QUEUED) -> Start:
+        site = plan.shares[share].site
+        reason = Reason(
+            Code.STALLED, f"it was given to the site {site}, which has yet to answer", AWAITING_SITE
+        )
+        start = replace(self._new(plan, id), state=state, site=site, reason=reason)
+        self._cache.write(RemoteStart(id, start, plan.name, share))
+        return start
+
+    def _move(self, command: commands.MoveStarts) -> None:
+        plan, live = self._state.splits.get(command.split), self._state.remote_starts
+        if plan is None or command.generation != self._cache.generation:
+            return
+        declined: dict[str, list[str]] = {id: [] for id in plan.ids if id in live and live[id].declined}
+        for share in plan.shares:
+            for id in declined.keys() & share.ids:
+                declined[id].append(share.site)
+        by_tried: defaultdict[tuple[str, ...], list[RemoteStart]] = defaultdict(list)
+        for id, tried in declined.items():
+            remote = live[id]
+            if remote.start.state is State.STOPPING:
+                self._end(remote, State.STOPPED, None)
+            elif plan.generation != self._cache.generation or len(tried) >= MOST_SITES_TRIED:
+                # A write that a restore has lost may have moved it already.
+                self._end(remote, State.REFUSED, remote.start.reason)
+            else:
+                by_tried[tuple(tried)].append(remote)
+        for sites, moved in by_tried.items():
+            for remote in moved:
+                self._cache.write(Deletion(RemoteStart, remote.name))
+            offers = [offer for offer in command.offers if offer.site not in sites]
+            offers.append(Offer(sites[-1], reason=moved[0].start.reason))
+            ids = tuple(remote.name for remote in moved)
+            self._assign(self._state.splits[plan.name], ids, command.site, offers)
+        self._close(plan.name)
+
+    def _hear(self, command: commands.HearOfStarts) -> None:
+        at, answered = (command.generation, command.revision), dict[str, None]()
+        site = self._state.sites.get(command.site)
+        for view in command.starts:
+            remote = self._state.remote_starts.get(view.id)
+            if remote and remote.start.site == command.site and at >= remote.told_at and not remote.declined:
+                answered[remote.split] = None
+                self._follow(remote, view, at, may_move=site is not None and not site.guest)
+        self._close(*answered)
+
+    def _follow(self, remote: RemoteStart, view: StartView, at: tuple[int, int], may_move: bool) -> None:
+        is_stopping = remote.start.state is State.STOPPING
+        if view.state is State.REFUSED and remote.split and may_move:
+            self._write(replace(remote, declined=True), replace(remote.start, reason=view.reason))
+            return
+        start = replace(
+            remote.start,
+            state=State.STOPPING if is_stopping else view.state,
+            machine=view.machine,
+            reason=view.reason,
+            source=view.source,
+            placed_at=view.placed_at,
+            running_at=view.running_at,
+            shown=msgpack.encode(view),
+        )
+        if view.state in ENDED_STATES:
+            self._end(replace(remote, start=start), view.state, view.reason)
+        else:
+            taken_at = at[1] if remote.told_at[0] != at[0] or remote.split else remote.taken_at
+            self._write(replace(remote, split="", told=view.state, told_at=at, taken_at=taken_at), start)
+
+    def _note_silence(self, command: commands.NoteSilence) -> None:
+        starts = self._state.remote_starts_at.get(command.site, {})
+        for remote in [starts[id] for id in command.ids or starts if id in starts]:
+            if not remote.declined and (remote.split or not command.ids):
+                code = Code.STALLED if remote.start.state is State.QUEUED else Code.MACHINE_SILENT
+                self._write(remote, replace(remote.start, reason=replace(command.reason, code=code)))
+
+    def _restore(self, command: commands.RestoreSplits) -> None:
+        """Takes in the splits that a site has handed back. No replica goes back to an earlier share."""
+        state, passed_over = self._state, {*command.ended, *self._lately_ended}
+        self._sites_changed = True
+        for plan in command.splits:
+            known = state.splits.get(plan.name)
+            if known and len(known.shares) >= len(plan.shares):
+                continue
+            latest = {id: number for number, share in enumerate(plan.shares) for id in share.ids}
+            for id, number in latest.items():
+                remote = state.remote_starts.get(id)
+                if id in passed_over or id in state.starts or (remote and remote.share >= number):
+                    continue
+                if plan.shares[number].site != command.site:
+                    is_stopping = remote and remote.start.state is State.STOPPING
+                    self._send(plan, number, id, State.STOPPING if is_stopping else State.QUEUED)
+                    self._cache.write(plan)
+
+    def _write(self, remote: RemoteStart, start: Start) -> RemoteStart:
+        if (new := replace(remote, start=start)) != self._state.remote_starts[remote.name]:
+            self._cache.write(new)
+        return new
+
+    def _end(self, remote: RemoteStart, state: State, reason: Reason | None) -> Start:
+        self._cache.write(Deletion(RemoteStart, remote.name))
+        # A write that a restore has lost may have moved it here, where its server has been adopted since.
+        return self._state.starts.get(remote.name) or self._cache.end(remote.start, state, reason)
+
+    def _close(self, *names: str) -> None:
+        live = self._state.remote_starts
+        for plan in filter(None, map(self._state.splits.get, names)):
+            if not any(id in live and live[id].split for id in plan.ids):
+                self._cache.write(Deletion(Split, plan.name))
+
+    # The site that runs a share
+
+    def _take(self, command: commands.TakeShare) -> list[Start]:
+        """Every id gets a record, whatever becomes of it, so no late copy of the share can begin it."""
+        cache, spec, stopped = self._cache, command.spec, set(command.stopped)
+        dealings = self._state.dealings.get(asker_of(command.ids[0]), Dealings(""))
+        if command.generation != cache.generation or command.askers_generation < dealings.their_generation:
+            raise WeightlineError(
+                Code.CATALOG_UNAVAILABLE, "a catalog was restored while the share travelled"
+            )
+        wanted = tuple(id for id in command.ids if id not in stopped)
+        made = [
+            cache.end(Start(id, spec, State.QUEUED, cache.now), State.STOPPED, None)
+            for id in command.ids
+            if id in stopped
+        ]
+        return made + self._create_with(wanted, spec)
+
+    def _bury(self, starts: Sequence[Start]) -> None:
+        known = self._state.starts, self._state.remote_starts, set(self._lately_ended)
+        for start in starts:
+            if not any(start.name in each for each in known):
+                self._cache.end(start, start.state, start.reason)
+
+    def _create_with(self, ids: tuple[str, ...], spec: StartSpec) -> list[Start]:
+        refusal = None
+        if ids:
+            self._starts.given_ids.extend(ids)
+            try:
+                return self._create(commands.CreateStarts("", spec, len(ids)))
+            except WeightlineError as error:
+                refusal = error.reason
+            finally:
+                self._starts.given_ids.clear()
+        cache = self._cache
+        return [cache.end(Start(id, spec, State.QUEUED, cache.now), State.REFUSED, refusal) for id in ids]
+
+
+def _recalling(sites: Sequence[str]) -> Reason:
+    message = (
+        f"the catalog was restored, and {', '.join(sites[:10]) or 'another site'} has yet to say which "
+        "replicas it was given before; retry, leave it out with `regions`, or remove the site if it is gone"
+    )
+    return Reason(Code.CATALOG_UNAVAILABLE, message, RECALLING_SHARES)

@@ -1,0 +1,44 @@
+"""How long servers have lately taken from having their copies to being ready. Only estimates use it."""
+
+from collections import defaultdict, deque
+from statistics import median
+
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.starts import CopySource, Start, StartSpec
+
+ASSUMED_S = 0.05
+"""The commits and the launch, for a runtime of which no server has been timed."""
+_SAMPLES = 9
+_REMEMBERED_VERSIONS = 500
+
+
+class Startups:
+    def __init__(self, cache: SchedulerCache) -> None:
+        self._versions = cache.state.versions
+        self._seconds: defaultdict[str | None, dict[str, tuple[int, deque[float]]]] = defaultdict(dict)
+        """By runtime and version: its size, and the latest times."""
+        cache.listen(Start, self._changed)
+
+    def of(self, spec: StartSpec) -> tuple[float, bool]:
+        """The seconds, and whether they are this version's and not those of the one nearest in size."""
+        timed = self._seconds.get(spec.runtime)
+        if not timed:
+            return ASSUMED_S, False
+        if own := timed.get(spec.version):
+            return median(own[1]), True
+        size = self._size(spec.version)
+        return median(min(timed.values(), key=lambda each: abs(each[0] - size))[1]), False
+
+    def _size(self, name: str) -> int:
+        return self._versions[name].manifest.bytes if name in self._versions else 0
+
+    def _changed(self, old: Start | None, new: Start | None) -> None:
+        # A start with no source was adopted.
+        if not (new and new.running_at and new.source) or (old and old.running_at):
+            return
+        began = new.created_at if new.source is CopySource.MEMORY else new.fetched_at or new.placed_at
+        timed, name = self._seconds[new.spec.runtime], new.spec.version
+        timed[name] = timed.pop(name) if name in timed else (self._size(name), deque(maxlen=_SAMPLES))
+        timed[name][1].append(max(0.0, new.running_at - (new.created_at if began is None else began)))
+        if len(timed) > _REMEMBERED_VERSIONS:
+            del timed[next(iter(timed))]

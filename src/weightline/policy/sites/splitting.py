@@ -1,0 +1,125 @@
+"""Divides replicas among sites by how soon each says that they would be ready."""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from statistics import median
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from weightline.policy.sites.places import NOT_ALLOWED_HERE, may_hold
+from weightline.records.anywhere import SITE_UNREACHABLE, Offer, RemoteStart
+from weightline.records.reasons import Code, Reason
+from weightline.records.sites import Site
+from weightline.records.starts import CopySource, StartSpec
+from weightline.records.versions import Terms
+
+ASKED_HOLDERS = 16
+ASKED_OTHERS = 8
+SPARE_ROOM = 2
+"""Each of the two kinds is asked until it has so many times the GPUs that are wanted."""
+_MOST_TIERS = 20_000
+_NAMED_SITES = 3
+
+
+class Pick(NamedTuple):
+    offer: Offer
+    source: CopySource
+    replicas: int
+    ready_in_s: float
+
+
+def eligible(sites: Iterable[Site], terms: Sequence[Terms], regions: Collection[str]) -> list[str]:
+    """`regions` may name sites too."""
+    within = (site for site in sites if not regions or site.name in regions or site.region in regions)
+    return [site.name for site in within if all(may_hold(site, each) for each in terms)]
+
+
+def shortlist(free_gpus: Mapping[str, int], holders: Collection[str], gpus: int) -> list[str]:
+    """The sites to ask first, going by their summaries, so that a request costs little in a large fleet."""
+    if len(free_gpus) <= ASKED_HOLDERS + ASKED_OTHERS:
+        return list(free_gpus)
+    chosen, roomiest = [], sorted(filter(free_gpus.get, free_gpus), key=lambda site: (-free_gpus[site], site))
+    for holds, least in (True, ASKED_HOLDERS), (False, ASKED_OTHERS):
+        room = 0
+        for count, site in enumerate(site for site in roomiest if (site in holders) == holds):
+            if count < least or room < SPARE_ROOM * gpus:
+                chosen.append(site)
+                room += free_gpus[site]
+    return chosen
+
+
+def is_sane(offer: Offer) -> bool:
+    seconds = offer.startup_s, *(tier.pinned_in_s for tier in offer.tiers)
+    counts = offer.replica_gpus, offer.free_gpus, *(tier.replicas for tier in offer.tiers)
+    is_brief = len(offer.tiers) <= _MOST_TIERS and len(repr(offer.reason)) < 10_000
+    is_known = all(tier.source in tuple(CopySource) for tier in offer.tiers)
+    return is_brief and is_known and min(counts) >= 0 and all(0 <= each < math.inf for each in seconds)
+
+
+def worth_waiting_s(offers: Sequence[Offer], replicas: int) -> float:
+    """The most that further offers could take off the mean wait."""
+    soonest = sorted((tier.pinned_in_s, tier.replicas) for offer in offers for tier in offer.tiers)
+    total_s, left = 0.0, replicas
+    for seconds, count in soonest:
+        total_s, left = total_s + seconds * min(left, count), left - min(left, count)
+    return math.inf if left else total_s / replicas
+
+
+def split(offers: Sequence[Offer], replicas: int) -> list[Pick]:
+    """The soonest places for up to that many, soonest first. Among equals, the site with more room wins."""
+    timed = [offer.startup_s for offer in offers if offer.is_timed]
+    # A site that has never run the version must not seem quicker for that.
+    usual_s = median(timed) if timed else max((offer.startup_s for offer in offers), default=0.0)
+    places = [
+        Pick(offer, tier.source, tier.replicas, tier.pinned_in_s + beside_s)
+        for offer in offers
+        for beside_s in [offer.round_trip_s + (offer.startup_s if offer.is_timed else usual_s)]
+        for tier in offer.tiers
+    ]
+    picks = []
+    for place in sorted(places, key=lambda each: (each.ready_in_s, -each.offer.free_gpus, each.offer.site)):
+        if (count := min(replicas, place.replicas)) > 0:
+            picks.append(place._replace(replicas=count))
+            replicas -= count
+    return picks
+
+
+def less_promised(offer: Offer, spec: StartSpec, given: Iterable[RemoteStart]) -> Offer:
+    """Takes off the places of those among `given` that the site had not booked when it made the offer."""
+    unbooked = [
+        each.start.spec
+        for each in given
+        if not each.declined and (each.split or each.taken_at > offer.revision)
+    ]
+    if not (unbooked and offer.replica_gpus):
+        return offer
+    gpus = sum(
+        offer.replica_gpus if each.gpus is None else each.gpus * (each.machines or 1) for each in unbooked
+    )
+    same, room, tiers = sum(each.version == spec.version for each in unbooked), offer.free_gpus - gpus, []
+    for tier in offer.tiers:
+        count = min(tier.replicas - same, room // offer.replica_gpus)
+        same = max(0, same - tier.replicas)
+        if count > 0:
+            tiers.append(replace(tier, replicas=count))
+            room -= count * offer.replica_gpus
+    return replace(offer, tiers=tuple(tiers), free_gpus=max(0, offer.free_gpus - gpus))
+
+
+def shortage(offers: Sequence[Offer]) -> Reason:
+    """Why the sites could start no more."""
+    full = Reason(Code.NO_CAPACITY, "its free GPUs are taken by this request and by others")
+    reasons = {offer.site: offer.reason or full for offer in offers}
+    if not reasons:
+        return Reason(Code.NO_CAPACITY, "no site is left that may run it")
+    # The sites that could have run it say most about what is lacking.
+    telling = {site: why for site, why in reasons.items() if why.cause != NOT_ALLOWED_HERE} or reasons
+    answered = {site: why for site, why in telling.items() if why.cause != SITE_UNREACHABLE} or telling
+    kinds = Counter((why.code, why.cause) for why in answered.values())
+    code, cause = max(kinds, key=lambda kind: (kind[0] is Code.NO_CAPACITY, kinds[kind]))
+    named = sorted(telling, key=lambda site: (telling[site].code, telling[site].cause) != (code, cause))
+    parts = [f"in {site}, " * bool(site) + telling[site].message for site in named[:_NAMED_SITES]]
+    more = f" (nor can {len(named) - _NAMED_SITES} more sites run it)" * (len(named) > _NAMED_SITES)
+    return Reason(code, "; ".join(parts) + more, cause)

@@ -1,0 +1,34 @@
+"""A call of the HTTP API on its way to another site, and its reply on the way back, piece by piece."""
+
+from weightline.records.base import Data
+from weightline.sites import Call
+
+
+class HttpCall(Data):
+    role: str
+    """That of the caller's token, which itself never leaves the site that was asked."""
+    method: str
+    target: str
+    headers: dict[str, str]
+    body: bytes
+
+
+class Pull(Data):
+    """Asks for one piece of a reply. The first carries the call."""
+
+    id: str
+    number: int
+    call: HttpCall | None = None
+
+
+class Piece(Data):
+    """One that `is_ready` is false for says only that the call goes on."""
+
+    is_ready: bool = False
+    status: int = 0
+    headers: dict[str, str] = {}
+    data: bytes = b""
+    is_last: bool = False
+
+
+PULL = Call("pull", Pull, Piece)
