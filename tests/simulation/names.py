@@ -72,8 +72,9 @@ class SharedNames:
     async def run(self) -> None:
         simulate_surroundings(self.rng)
         self.now = asyncio.get_running_loop().time
-        for name in ("a", "b", "c", GUEST):
-            await self.fleet.add(name, REGIONS[name], guest=name == GUEST)
+        await self._begin_alone(await self.fleet.add("a", REGIONS["a"]))
+        for name in ("b", "c", GUEST):
+            await self._join(name)
         for number in range(ROUNDS):
             self.names = [f"m{index}:{number}" for index in range(NAMES_A_ROUND)]
             self.names += self.rng.sample(sorted(self.stories), min(2, len(self.stories)))
@@ -83,9 +84,28 @@ class SharedNames:
             await self._settle()
             await self._lose_a_claim()
 
+    async def _begin_alone(self, site: SimulatedSite) -> None:
+        self.names = ["old:0", "old:1"]
+        for name in self.names:
+            while self.stories[name].saved_at == math.inf:
+                await self._try(self.publish(site, name), "publish")
+            await self.retire(site, name, forcing=0)
+        await self.purge(site, "old:0")
+
+    async def _join(self, name: str) -> None:
+        """It is bound by all earlier retirements at once, even if it then reaches only the origin."""
+        retired = [each for each, story in self.stories.items() if story.retired_at["a"] < self.now()]
+        site = await self.fleet.add(name, REGIONS[name], guest=name == GUEST, invited_by="a")
+        if self.rng.random() < 0.5:
+            self.fleet.cut(name, origin=False)
+        for each in retired:
+            self.stories[each].retired_at[name] = self.now()
+        await asyncio.gather(*(self._try(self.start(site, each), "start") for each in retired))
+        self.fleet.heal()
+
     async def _keep_calling(self) -> None:
         steps = [self.publish, self.start] * 5 + [self.scale, self.retire, self.purge, self.clear] * 2
-        steps += [self.warm, self.show, self.lie, self.contend, self.contend]
+        steps += [self.warm, self.show, self.lie, self.contend, self.contend, self.delete]
         while self.now() < self.until:
             step, site = self.rng.choice(steps), self.rng.choice(list(self.fleet.sites.values()))
             await self._try(step(site, self.rng.choice(self.names)), step.__name__)
@@ -152,6 +172,16 @@ class SharedNames:
         await asyncio.gather(
             self._try(scale_soon(), "scale"), self._try(self.retire(site, name, 0), "retire")
         )
+
+    async def delete(self, site: SimulatedSite, name: str) -> None:
+        """One site retires and purges a version just while another imports and starts it."""
+        other = self.rng.choice(list(self.fleet.sites.values()))
+        starting = asyncio.create_task(self._try(self.start(other, name), "start"))
+        try:
+            await self.retire(site, name, forcing=0)
+            await self.purge(site, name)
+        finally:
+            await starting
 
     async def retire(self, site: SimulatedSite, name: str, forcing: float = 0.15) -> None:
         story, members = self.stories[name], self._trusted()
@@ -228,7 +258,7 @@ class SharedNames:
                 await asyncio.sleep(rng.uniform(1, 6))
                 self.store.is_away = False
             elif fault == "join" and "late" not in fleet.sites:
-                await fleet.add("late", REGIONS["late"], invited_by="a")
+                await self._join("late")
             elif fault == "removal" and not self.removed:
                 self.removed.add("b")
                 await fleet.remove("b", by="a")

@@ -286,7 +286,10 @@ def play(world: Any, options: str) -> Counter[str]:
 
     class Errors(logging.Handler):
         def emit(self, record: logging.LogRecord) -> None:
-            fail(record.exc_info[1] if record.exc_info else AssertionError(record.getMessage()))
+            error = record.exc_info[1] if record.exc_info else AssertionError(record.getMessage())
+            # The collector may close what an earlier seed has left suspended, at any moment.
+            if not isinstance(error.__context__, GeneratorExit):
+                fail(error)
 
     # The only complaints without an exception are about the tasks of killed processes.
     loop.set_exception_handler(lambda _, context: context.get("exception") and fail(context["exception"]))

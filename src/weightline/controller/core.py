@@ -137,7 +137,7 @@ class Core:
         )
 
         self._hearsay = Hearsay(self.sites)
-        self.names = SharedNames(self.sites, self.origin, self._hearsay)
+        self.names = SharedNames(self.sites, self.origin, self._hearsay, self.recovery.lists_at_origin)
         self.consents = Consents(self.sites, self.recovery.secure, self.await_fleet, self.recovery.saver_ids)
         for_guests = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         proofs = Proofs(self.sites, self.names, for_guests, self.audit.look_into)

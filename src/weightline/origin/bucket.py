@@ -31,6 +31,7 @@ from weightline.origin.hedging import Hedger
 from weightline.origin.providers import Provider
 from weightline.origin.proxies import DIRECT, proxy_options
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import NO_ORIGIN
 
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult, ObjectMeta
@@ -312,6 +313,10 @@ class Bucket:
             raise WeightlineError(self._trouble, f"{self.access.url} does not answer") from None
 
     async def _open(self) -> "ObjectStore":
+        if self.access.url == NO_ORIGIN:
+            raise WeightlineError(
+                self._trouble, "this site is a guest, and has no origin of its own", "guest"
+            )
         await self._route()
         patient = time.monotonic() < self._patient_until
         if self._store is None or patient != self._opened_patient:

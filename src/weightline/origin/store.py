@@ -1,6 +1,5 @@
 """The origin: it keeps every version's bytes, and ties each name to the same bytes for ever."""
 
-import asyncio
 import logging
 import time
 from array import array
@@ -18,7 +17,7 @@ from weightline.origin.copies import Copies
 from weightline.origin.layout import Claim, Kind, StoredCopy
 from weightline.origin.listing import exists, read_listed, whole_pages, whole_sizes
 from weightline.origin.purge import Purge
-from weightline.origin.tasks import SharedCalls, in_parallel, together
+from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.base import Data
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
 from weightline.records.names import shown
@@ -287,16 +286,27 @@ class Origin:
 
     async def record_of(self, version: str) -> tuple[Claim, bool] | None:
         """With whether it was purged. None only if a listing bears out that the name was never saved here."""
-        reading = asyncio.ensure_future(self.claim_of(version))
-        purged = asyncio.ensure_future(exists(self.bucket, layout.purged_key(version)))
-        await together(reading, purged)
-        if claim := reading.result():
-            # A gateway that answers with its own page seems to have every key.
-            return claim, purged.result() and layout.purged_key(version) in await self._objects_of(version)
-        if (key := layout.version_key(version)) in await self._objects_of(version):
-            message = f"cannot read the origin's record of {version}, at {key}"
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
+        if claim := await self.sure_claim_of(version):
+            return claim, await self.is_purged(version)
         return None
+
+    async def sure_claim_of(self, version: str) -> Claim | None:
+        claim, key = await self.claim_of(version), layout.version_key(version)
+        if (
+            claim is None
+            and key in await self._objects_of(version)
+            and not (claim := await self.claim_of(version))
+        ):
+            raise WeightlineError(
+                Code.ORIGIN_UNAVAILABLE, f"cannot read the origin's record of {version}, at {key}"
+            )
+        return claim
+
+    async def is_purged(self, version: str) -> bool:
+        # A gateway that answers with its own page seems to have every key.
+        return await exists(self.bucket, key := layout.purged_key(version)) and key in await self._objects_of(
+            version
+        )
 
     async def claims_beyond(
         self, known: Collection[str], purged: bool = False, note_damage: bool = True

@@ -1,10 +1,11 @@
 """One set of names: a site imports a version at its first use, from the origin or a trusted site."""
 
 import asyncio
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 
 from weightline.catalog.archive import with_files
+from weightline.etcd.lasting import Lasting
 from weightline.origin.layout import Claim
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
@@ -55,7 +56,15 @@ FIND = Call("find_version", Search, Finding, from_guests=True)
 class SharedNames:
     """Any controller imports. A claim never changes, so it does not matter who supplies it."""
 
-    def __init__(self, sites: Sites, origin: Origin, hearsay: Hearsay) -> None:
+    def __init__(
+        self,
+        sites: Sites,
+        origin: Origin,
+        hearsay: Hearsay,
+        lists: Callable[[], Awaitable[Mapping[str, Lasting]]],
+    ) -> None:
+        """`lists` reads each cluster's lasting facts from the origin."""
+        self._lists = lists
         self._sites = sites
         self._catalog = sites.home.catalog
         self._origin = origin
@@ -137,9 +146,14 @@ class SharedNames:
             return
         if catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
-        found, _ = await asyncio.gather(self._find(name), self._hearsay.catch_up())
+        was_ruled = name in catalog.state.rulings
+        found, is_informed = await asyncio.gather(self._find(name), self._hearsay.catch_up())
+        if name in catalog.state.rulings and not was_ruled:
+            found = await self._find(name)
         if found.claim:
             retired = found.retired or name in catalog.state.rulings
+            if not (retired or is_informed or self.is_guest):
+                retired = await self._is_listed_as_retired(name)
             # This site's own publish may have been interrupted after its claim.
             warm = found.claim.warm if found.claim.cluster == catalog.cluster else 0
             await self._sites.home.submit(found.claim.to_save(warm, retired, found.purged))
@@ -147,6 +161,18 @@ class SharedNames:
                 self._unnoted.put_nowait(found.claim)
         elif not found.is_free:
             raise _nobody_answers(name)
+
+    async def _is_listed_as_retired(self, name: str) -> bool:
+        """For a site that may have joined since, and that no other has told."""
+        members = {(site.fleet, site.name, site.tenure) for site in self._sites.others().values()}
+        with suppress(WeightlineError):
+            knowing = (each for each in (await self._lists()).values() if name in each.retired)
+            return any(
+                s.own and (s.fleet, s.name, s.tenure) in members
+                for each in knowing
+                for s in each.sites.values()
+            )
+        return False
 
     async def _find(self, name: str) -> Finding:
         """Asks the origin, then the nearest sites and then all, each as soon as those before fail or lag."""
@@ -175,9 +201,12 @@ class SharedNames:
 
     async def _ask_origin(self, name: str) -> Finding:
         try:
-            if (record := await self._origin.record_of(name)) is None:
+            if (claim := await self._origin.sure_claim_of(name)) is None:
                 return Finding(is_free=True)
-            claim, purged = record
+            # One round trip will do, since that site cannot have purged it without a ruling.
+            if self._sites.is_reachable(claim.site) and name not in self._catalog.state.rulings:
+                return Finding(claim)
+            purged = await self._origin.is_purged(name)
             # A cluster outside the fleet purges without asking, so it must be able to see this one first.
             if not purged and claim.site not in self._sites.others():
                 purged = not await self._origin.note_saved(name, self._catalog.cluster)
@@ -195,7 +224,9 @@ class SharedNames:
     async def _answer(self, sender: Site, search: Search) -> Finding:
         name, state = search.version, self._catalog.state
         if version := state.versions.get(name):
-            found = Finding(Claim.of(await with_files(self._catalog, version)), version.retired)
+            found = Finding(
+                Claim.of(await with_files(self._catalog, version)), version.retired, version.purged
+            )
         elif search.beyond and not self.is_guest and _could_exist(name):
             found = await (self._find if sender.guest else self._ask_origin)(name)
         else:

@@ -16,7 +16,7 @@ from weightline.sites.peers import nearest_trusted, shares_names
 
 EVERY_S = 3.0
 ANSWER_S = 30.0
-FIRST_WAIT_S = 2.0
+FIRST_WAIT_S = 1.5
 
 
 class Checksums(Data):
@@ -60,12 +60,13 @@ class Hearsay:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._linked.wait(), EVERY_S)
 
-    async def catch_up(self) -> None:
-        """Before a controller's first import, since the origin does not say what has been retired."""
+    async def catch_up(self) -> bool:
+        """Call it before an import. Says whether this controller has compared rulings since any restore."""
         if self._caught_up_in != self._home.catalog.generation and (peers := self._peers()):
             if self._first is None or self._first.done():
                 self._first = asyncio.create_task(self._compare(peers[0]))
             await asyncio.wait([self._first], timeout=FIRST_WAIT_S)
+        return self._caught_up_in == self._home.catalog.generation
 
     def _peers(self) -> list[str]:
         sites = self._sites

@@ -1,0 +1,54 @@
+# One set of names across sites
+
+## The problem
+
+Clusters could share an origin, whose write-once claim already gave each name one content. But each ignored the others' claims, rewrote any claim that differed from its own record, and retired for itself.
+The lab's player had to save every version again in every site. Sites need one answer to "what is this name, and may it start", with no consensus between them and with any of them cut off.
+
+## Importing
+
+| Option | Why not |
+|---|---|
+| Copy every version to every site when it is saved | 70,000 manifests in each of 100 catalogs, most never used there |
+| Import, with the saver's note and both purge marks in front of the commit | Four round trips in a row, which is 1.4 s at 340 ms, in front of every first burst |
+| **Read the claim, and leave the note behind the import** | Chosen for claims of a site that can be reached, since that cannot purge without a ruling. Other claims take the long way |
+
+The import hangs on the submitter, so each command that names a version gets it, from the API or from a Pod. Asking the other sites after the origin has said no costs a publish two more round trips.
+It is what keeps a name safe when the origin has lost its claim.
+
+A list asks each site for the names that it saved itself, and then for only those views that make the page. The origin's keys are hashes, so a list from there would read every claim.
+
+## Retiring and purging
+
+A purge needs no lock. A site consents once it has committed the retirement and nothing uses the version, and that state is stable. Only a retirement can race, with a new deployment.
+
+| Option | Why not |
+|---|---|
+| Check everywhere, then retire everywhere | A deployment that comes between leaves the version retired in some sites after a refusal |
+| Two phases, with starts held until the outcome is known | A site that is cut off after it consents could not start what it holds |
+| The same, with the outcome as a write-once object at the origin | Still blocks a site that is cut off from the origin too, and a retirement could no longer be made with the origin away |
+| **A consent that holds off only deployments, and lapses** | Chosen. A ruling that comes late waits until no deployment needs the version, so the time limit bears on no promise |
+
+Rulings only grow, so they spread by comparing 64 checksums with one site every 3 s, and with each new link. A list of unheard sites at the proposer would have been lost with it, and would not cover restores or joins.
+
+The simulation found two faults, both in what a cluster had done before it had neighbours. A version that it had purged arrived as merely retired when it came from that site and not from the origin.
+And a site that had just joined and reached only the origin started a retired version; reasoning showed that one first, and the simulation now plants it.
+
+## Last copies
+
+In a site of two machines nearly every victim is a last copy. `hundred-sites --sites 12 --machines 24` has a floor of 16 s. Each row is one run, on four cores of a busy host.
+
+| Design | Copies from the origin | Of which proofs | p99 |
+|---|---|---|---|
+| Every site for itself, before sites fed each other | 29 | About 17 | 14.9 floors |
+| Sites feed each other, and take turns at reading the origin | 7.2 | 5.7 | 67.5 s |
+| Custodians of senior sites count too | 2.0 | 0.7 | 32.0 s |
+| The same with empty disks, so no proofs at all | 1.7 | 0 | 28.1 s |
+
+We had expected turns alone to be enough. They were not, for two reasons. One read of each of 20 victims is still over two copies, through an origin that gives two copies in a floor.
+And all waiters lost patience together with a read that one capped connection made slow, so popular victims were read about six times. Now only one waiter at a time may give up waiting.
+
+Turns also do nothing while the origin is away. So custody's rule was extended across sites, which departs from "custody is each site's own". Two sites that each trusted the other's custodians could both evict,
+so reliance only points up an order of seniority. The most senior holder of each version still reads the origin, which is the 0.7 that is left.
+
+For guests, the simplest rule was that every copy may go at once. It was rejected because a guest's copy can be the last one of what the origin has lost.

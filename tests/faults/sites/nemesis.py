@@ -1,0 +1,65 @@
+"""Faults on whole sites, one at a time."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+from tests.faults.sites.load import SITES, Load
+from tests.support.clusters import eventually
+from tests.support.sites import states_seen_by
+from weightline.client import WeightlineError
+from weightline.client.catalog import CatalogClient
+
+FAULTS = ("cut", "cut-in", "cut-out", "power", "restore", "origin", "pause", "removal")
+REMOVED = "oslo"
+
+
+def disturb(load: Load, folder: Path, rng: Random, rounds: int, faults: tuple[str, ...]) -> None:
+    """Each round has each kind once, in any order."""
+    lab = load.lab
+    for number in range(rounds):
+        for site in SITES:
+            with _catalog(load, site) as catalog:
+                _insist(lambda catalog=catalog, path=folder / f"{site}-{number}": catalog.back_up(path))
+        for fault in rng.sample(faults, len(faults)):
+            time.sleep(rng.uniform(1, 4))
+            site, began, for_s = rng.choice(list(SITES)), time.monotonic(), rng.uniform(1, 7)
+            if fault == "restore":
+                _restore(load, site, folder / f"{site}-{number}")
+            elif fault == "removal":
+                site = REMOVED
+                _insist(
+                    lambda: (
+                        REMOVED not in eventually(lambda: states_seen_by(lab, "paris"))
+                        or load.clients["paris"].remove_site(REMOVED)
+                    )
+                )
+            elif fault == "power":
+                lab.fault("power", f"site:{site}")
+            else:
+                action, target = ("cut", "origin") if fault == "origin" else (fault, f"site:{site}")
+                lab.fault(action, target)
+                time.sleep(for_s)
+                lab.fault("resume" if fault == "pause" else "heal", target)
+            load.note("fault", action=fault, site=site, began=began)
+
+
+def _restore(load: Load, site: str, backup: Path) -> None:
+    with _catalog(load, site) as catalog:
+        _insist(lambda: catalog.restore(backup, discard=catalog.catalog().generation))
+
+
+def _catalog(load: Load, site: str) -> CatalogClient:
+    return CatalogClient.from_file(load.lab.layout.cluster_file_of(site))
+
+
+def _insist(call: Callable[[], object]) -> None:
+    def succeeds() -> bool:
+        with suppress(WeightlineError):
+            call()
+            return True
+        return False
+
+    eventually(succeeds)

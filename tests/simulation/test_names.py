@@ -1,0 +1,55 @@
+"""The seeded simulation of sites that share names, and that it notices what it should."""
+
+import pytest
+
+from tests.simulation.running import run
+
+SEEDS = 6
+
+BREAKAGES = {
+    "a name has two contents": """
+from weightline.origin.store import Origin
+from weightline.sites.names import SharedNames
+async def blindly(self, claim):
+    return claim
+Origin.claim = SharedNames.make_known = blindly
+from tests.simulation import names
+names.SharedNames.show = names.SharedNames.publish
+""",
+    "a start is admitted where it may not be": """
+from weightline.policy.scheduler import cache
+cache.not_allowed = lambda *_: None
+from tests.simulation import names
+names.SharedNames.scale = names.SharedNames.start
+""",
+    "a version in use is purged": """
+from weightline.sites import consent
+require = consent._require_all
+consent._require_all = lambda failures, outcome: "purged" in outcome or require(failures, outcome)
+""",
+    "a retired version starts": """
+from weightline.sites.names import SharedNames
+async def never(self, name):
+    return False
+SharedNames._is_listed_as_retired = never
+""",
+    "a guest learns too much": """
+from weightline.controller.api import version_lists
+version_lists.may_hold = lambda *_: True
+""",
+}
+
+
+def test_the_sites_keep_one_set_of_names_through_every_fault():
+    counts, failures = run("--names", "--seeds", SEEDS)
+    assert "failures" not in counts, failures
+    assert all(
+        counts[each] for each in ("cut", "one-way cut", "power cut", "restore", "join", "removal", "lie")
+    )
+    assert all(counts[each] for each in ("being_retired", "version_in_use", "import_failed", "mended claims"))
+
+
+@pytest.mark.parametrize("invariant", BREAKAGES)
+def test_the_simulation_of_names_notices(invariant):
+    _, failures = run("--names", "--seeds", 2, before=BREAKAGES[invariant])
+    assert f"AssertionError: {invariant}" in failures
