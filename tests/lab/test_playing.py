@@ -89,6 +89,23 @@ def test_expectations_that_are_met_are_no_violation(play):
     assert {name: each["not_ready"] for name, each in result["labels"].items()} == {"winner": 0, "deleted": 1}
 
 
+def test_sites_share_their_names_and_keep_to_a_versions_places(play):
+    events = [
+        event(0, "publish", "a:1", name="x:1", site="near", expect="at-most-one"),
+        event(0, "publish", "b:1", name="x:1", site="far", expect="at-most-one"),
+        start(0, "x:1", site="far", label="winner"),
+        start(0, "c:1", site="near", label="inside"),
+        start(0, "c:1", site="far", label="outside", expect="refused"),
+        event(0, "delete", "d:1", site="far"),
+        event(15, "delete", "x:1", site="near", expect="refused"),
+        start(15, "d:1", site="near", label="deleted", expect="refused"),
+    ]
+    result = play(two_sites(), [A, B, C | {"only_in": ["eu"]}, model("d:1", MB, 4)], events)
+    not_ready = {name: each["not_ready"] for name, each in result["labels"].items()}
+    assert (result["violations"], not_ready) == (0, {"winner": 0, "inside": 0, "outside": 1, "deleted": 1})
+    assert not result["sites"]["far"]["versions"].get("c:1", {}).get("received_bytes")
+
+
 def test_each_breach_of_an_expectation_is_a_violation(play):
     events = [
         start(0, "a:1", expect="refused"),

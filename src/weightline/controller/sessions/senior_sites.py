@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from weightline.controller.sessions.holders import Holders
 from weightline.policy.sites.places import may_hold
-from weightline.policy.sites.proofs import seniors
+from weightline.policy.sites.proofs import SENIORS_ASKED, seniors
 from weightline.protocol.messages import Proving, ProvingTurn
 from weightline.records.base import Data
 from weightline.records.custody import CUSTODIANS
@@ -20,7 +20,6 @@ from weightline.sites.peers import ask_each, nearest_trusted
 from weightline.sites.polled import HOLD_S, Polled
 from weightline.sites.proofs import Proofs
 
-MOST_ASKED = 5
 ANSWER_S = 1.5
 
 
@@ -58,7 +57,7 @@ class SeniorSites:
         able = (n for n in nearest_trusted(sites) if may_hold(sites.home.known[n], held.terms))
         # A guest is not told what the others hold.
         holding = [n for n in able if sites.is_reachable(n) and (sites.me.guest or sites.holds(n, copy))]
-        asked, reliance = seniors(sites.me, copy, holding)[:MOST_ASKED], Reliance(copy, _identity(held))
+        asked, reliance = seniors(sites.me, copy, holding)[:SENIORS_ASKED], Reliance(copy, _identity(held))
         counts, _ = await ask_each(sites, asked, COUNT, reliance, ANSWER_S)
         if sum(counts.values()) >= CUSTODIANS:
             return Turn(counts_s=0.0)

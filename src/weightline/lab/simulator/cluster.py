@@ -29,7 +29,9 @@ from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Phase, Presence, Report
+from weightline.records.sites import Site
 from weightline.records.starts import EndedStart, Start, StartSpec, State
+from weightline.records.versions import Terms
 
 LAUNCH_S = 0.04
 """Commits, messages and the start of the server's process, as `bench` measures them."""
@@ -138,6 +140,7 @@ class SimulatedCluster:
         self._revision = 0
         self._undecided = False
         """The scheduler has news that no step has seen."""
+        self.places: set[str] = set()
         self.offline: set[str] = set()
         self.samples: list[Sample] = []
         self.unready = 0
@@ -157,12 +160,17 @@ class SimulatedCluster:
 
     def publish(self, name: str, model: Model) -> None:
         self.manifests[name], self._sizes[name] = _manifest(name, model), sum(model.distinct_files().values())
-        self._submit(commands.SaveVersion(self.manifests[name], model.gpus, model.warm))
+        terms = Terms(only_in=model.only_in)
+        self._submit(commands.SaveVersion(self.manifests[name], model.gpus, model.warm, terms=terms))
 
     def learn(self, name: str) -> None:
         """Imports a version at its first use here."""
         if name not in self.manifests and name in self.saved:
             self.publish(name, replace(self.saved[name], warm=0))
+
+    def name_site(self, name: str, region: str) -> None:
+        self.places = {name, region}
+        self._submit(commands.MergeSites((Site(name, region, own=True),)))
 
     def retire(self, version: str) -> bool:
         self.learn(version)

@@ -120,6 +120,7 @@ class Proofs:
         self._tell, self._wake = tell, wake
         self._open: dict[str, Flow] = {}
         shared = network.shared_proofs or SharedProofs()
+        self._shared = shared
         self._counts_until, self._reading = shared.counts_until, shared.reading
 
     def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:
@@ -128,7 +129,15 @@ class Proofs:
         is_read = is_needed and now >= self._counts_until.get(version, -math.inf)
         done = partial(self._done, order, manifest, is_needed)
         flow = self._open[version] = Flow(self._machine, version, manifest.bytes * is_read, done, True)
-        if flow.size and version in self._reading and self._reading[version].turn >= 0:
+        may_rely = is_needed and not self._network.is_lost(version)
+        if (
+            may_rely
+            and (took_s := self._shared.reliance_s(self._network.site, version, is_read and not order.ahead))
+            is not None
+        ):
+            flow.turn = -1
+            self._clock.after(_LOOK_S + took_s, self._done, order, manifest, False, flow)
+        elif flow.size and version in self._reading and self._reading[version].turn >= 0:
             flow.turn = -1
             self._clock.after(_ASK_AGAIN_S, self._ask_again, flow, order, manifest)
         elif flow.size and self._network.reaches_origin:

@@ -12,6 +12,7 @@ from weightline.lab.simulator.anywhere import Anywhere
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.faults import hit_origin, outage_s
 from weightline.lab.simulator.network import Origin
+from weightline.lab.simulator.seniors import Seniors
 from weightline.lab.simulator.site import SimulatedSite
 from weightline.lab.simulator.wan import Wan
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, breaches
@@ -80,6 +81,8 @@ class _Player:
             for index, site in enumerate(workload.fleet.every_site())
         }
         self._clusters = [site.cluster for site in self._sites.values()]
+        if self._origin.proofs:
+            self._origin.proofs.reliance_s = Seniors(fleet, self._sites).reliance_s
         self._anywhere = Anywhere(fleet, self._sites, settings, self._clock, self._at)
         for site in self._sites.values():
             site.cluster.on_lost = partial(self._ask_again, site)
@@ -109,7 +112,9 @@ class _Player:
                 machines[disk.machine].preload(manifests[version], age)
         rng.shuffle(models)
         for model in models:
-            for machine in rng.sample(machines, min(model.copies, len(machines))):
+            places = {*model.only_in}
+            able = [m for m in machines if places & cluster_of[m].places] if places else machines
+            for machine in rng.sample(able, min(model.copies, len(able))):
                 if not machine.store.listed(model.version):
                     cluster_of[machine].learn(model.version)
                     machine.preload(manifests[model.version], -_DAY_S * rng.random(), _FULL_SHARE)
@@ -194,7 +199,8 @@ class _Player:
         if name not in self._saved:
             self._saved[name] = model
             self._site_of(event).cluster.publish(name, model)
-        if set(self._saved[name].files) == set(model.files):
+        saved = self._saved[name]
+        if ({*saved.files}, {*saved.only_in}) == ({*model.files}, {*model.only_in}):
             self._done.add(id(event))
         self._end_publish(event)
 
@@ -206,7 +212,12 @@ class _Player:
     def _remove(self, event: RetireEvent | DeleteEvent) -> None:
         home = self._site_of(event).cluster
         clusters = sorted(self._clusters, key=lambda cluster: cluster is not home)
+        if any(cluster.network.is_cut for cluster in clusters) and len(clusters) > 1:
+            return
         if not all(cluster.retire(event.version) for cluster in clusters):
+            return
+        starts = (start for cluster in clusters for start in cluster.state.starts.values())
+        if isinstance(event, DeleteEvent) and any(start.spec.version == event.version for start in starts):
             return
         for cluster in clusters if isinstance(event, DeleteEvent) else ():
             if not cluster.purge(event.version):

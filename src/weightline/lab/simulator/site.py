@@ -37,6 +37,8 @@ class SimulatedSite:
         from_origin = min(fleet.origin_bytes_per_s, site.wan_bytes_per_s or math.inf)
         told = replace(settings, link_bytes_per_s=fleet.link_bytes_per_s, origin_bytes_per_s=from_origin)
         self.cluster = SimulatedCluster(fleet, told, uplink, clock, Random(seed))
+        if whole.sites:
+            self.cluster.name_site(site.name, site.region or "")
         self.faults = Faults(self.cluster, site.indexes, whole, clock)
         self.sweep_at = math.inf
         """When its scheduler needs a step even if nothing happens in it."""

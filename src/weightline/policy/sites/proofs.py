@@ -12,6 +12,7 @@ from weightline.records.sites import Site
 TURN_S = 4.0
 """A reader that is silent for this long loses its turn."""
 FORGET_S = 60.0
+SENIORS_ASKED = 5
 
 
 def umpire_of(files: str, sites: Iterable[str]) -> str | None:
