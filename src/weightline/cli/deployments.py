@@ -162,6 +162,8 @@ def releases(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = 
 def _settings(release: ReleaseView) -> str:
     """The rest of a release, in the words of `scale`."""
     words = [f"--gpus {release.gpus}", *([f"--runtime {release.runtime}"] if release.runtime else [])]
+    words += [f"--machines {release.machines}"] * (release.machines > 1)
+    words += [f"--same {release.same}"] * bool(release.same)
     for option, pairs in (
         ("param", release.params),
         ("label", release.labels),
@@ -230,6 +232,7 @@ def _table(found: list[DeploymentView]) -> None:
 def _detail(deployment: DeploymentView) -> str:
     reason, serving = deployment.reason, deployment.serving_version
     notes = (
+        deployment.machines > 1 and f"{deployment.machines} machines each",
         deployment.priority and f"priority {deployment.priority}",
         deployment.preemptible and "preemptible",
         deployment.canary and f"canary of {deployment.canary}",

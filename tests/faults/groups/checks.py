@@ -84,10 +84,6 @@ def servers(run: Run) -> Iterator[Violation]:
     for entry in run.of["member_read"]:
         if entry["files"] != saved[entry["version"]]:
             yield "wrong_bytes", f"rank {entry['rank']} of {entry['start']}"
-    for entry in run.of["member_met"]:
-        # One that was killed as it connected has said nothing.
-        if not set(entry["peers"]) <= {"", *(f"{entry['start']} {r}" for r in range(1, entry["size"]))}:
-            yield "met_a_stranger", f"{entry['start']} met {entry['peers']}"
 
 
 def wholeness(run: Run) -> Iterator[Violation]:

@@ -9,6 +9,7 @@ import json
 import os
 import socket
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -22,26 +23,34 @@ LOG = os.open(RECORD / "members.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
 
 def note(kind: str, **facts: object) -> None:
     entry = {"kind": kind, "at": time.time(), "start": START, "rank": RANK, "machine": MACHINE, **facts}
-    os.write(LOG, json.dumps(entry).encode() + b"\n")
+    # No line crosses a page, so neither a reader nor a kill can meet half of one.
+    os.write(LOG, json.dumps(entry).encode().ljust(2047) + b"\n")
 
 
 def meet() -> None:
     if RANK == 0:
         with socket.create_server((HOST, PORT)) as door:
-            note(
-                "member_met", size=SIZE, peers=[door.accept()[0].recv(200).decode() for _ in range(SIZE - 1)]
-            )
+            # A member of an earlier group, on a machine that is cut off, may still be calling this port.
+            awaited = {f"{START} {rank}" for rank in range(1, SIZE)}
+            while awaited:
+                awaited.discard(door.accept()[0].recv(200).decode())
         return
     while True:
         with socket.socket() as head:
             if head.connect_ex((HOST, PORT)) == 0:
                 head.sendall(f"{START} {RANK}".encode())
                 return
-        note("member_alive")
         time.sleep(0.1)
 
 
+def beat() -> None:
+    while True:
+        note("member_alive")
+        time.sleep(0.25)
+
+
 note("member_began", version=VERSION)
+(heart := threading.Thread(target=beat, daemon=True)).start()
 for gpu in os.environ["CUDA_VISIBLE_DEVICES"].split(","):
     try:
         fcntl.flock(os.open(RECORD / f"gpu-{MACHINE}-{gpu}", os.O_CREAT), fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -55,6 +64,4 @@ note("member_read", version=VERSION, files=files)
 meet()
 time.sleep(0.3)  # So that faults can land while it loads.
 print("ready", flush=True)
-while True:
-    note("member_alive")
-    time.sleep(0.25)
+heart.join()

@@ -97,7 +97,7 @@ export function deployments(items) {
     const old = serving - up_to_date;
     const doubted = counts.running - serving;
     const coming = counts.queued + counts.placed;
-    const notes = phrases(halted && "halted", canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
+    const notes = phrases(halted && "halted", more.machines > 1 && `${more.machines} machines each`, canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
       doubted && `${count(doubted)} not answering`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
     return versionLink(version, "item",
       row(name(title), el("span", `${count(up_to_date)} / ${count(replicas)}`)),
