@@ -3,8 +3,13 @@
 import contextvars
 from collections import Counter
 
+from msgspec.structs import replace
+
 from tests.simulation.world import MACHINES, MANIFESTS, World, play
+from weightline.records.manifests import Manifest
+from weightline.records.parts import in_order
 from weightline.records.starts import Start, StartSpec
+from weightline.records.versions import Terms
 
 
 class GroupWorld(World):
@@ -37,5 +42,25 @@ class GroupWorld(World):
         await super().run()
 
 
-def simulate_groups(seed: int) -> Counter[str]:
+class PartsWorld(GroupWorld):
+    """A replica of two machines gets parts, and one of any other size gets whole copies."""
+
+    def _terms_of(self, manifest: Manifest) -> Terms:
+        first, last = manifest.files[0].path, manifest.files[-1].path
+        return Terms(2, in_order(self.rng.choice([[[first], [last]], [[first, last], [last]]])))
+
+    def _requested(self) -> StartSpec:
+        spec = super()._requested()
+        return replace(spec, machines=None) if self.rng.random() < 0.5 else spec
+
+    def _aim(self, replica: Start) -> None:
+        for member in self.referee.state.bookings(replica):
+            assert member.spec.part == (member.rank if replica.spec.machines == 2 else None)
+            self.counts[f"parts {member.state}"] += member.spec.part is not None
+        super()._aim(replica)
+
+
+def simulate_groups(seed: int, in_parts: bool = False) -> Counter[str]:
+    if in_parts:
+        return play(PartsWorld(seed), f"--groups --parts --first {seed} --seeds 1")
     return play(GroupWorld(seed), f"--groups --first {seed} --seeds 1")

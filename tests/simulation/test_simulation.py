@@ -131,6 +131,13 @@ def test_the_simulations_of_the_queue_notice(invariant):
     assert invariant in run(kind, "--seeds", 4, before=imports + breakage)[1]
 
 
+@pytest.mark.parametrize(("world", "seen"), [("--groups", "parts running"), ("--losses", "guarded")])
+def test_versions_in_parts_keep_the_same_invariants(world, seen):
+    counts, failures = run(world, "--parts", "--seeds", 12)
+    assert "failures" not in counts, failures
+    assert counts[seen]
+
+
 def test_deployments_keep_their_invariants():
     counts, failures = run("--rollouts", "--seeds", SEEDS)
     assert "failures" not in counts, failures

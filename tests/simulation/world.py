@@ -18,8 +18,10 @@ from weightline.policy.orders import custody_for
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty
+from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec, State
+from weightline.records.versions import Terms
 
 MB = 1_000_000
 MACHINES = 5
@@ -51,7 +53,7 @@ class World:
         self.controllers = [Controller(member.name, self.rng, self.consensus) for member in MEMBERS]
         self.machines = [Machine(f"m{index}", self.rng, self.referee) for index in range(MACHINES)]
         for manifest in MANIFESTS:
-            await self._insist(commands.SaveVersion(manifest, gpus=1))
+            await self._insist(commands.SaveVersion(manifest, gpus=1, terms=self._terms_of(manifest)))
         await self._until("all machines join", lambda: len(self.referee.state.machines) == MACHINES)
         async with asyncio.TaskGroup() as storm:
             storm.create_task(self._autoscale())
@@ -101,6 +103,9 @@ class World:
         assert self._answers.setdefault(command.key, ids) == ids, "one key gave two answers"
         known = self.referee.state.starts.keys() | self.referee.ended.keys()
         assert known >= set(ids), "an acknowledged start is not in the catalog"
+
+    def _terms_of(self, manifest: Manifest) -> Terms:
+        return Terms()
 
     def _requested(self) -> StartSpec:
         return StartSpec(self.rng.choice(MANIFESTS).version, self.rng.choice([1, 1, 2]))

@@ -362,7 +362,7 @@ class FakeAgent:
             oldest = min(self._disk_hashed_at[file] for file in files.values())
             assert self.clock() - oldest <= LAUNCH_FOLLOWS_S, "launched on a disk that was not checked"
         for version in start.spec.versions:
-            early = version == start.spec.version and LOADINGS[start.spec.runtime] is events.Loading.EARLY
+            early = version == start.spec.copy and LOADINGS[start.spec.runtime] is events.Loading.EARLY
             assert early or self.disk.find(layout.copy_path(version)), "launched before the write-back"
         self.launches.append(start.name)
         self.servers[start.name] = Server(start, files)

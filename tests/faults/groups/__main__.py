@@ -13,7 +13,7 @@ import tomli_w
 from cyclopts import App
 
 from tests.faults.groups.checks import judge
-from tests.faults.groups.load import RUNTIME, GroupLoad
+from tests.faults.groups.load import RUNTIME, GroupLoad, PartsLoad
 from tests.faults.groups.nemesis import disturb
 from tests.faults.local import Local
 from tests.faults.record import read_record, steady_clock
@@ -31,6 +31,7 @@ def run(
     machines: int = 6,
     link: str = "4MB/s",
     disasters: bool = False,
+    parts: bool = False,
     dir: Path | None = None,
 ) -> int:
     """Start a local cluster, run groups while members and leaders fail at every step, and judge.
@@ -38,6 +39,7 @@ def run(
     Args:
         link: Each machine's rate.
         disasters: Also restore backups.
+        parts: Publish every version in parts.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
     if PRIVATE not in os.environ:
@@ -59,7 +61,14 @@ def run(
     async def live() -> None:
         try:
             await local.up()
-            await play(local.cluster_file, folder, seed, faults, local.inspect, partial(GroupLoad, local))
+            await play(
+                local.cluster_file,
+                folder,
+                seed,
+                faults,
+                local.inspect,
+                partial(PartsLoad if parts else GroupLoad, local),
+            )
         finally:
             await local.down()
 

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
+from tests.faults.groups.parts import copies_of, suffix_for
 from tests.faults.record import Entry
 
 ENDED = ("stopped", "failed", "lost", "refused")
@@ -54,7 +55,12 @@ class Run:
         return any(each["began"] < until and since < each["reopened"] for each in self.of["loss"])
 
 
+def files_by_version(run: Run) -> dict[str, dict[str, str]]:
+    return {e["version"]: {file["path"]: file["sha256"] for file in e["files"]} for e in run.of["publish"]}
+
+
 def launches(run: Run) -> Iterator[Violation]:
+    saved = files_by_version(run)
     began_at: dict[str, float] = {}
     for entry in run.of["member_began"]:
         began_at.setdefault(entry["start"], entry["at"])
@@ -67,7 +73,8 @@ def launches(run: Run) -> Iterator[Violation]:
     for seen in run.of["launch_seen"]:
         start = seen["start"]
         for member in start["members"] if start.get("state") in ("placed", "running") else ():
-            if member["machine"] not in seen["whole_on"] and not any(
+            suffix = suffix_for(saved[start["version"]], len(start["members"]), member["rank"])
+            if member["machine"] + suffix not in seen["whole_on"] and not any(
                 fault["action"] in ("wipe", "old_disk")
                 and member["machine"] in fault["nodes"]
                 and fault["began"] < seen["looked_at"]
@@ -78,11 +85,12 @@ def launches(run: Run) -> Iterator[Violation]:
 
 
 def servers(run: Run) -> Iterator[Violation]:
-    saved = {e["version"]: {file["path"]: file["sha256"] for file in e["files"]} for e in run.of["publish"]}
+    saved = files_by_version(run)
     for entry in run.of["member_shares_gpu"]:
         yield "gpu_shared", f"GPU {entry['gpu']} of {entry['machine']}, by {entry['start']}"
     for entry in run.of["member_read"]:
-        if entry["files"] != saved[entry["version"]]:
+        files = saved[entry["version"]]
+        if entry["files"] != copies_of(files)[suffix_for(files, entry["size"], entry["rank"])]:
             yield "wrong_bytes", f"rank {entry['rank']} of {entry['start']}"
 
 

@@ -5,8 +5,10 @@ import json
 import time
 from random import Random
 
+from tests.faults.groups import parts
 from tests.faults.load import DEPLOYMENTS, Load
 from tests.faults.local import Local, hash_folder
+from tests.faults.models import Model
 from tests.faults.record import Entry
 
 RUNTIME = "member"
@@ -27,12 +29,15 @@ class GroupLoad(Load):
             self._witness_launches(),
         )
 
+    def _size(self, rng: Random) -> int:
+        return rng.randint(1, len(self._local.machines) - 1)
+
     async def _ask(self, rng: Random) -> None:
         while self.running:
             body = {
                 "version": self._popular(rng),
                 "replicas": rng.choice([1, 1, 2]),
-                "machines": rng.randint(1, len(self._local.machines) - 1),
+                "machines": self._size(rng),
                 "gpus": rng.choice([1, 2, 4]),
                 "runtime": RUNTIME,
                 "key": self.new_key(),
@@ -75,9 +80,25 @@ class GroupLoad(Load):
         def holders() -> list[str]:
             places = ("staging", "copies")
             return [
-                m for m in disks if any(hash_folder(disks[m] / each / folder) == files for each in places)
+                m + suffix
+                for m in disks
+                for suffix, own in parts.copies_of(files).items()
+                if any(hash_folder(disks[m] / each / (folder + suffix)) == own for each in places)
             ]
 
         whole_on, looked_at = await asyncio.to_thread(holders), time.time()
         start = (await self.caller.insist("GET", f"/v1/starts/{began['start']}"))["reply"]
         self.caller.recorder.note("launch_seen", start=start, whole_on=whole_on, looked_at=looked_at)
+
+
+class PartsLoad(GroupLoad):
+    """Every version is in parts. Half of the requests still ask for any size, and so mostly for the whole."""
+
+    def _make(self, rng: Random, sibling: Model | None) -> Model:
+        return parts.with_ranks(super()._make(rng, sibling), rng)
+
+    def _size(self, rng: Random) -> int:
+        return rng.choice([len(parts.OWN), super()._size(rng)])
+
+    async def publish(self, version: str, model: Model, *options: str) -> bool:
+        return await super().publish(version, model, "--part", parts.PATTERN, *options)

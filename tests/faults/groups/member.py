@@ -60,7 +60,7 @@ os.chdir(os.environ["WEIGHTLINE_MODEL_DIR"])
 files = {
     str(path): hashlib.sha256(path.read_bytes()).hexdigest() for path in Path().rglob("*") if path.is_file()
 }
-note("member_read", version=VERSION, files=files)
+note("member_read", version=VERSION, size=SIZE, files=files)
 meet()
 time.sleep(0.3)  # So that faults can land while it loads.
 print("ready", flush=True)
