@@ -103,7 +103,10 @@ class Checks:
         """Checks that no copy arrived faster than its links allow, which only a broken benchmark can show."""
         users = Counter(file for model in workload.models for file in model.distinct_files())
         own_bytes = {
-            model.version: sum(size for file, size in _least_wire_bytes(model).items() if users[file] == 1)
+            model.version: max(
+                sum(size for file, size in _least_wire_bytes(part).items() if users[file] == 1)
+                for part in model.of_members()
+            )
             for model in workload.models
         }
         own_bytes |= {e.saved_as: 0 for e in workload.events if isinstance(e, PublishEvent) and e.name}

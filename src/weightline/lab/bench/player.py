@@ -11,6 +11,8 @@ from contextlib import ExitStack
 from functools import partial
 from typing import Protocol, TypeVar
 
+from msgspec.structs import replace
+
 from weightline.client import Client
 from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.bench.versions import Versions
@@ -213,15 +215,25 @@ class Player:
     def _site_of(self, event: Event) -> str:
         return self._workload.fleet.site(event.site).name
 
+    def _aim(self, event: FaultEvent) -> FaultEvent | None:
+        """Gives `member:LABEL` the lowest-numbered machine of that start. None if it has no machine now."""
+        kind, _, label = event.target.partition(":")
+        if kind != "member":
+            return event
+        replicas = (each for each in list(self.replicas) if each.event.label == label)
+        indexes = [
+            int(name[1:]) for each in replicas if each.until_s > self.now_s() for name in each.machines
+        ]
+        return replace(event, target=f"machine:{min(indexes)}") if indexes else None
+
     def _fault(self, alike: list[FaultEvent]) -> None:
         began_s = self.now_s()
-        hit = self._do_fault(alike, self._over)
+        aimed = list(filter(None, map(self._aim, alike)))
+        hit = self._do_fault(aimed, self._over) if aimed else []
         give_up_s = self.now_s() + _LOSS_SHOWS_WITHIN_S
 
         def is_lost(replica: PlayedReplica) -> bool:
-            return (replica.ready_s or 0.0) < began_s and bool(
-                replica.settled and replica.settled.machine in hit
-            )
+            return (replica.ready_s or 0.0) < began_s and not replica.machines.isdisjoint(hit)
 
         while alike[0].kills and any(map(is_lost, list(self._held.values()))) and self.now_s() < give_up_s:
             if self._over.wait(_TICK_S):

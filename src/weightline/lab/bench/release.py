@@ -16,7 +16,16 @@ class Release:
         return LocalCluster(folder)
 
     def publish(self, client: Client, cluster_file: Path, name: str, source: Path, model: Model) -> None:
-        client.publish(name, str(source), gpus=model.gpus, warm=model.warm, only_in=model.only_in)
+        client.publish(
+            name,
+            str(source),
+            gpus=model.gpus,
+            warm=model.warm,
+            only_in=model.only_in,
+            machines=model.machines,
+            parts=dict(enumerate(model.parts)) or None,
+            whole=not model.parts,
+        )
 
     def fill_disks(self, disks: Mapping[Path, list[preloading.Original]]) -> None:
         preloading.fill_disks(disks)

@@ -41,6 +41,11 @@ class PlayedReplica:
         return None if self.ready_s is None else self.ready_s - self.due_s
 
     @property
+    def machines(self) -> set[str]:
+        start = self.settled or self.first
+        return set(filter(None, [start.machine, *(each.machine for each in start.members)] if start else ()))
+
+    @property
     def moved(self) -> bool:
         return bool(self.first and self.settled and self.first.machine != self.settled.machine)
 

@@ -43,8 +43,16 @@ class Versions:
         )
         self._lock = threading.Lock()
         with ThreadPoolExecutor(4) as pool:
-            digests = pool.map(digest_of, map(str, self.sources.values()))
-            self._source_digests = dict(zip(self.sources, digests, strict=True))
+            digests = pool.map(self._digests_of, workload.models)
+            self._source_digests = dict(
+                zip((model.version for model in workload.models), digests, strict=True)
+            )
+
+    def _digests_of(self, model: Model) -> str:
+        paths, source = frozenset(file.path for file in model.files), str(self.sources[model.version])
+        return ",".join(
+            digest_of(source, paths - {f.path for f in part.files}) for part in model.of_members()
+        )
 
     def hashes(self) -> dict[str, set[str]]:
         return {name: {file.sha256 for file in files} for name, files in list(self._files.items())}

@@ -6,12 +6,15 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from weightline.common.documents import read_json
 from weightline.lab.workloads.fleet import Count, Index
 from weightline.lab.workloads.fleet import Fleet as Fleet
 from weightline.records.base import Data
+from weightline.records.parts import Parts, in_order
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import MAX_MEMBERS
 from weightline.records.units import format_bytes
 
 Seconds = Annotated[float, Meta(ge=0)]
@@ -34,6 +37,8 @@ class ModelFile(Data):
     """An earlier content, from which this one differs in the low byte of some 16-bit values."""
     changed: Annotated[float, Meta(gt=0, le=1)] | None = None
     """The share of such values."""
+    rank: Index | None = None
+    """The only member of a replica that needs it."""
 
     def __post_init__(self) -> None:
         if (self.base is None) != (self.changed is None):
@@ -53,6 +58,25 @@ class Model(Data):
     machines: Count = 1
     only_in: tuple[str, ...] = ()
     adapter_of: str | None = None
+
+    def __post_init__(self) -> None:
+        ranks = {file.rank for file in self.files} - {None}
+        if self.machines > MAX_MEMBERS:
+            raise ValueError(f"{self.version} has more `machines` than the limit of {MAX_MEMBERS}")
+        if ranks and (self.machines == 1 or ranks != set(range(self.machines))):
+            raise ValueError(f"{self.version} needs several `machines`, and files with the `rank` of each")
+
+    @property
+    def parts(self) -> Parts:
+        if all(file.rank is None for file in self.files):
+            return ()
+        return in_order([f.path for f in self.files if f.rank == rank] for rank in range(self.machines))
+
+    def of_members(self) -> list["Model"]:
+        """What each rank needs of it. Without parts, that is only itself."""
+        ranks = range(len(self.parts))
+        files = (tuple(replace(f, rank=None) for f in self.files if f.rank in (rank, None)) for rank in ranks)
+        return [replace(self, files=own) for own in files] or [self]
 
     @property
     def bytes(self) -> int:
@@ -181,10 +205,6 @@ class Workload(Data):
             )
 
     def _unbuilt(self) -> Iterator[tuple[str, str]]:
-        groups = "replicas of several machines"
-        for model in self.models:
-            if model.machines > 1:
-                yield f"{model.version} has `machines`", groups
         for event in self.events:
             which = f"the event at {event.at_s:g} s"
             match event:
@@ -192,8 +212,6 @@ class Workload(Data):
                     yield f"{which} is an `update`", "way to move a running start to another version"
                 case AttachEvent():
                     yield f"{which} is an `attach`", "way to attach a version to a running server"
-                case FaultEvent() if event.target.startswith("member:"):
-                    yield f"{which} names {event.target}", groups
 
     def _faults_of_models(self) -> Iterator[str]:
         versions = Counter(model.version for model in self.models)

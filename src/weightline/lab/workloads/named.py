@@ -4,6 +4,7 @@ from dataclasses import replace
 from random import Random
 
 from weightline.lab.workloads.cold import ColdBurst
+from weightline.lab.workloads.groups import GroupBurst
 from weightline.lab.workloads.mixed import MixedTraffic
 from weightline.lab.workloads.model import Workload
 from weightline.lab.workloads.sites import SitesBurst, SitesTraffic
@@ -44,6 +45,15 @@ _VICTIMS = ColdBurst(
     quiet_floors=4.0,
 )
 
+_PARTS = GroupBurst(
+    "6 cold replicas of 16 machines, each of which needs a part of 32 MB, on 104 machines",
+    machines=104,
+    racks=2,
+    model_bytes=32 * 10**6,
+    link_bytes_per_s=1.5e6,
+    busy_share=96 / 104,
+)
+
 RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
     "standard-burst": ColdBurst("300 replicas of 128 MiB at once, on 330 machines"),
     "bf16-burst": ColdBurst("the standard burst, of BF16 weights", values="bf16"),
@@ -79,6 +89,20 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
     ),
     "large-model": ColdBurst(
         "16 replicas of 2 GB", machines=18, racks=2, model_bytes=2 * 10**9, link_bytes_per_s=125e6
+    ),
+    "parts-burst": _PARTS,
+    "parts-one-lost": replace(
+        _PARTS, about="the same, and then a member's machine is wiped", loses_member=True
+    ),
+    "largest-model": GroupBurst(
+        "6 cold replicas of 1.6 TB on 18 machines each, among 2,000",
+        machines=2_000,
+        racks=50,
+        members=18,
+        model_bytes=93 * 10**9,
+        common_share=0.047,
+        link_bytes_per_s=3e9,
+        busy_share=108 / 2_000,
     ),
     "mixed-victims": _VICTIMS,
     "mixed-victims-slow-disks": replace(

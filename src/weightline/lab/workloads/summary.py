@@ -139,7 +139,11 @@ def floor_s(workload: Workload) -> float:
 
 
 def _stored_bytes(workload: Workload) -> dict[str, int]:
-    return {name: sum(model.distinct_files().values()) for name, model in workload.models_by_name().items()}
+    """The most that one machine needs of each version."""
+    return {
+        name: max(sum(part.distinct_files().values()) for part in model.of_members())
+        for name, model in workload.models_by_name().items()
+    }
 
 
 def _one_copy_s(workload: Workload, sizes: Mapping[str, int], starts: Iterable[StartEvent]) -> float:
