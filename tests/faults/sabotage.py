@@ -40,9 +40,9 @@ SAFEGUARDS = {
         # Or else the agent would exit whenever one step both launches a server and evicts its copy.
         elsewhere={
             "agent/process.py": {
-                "usage.copies[start.spec.version]": "usage.copies.get(start.spec.version)",
+                "usage.copies[start.spec.copy]": "usage.copies.get(start.spec.copy)",
                 "copy.manifest, copy.staged,": (
-                    "copy.manifest if copy else self._state._manifests[start.spec.version][0], "
+                    "copy.manifest if copy else self._state._manifests[start.spec.copy][0], "
                     "bool(copy and copy.staged),"
                 ),
             }

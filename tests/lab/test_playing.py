@@ -121,10 +121,8 @@ def test_each_breach_of_an_expectation_is_a_violation(play):
 @pytest.mark.parametrize(
     ("change", "more", "field"),
     [
-        ({"machines": 2}, [], "`machines`"),
         ({}, [event(1, "update", "a:1", of="first")], "`update`"),
         ({}, [event(1, "attach", "a:1", of="first", hold_s=1)], "`attach`"),
-        ({}, [fault(1, "kill", "member:first", 1)], "member:first"),
     ],
 )
 def test_what_weightline_cannot_do_yet_is_refused(tmp_path, command, change, more, field):
@@ -132,6 +130,15 @@ def test_what_weightline_cannot_do_yet_is_refused(tmp_path, command, change, mor
     result = weightline(command, write_workload(tmp_path, two_sites(), [A | change], events), "--json")
     assert result.returncode and field in result.stderr and "this release has no" in result.stderr
     assert "starts" not in result.stdout
+
+
+def test_each_member_of_a_replica_needs_the_files_of_its_rank_and_those_of_none(play):
+    own = [{"path": f"{rank}.bin", "bytes": MB, "content": 10 + rank, "rank": rank} for rank in range(2)]
+    models = [A | {"machines": 2, "files": A["files"] + own}, B | {"machines": 2}]
+    result = play(lone_fleet(4), models, [start(0, "a:1", label="parts"), start(0, "b:1", label="whole")])
+    assert (result["starts"], result["failed"], result["refused"], result["violations"]) == (2, 0, 0, 0)
+    assert result["fetched_bytes"] == pytest.approx(2 * 3 * MB + 2 * 2 * MB, rel=0.05)
+    assert [each["floor_s"] for each in result["labels"].values()] == [3 / 8, 2 / 8]
 
 
 def test_a_corrupt_origin_cannot_serve_what_no_machine_holds(play):

@@ -27,8 +27,10 @@ from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
+from weightline.records.names import version_of
+from weightline.records.parts import part_manifests
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Holding, Phase, Presence, Report
+from weightline.records.reports import Holding, Meeting, Phase, Presence, Report
 from weightline.records.sites import Site
 from weightline.records.starts import EndedStart, Start, StartSpec, State
 from weightline.records.versions import Terms
@@ -43,7 +45,7 @@ _MOST_ROUNDS = 2_000
 
 @dataclass(slots=True, eq=False)
 class SimulatedReplica:
-    """One start, as its machine's agent would see it."""
+    """One start, as its machine's agent would see it. A group has one too, beside its members'."""
 
     event: StartEvent
     start: Start
@@ -159,9 +161,11 @@ class SimulatedCluster:
         self._scheduler.lead(1, clock.now, _WantsOnly(self.planner, clock))
 
     def publish(self, name: str, model: Model) -> None:
-        self.manifests[name], self._sizes[name] = _manifest(name, model), sum(model.distinct_files().values())
-        terms = Terms(only_in=model.only_in)
-        self._submit(commands.SaveVersion(self.manifests[name], model.gpus, model.warm, terms=terms))
+        manifest, terms = _manifest(name, model), Terms(model.machines, model.parts, model.only_in)
+        for each in (manifest, *part_manifests(manifest, terms.parts)):
+            self.manifests[each.version] = each
+            self._sizes[each.version] = sum(file.bytes for file in each.distinct_files().values())
+        self._submit(commands.SaveVersion(manifest, model.gpus, model.warm, terms=terms))
 
     def learn(self, name: str) -> None:
         """Imports a version at its first use here."""
@@ -237,11 +241,12 @@ class SimulatedCluster:
                 self._send_orders(self._by_name[self._unordered.popitem()[0]])
             for change in step.changes:
                 if isinstance(change, Start):
-                    self._obey(self._replicas[change.name], change)
+                    self._obey(self._replicas.get(change.name) or self._new_member(change), change)
                 elif isinstance(change, EndedStart) and change.name in self._replicas:
                     self._ended(self._replicas.pop(change.name))
                 elif isinstance(change, Inventory):
-                    for version in [v for v in change.versions[-4:] if v in self.network.of_version]:
+                    newest = set(map(version_of, change.versions[-4:]))
+                    for version in [v for v in self.network.of_version if version_of(v) in newest]:
                         self.network.review_source(version)
             for name, guidance in step.guidance.items():
                 self._by_name[name].guide(guidance.wants)
@@ -255,9 +260,27 @@ class SimulatedCluster:
         if self._dispatcher and machine.is_online and machine.obey(self._dispatcher.orders_for(machine.name)):
             self._unadvanced[machine] = None
 
+    def _new_member(self, start: Start) -> SimulatedReplica:
+        group = self._replicas[start.replica_id]
+        member = self._replicas[start.name] = SimulatedReplica(group.event, start, group.at_s)
+        return member
+
+    def machines_of(self, label: str) -> list[int]:
+        """The indexes of the machines that the starts with this label have now."""
+        return [
+            each.machine.index
+            for each in self._replicas.values()
+            if each.machine and each.event.label == label
+        ]
+
     def _obey(self, replica: SimulatedReplica, start: Start) -> None:
         before, replica.start = replica.start, start
-        if replica.machine is None or (before.machine, before.attempt) != (start.machine, start.attempt):
+        if start.group:
+            if start.state is State.RUNNING and not replica.ready:
+                members = (self._replicas[each.name] for each in self.state.bookings(start))
+                replica.fetch_wait_s = max(member.fetch_wait_s for member in members)
+                self._serve(replica)
+        elif replica.machine is None or (before.machine, before.attempt) != (start.machine, start.attempt):
             self._leave(replica)
             if start.machine:
                 self._arrive(replica, self._by_name[start.machine])
@@ -268,7 +291,7 @@ class SimulatedCluster:
             self._release(replica, Phase.EXITED)
 
     def _arrive(self, replica: SimulatedReplica, machine: SimulatedMachine) -> None:
-        start, version = replica.start, replica.event.version
+        start, version = replica.start, replica.start.spec.copy
         others = (other for other in self.state.starts_on[machine.name].values() if other.name != start.name)
         taken = {gpu for other in others for gpu in other.gpus}
         self.violations += len(start.gpus) != start.spec.gpus or not taken.isdisjoint(start.gpus)
@@ -281,7 +304,7 @@ class SimulatedCluster:
             self._unadvanced[machine] = None
 
     def _pin(self, replica: SimulatedReplica, machine: SimulatedMachine, is_warm: bool = False) -> None:
-        start, version = replica.start, replica.event.version
+        start, version = replica.start, replica.start.spec.copy
         machine.awaited -= Counter((version,))
         replica.fetch_wait_s = self._clock.now - start.created_at if start.fetched else 0.0
         replica.phase = Phase.PINNED
@@ -290,28 +313,32 @@ class SimulatedCluster:
         replica.loaded_at = machine.pin(version, is_warm)
 
     def _ready(self, replica: SimulatedReplica) -> None:
-        event, start = replica.event, replica.start
         if replica.machine and replica.phase is Phase.STARTING:
-            replica.phase, replica.ready = Phase.READY, True
+            replica.phase = Phase.READY
             self._unreported[replica.machine.name] = None
-            self.unready -= 1
-            wait_s, moved = self._clock.now - replica.at_s, start.attempt > 1
-            self.samples.append(
-                Sample(
-                    event.version,
-                    replica.at_s,
-                    wait_s,
-                    replica.fetch_wait_s,
-                    start.fetched,
-                    moved=moved,
-                    estimate_s=replica.estimate_s,
-                    label=event.label,
-                )
+            if not replica.start.member:
+                self._serve(replica)
+
+    def _serve(self, replica: SimulatedReplica) -> None:
+        event, start, replica.ready = replica.event, replica.start, True
+        self.unready -= 1
+        wait_s, moved = self._clock.now - replica.at_s, start.attempt > 1
+        self.samples.append(
+            Sample(
+                event.version,
+                replica.at_s,
+                wait_s,
+                replica.fetch_wait_s,
+                start.fetched,
+                moved=moved,
+                estimate_s=replica.estimate_s,
+                label=event.label,
             )
-            if event.expect:
-                self.served.add(id(event))
-            replica.until_s = min(replica.until_s, self._clock.now + event.hold_s)
-            self._clock.at(replica.until_s, self._stop, start.name)
+        )
+        if event.expect:
+            self.served.add(id(event))
+        replica.until_s = min(replica.until_s, self._clock.now + event.hold_s)
+        self._clock.at(replica.until_s, self._stop, start.name)
 
     def holds_beyond(self, time: float) -> bool:
         return any(replica.ready and replica.until_s > time for replica in self._replicas.values())
@@ -322,7 +349,7 @@ class SimulatedCluster:
 
     def _release(self, replica: SimulatedReplica, phase: Phase, reason: Reason | None = None) -> None:
         """Its machine stops waiting for the copy, or drops the pin."""
-        machine, version = replica.machine, replica.event.version
+        machine, version = replica.machine, replica.start.spec.copy
         if machine is None or replica.phase in (Phase.EXITED, Phase.REJECTED):
             return
         if replica.phase is Phase.WAITING:
@@ -341,6 +368,8 @@ class SimulatedCluster:
 
     def _ended(self, replica: SimulatedReplica) -> None:
         self._leave(replica)
+        if replica.start.member:
+            return
         event, fetched = replica.event, replica.start.fetched
         if not replica.ready:
             self.unready -= 1
@@ -362,10 +391,10 @@ class SimulatedCluster:
         self.violations += any(not store.listed(version) for version in machine.pinned)
         failures, store.failures = store.failures, {}
         for replica in self._replicas_on[machine.name].values() if machine.awaited else ():
-            if replica.phase is Phase.WAITING and store.listed(replica.event.version):
+            if replica.phase is Phase.WAITING and store.listed(replica.start.spec.copy):
                 self._pin(replica, machine)
-            elif replica.phase is Phase.WAITING and replica.event.version in failures:
-                self._release(replica, Phase.REJECTED, failures[replica.event.version])
+            elif replica.phase is Phase.WAITING and replica.start.spec.copy in failures:
+                self._release(replica, Phase.REJECTED, failures[replica.start.spec.copy])
 
     def _hear(self, report: Report) -> None:
         """Adds the machine's starts to what it says of its disk."""
@@ -378,7 +407,15 @@ class SimulatedCluster:
             del self._unreported[name]
             self._undecided = True
         holdings = [
-            Holding(id, each.start.attempt, each.start.spec, each.start.gpus, each.phase, reason=each.reason)
+            Holding(
+                id,
+                each.start.attempt,
+                each.start.spec,
+                each.start.gpus,
+                each.phase,
+                reason=each.reason,
+                meeting=each.start.member and Meeting(name, 1),
+            )
             for id, each in self._replicas_on[name].items()
         ]
         self._scheduler.hear(
@@ -386,7 +423,7 @@ class SimulatedCluster:
         )
 
     def _has_source(self, version: str) -> bool:
-        return any(name not in self.offline for name in self.state.holders[version])
+        return any(name not in self.offline for name in self.state.sources(version))
 
     def _is_slow(self, index: int) -> bool:
         return self.network.links[index] < _SLOW_SHARE * self._fleet.link_bytes_per_s

@@ -226,34 +226,46 @@ class SimulatedMachine:
 
     def _begin(self, order: BeginFetch) -> None:
         local = {source.file.digest for source in order.local}
-        size = sum({file.digest: file.bytes for file in order.files if file.digest not in local}.values())
-        flow = self._flows[order.job] = Flow(
-            self.index, order.manifest.version, size, partial(self._done, order)
+        lacking = {file.digest: file.bytes for file in order.files if file.digest not in local}
+        size, trees = sum(lacking.values()), order.manifest.by_tree()
+        self._flow(
+            order, size, [(t.version, sum(lacking.get(d, 0) for d in t.distinct_files())) for t in trees]
         )
-        self._world.network.begin(flow)
         if self._world.verifies and self._world.fleet.disk_bytes_per_s:
             # An agent gives a fetch its memory before the first byte arrives.
             self.memory.make_room(size)
-        self._report_while(flow, first=True)
-        self._world.on_fetch(self, flow.version)
+        self._world.on_fetch(self, order.manifest.version)
 
-    def _done(self, order: BeginFetch, flow: Flow) -> None:
-        now, size = self._clock.now, self._world.sizes[flow.version]
+    def _flow(self, order: BeginFetch, fetch_bytes: int, trees: list[tuple[str, int]]) -> None:
+        """An agent takes a part's trees side by side. One after another, they fill its link just the same."""
+        *later, (name, size) = trees
+        flow = self._flows[order.job] = Flow(
+            self.index, name, size, partial(self._done, order, fetch_bytes, later)
+        )
+        flow.copy, flow.later_bytes = order.manifest.version, sum(size for _, size in later)
+        self._world.network.begin(flow)
+        self._report_while(flow, first=True)
+
+    def _done(self, order: BeginFetch, fetch_bytes: int, later: list[tuple[str, int]], flow: Flow) -> None:
+        now, size = self._clock.now, self._world.sizes[flow.copy]
         if self._flows.get(order.job) is not flow:
             return
         if self._world.verifies and now < (written_at := flow.began_at + flow.done / self._disk.bytes_per_s):
-            self._clock.at(written_at, self._done, order, flow)
+            self._clock.at(written_at, flow.on_done, flow)
             return
         if flow.lost:
             reason = Reason(Code.ORIGIN_CHANGED, f"the origin no longer has {flow.version}")
             self.store.failed(Failed(order.job, reason), now)
             self.advance()
             return
+        if later:
+            self._flow(order, fetch_bytes, later)
+            return
         self.store.fetched(Fetched(order.job), now)
         if self._world.fleet.disk_bytes_per_s:
             self.memory.forget(flow.version)
             # Files that another version brought earlier still have to be read.
-            if flow.size > size / 2:
+            if fetch_bytes > size / 2:
                 self.memory.keep(flow.version, size, now)
         self.advance()
 
@@ -269,9 +281,15 @@ class SimulatedMachine:
         work = []
         for flow in self._flows.values():
             world.network.settle(flow)
-            total = world.sizes[flow.version]
+            total = world.sizes[flow.copy]
             work.append(
-                CopyWork(flow.version, Phase.FETCHING, int(total - flow.size + flow.done), total, flow.rate)
+                CopyWork(
+                    flow.copy,
+                    Phase.FETCHING,
+                    int(total - flow.later_bytes - flow.size + flow.done),
+                    total,
+                    flow.rate,
+                )
             )
         if len(work) < len({*self.wants.fetch, *self.awaited}):
             work += [each for each in self.store.work() if each.reason]

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.workloads.fleet import ORIGIN, Fleet
 from weightline.lab.workloads.summary import Crossings
+from weightline.records.names import version_of
 
 EFFICIENCY = 0.97
 """The share of a link that a pipelined fan-out delivers."""
@@ -25,6 +26,10 @@ class Flow:
     on_done: Callable[["Flow"], None]
     is_proof: bool = False
     """It reads the origin for its machine alone, and stores nothing."""
+    copy: str = ""
+    """What it fills. For a part's share, that is not `version`."""
+    later_bytes: int = 0
+    """What further flows will bring to that copy."""
     began_at: float = 0.0
     rate: float = 0.0
     done: float = 0.0
@@ -172,7 +177,7 @@ class Network:
         )
 
     def is_lost(self, version: str) -> bool:
-        return version in self._origin.gone
+        return version_of(version) in self._origin.gone
 
     def begin(self, flow: Flow) -> None:
         flow.began_at = flow.settled_at = self._clock.now
@@ -232,7 +237,7 @@ class Network:
             self.fetched_bytes += moved
         if flow.done > self.entering.get(stream := flow.stream, flow.size):
             if flow.is_proof or not self.shared_proofs:
-                self.origin_bytes[flow.version] += round(flow.done) - round(self.entering[stream])
+                self.origin_bytes[version_of(flow.version)] += round(flow.done) - round(self.entering[stream])
             self.entering[stream] = flow.done
 
     def settle_all(self) -> None:

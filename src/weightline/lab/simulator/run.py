@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from functools import partial
 from random import Random
 
+import msgspec
+
 from weightline.lab.baseline import Baseline, policy_of
 from weightline.lab.simulator.anywhere import Anywhere
 from weightline.lab.simulator.clock import VirtualClock
@@ -233,6 +235,13 @@ class _Player:
         kind, _, which = event.target.partition(":")
         if kind == ORIGIN:
             hit_origin(self._origin, self._saved, event, self._clock)
+            return
+        if kind == "member":
+            indexes = [
+                site.indexes[i] for site in self._sites.values() for i in site.cluster.machines_of(which)
+            ]
+            if indexes:
+                self._inject(msgspec.structs.replace(event, target=f"machine:{min(indexes)}"))
             return
         if kind == "machine":
             site = self._sites[self._workload.fleet.site_of(int(which)).name]

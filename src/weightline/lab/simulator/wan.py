@@ -17,6 +17,7 @@ from weightline.lab.workloads.model import Model
 from weightline.lab.workloads.summary import Crossings
 from weightline.policy.sites.trees import SiteTrees, stripes_among_sites
 from weightline.records.crossings import Feed, Need, Offer, Outlet
+from weightline.records.names import version_of
 from weightline.records.plans import StripeState
 
 _REPORT_S = 0.5
@@ -102,7 +103,9 @@ class Wan(Origin):
         return pool.rate / proofs if pool and network.is_connected(stream) else 0.0
 
     def has_lost(self, version: str) -> bool:
-        return version in self.gone and not any(network.has_source(version) for network in self.networks)
+        return version_of(version) in self.gone and not any(
+            network.has_source(version) for network in self.networks
+        )
 
     def take_crossings(self) -> Crossings:
         self._settle()
@@ -153,7 +156,7 @@ class Wan(Origin):
             for stripe in entry.stripes:
                 if stripe.rate and stripe.source and not entry.is_proof:
                     moved, left = EFFICIENCY * stripe.rate * span_s, entry.stripe_bytes - stripe.done
-                    self._crossed[stripe.source, entry.site, entry.version] += min(moved, left)
+                    self._crossed[stripe.source, entry.site, version_of(entry.version)] += min(moved, left)
                     stripe.done = entry.stripe_bytes if moved > left - 0.5 else stripe.done + moved
 
     def _enter(self, site: str, stream: str) -> _Entry:
@@ -162,7 +165,9 @@ class Wan(Origin):
             pool.stripes = [_Stripe(pool, 0, 0.0, ORIGIN)]
             return pool
         flow = max(self._by_site[site].of_version[stream], key=lambda flow: flow.done)
-        count = stripes_among_sites(self._saved[flow.version].bytes)
+        count = stripes_among_sites(
+            flow.size if flow.version not in self._saved else self._saved[flow.version].bytes
+        )
         planner = self._fleet.sites[crc32(stream.encode()) % len(self._sites)].name
         delay_s = _GATHER_S + self._round_trip_s(site, planner)
         entry = _Entry(site, flow.version, False, flow.size / count, self._clock.now + delay_s)
@@ -210,7 +215,7 @@ class Wan(Origin):
 
     def _can_send(self, site: str, version: str) -> bool:
         if site == ORIGIN:
-            return self.is_up and version not in self.gone
+            return self.is_up and version_of(version) not in self.gone
         network = self._by_site[site]
         return not network.is_cut and (network.has_source(version) or network.demand(version) > 0)
 
