@@ -29,6 +29,10 @@ def record_of(state: CatalogState, tree: str) -> Version:
     return replace(record, manifest=record.manifest.by_tree()[0]) if record.manifest.shares else record
 
 
+def bytes_of(state: CatalogState, copy: str) -> int:
+    return record.manifest.bytes if (record := state.holdable(copy)) else 0
+
+
 def split_of(state: CatalogState, copy: str) -> tuple[Share, ...]:
     """A version that machines hold only in parts is gathered down the parts' own trees."""
     names = part_names(state.versions[copy]) if copy in state.versions else []

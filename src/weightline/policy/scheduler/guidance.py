@@ -83,7 +83,8 @@ class Guide:
         self._fanout = fanout
         self._rng = rng
         self._wants: dict[str, Wants] = {}
-        self._fetching: dict[str, dict[str, None]] = {}
+        self._fetching: dict[str, dict[str, str]] = {}
+        """By machine: its trees, each with the copy that it fills."""
         self._swarms: dict[str, _Swarm] = {}
         self._unsent: dict[str, None] = {}
         self._awaited: dict[str, set[str]] = {}
@@ -105,7 +106,7 @@ class Guide:
         machine = cache.state.machines.get(name)
         if machine is None:
             self._wants.pop(name, None)
-        versions: dict[str, None] = {}
+        versions: dict[str, str] = {}
         self._entrances.gateways.pop(name, None)
         if machine and self._is_reachable(name):
             if machine.spec.gateway:
@@ -115,7 +116,7 @@ class Guide:
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
             )
             wanted = dict.fromkeys((*self._wants.get(name, _NO_WANTS).fetch, *under_way))
-            versions = {tree: None for copy in wanted for tree in self._trees_for(name, copy)}
+            versions = {tree: copy for copy in wanted for tree in self._trees_for(name, copy)}
         before = self._fetching.pop(name, {})
         if versions:
             self._fetching[name] = versions
@@ -206,7 +207,7 @@ class Guide:
         cache = self._cache
         swarm.replan_at = cache.now + REPLAN_S
         size = swarm.cargo.manifest.bytes
-        receivers = {name: self._receiver(name, version, size) for name in swarm.receivers}
+        receivers = {name: self._receiver(name, version) for name in swarm.receivers}
         holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
         enters = self._entrances.concerns(version, bool(holders))
         stripes = stripes_among_sites(size) if enters else None
@@ -222,13 +223,15 @@ class Guide:
             self._entrances.observe(swarm.cargo, tops, bool(holders), burst.spare_slots(), cache.now)
         yield True
 
-    def _receiver(self, name: str, version: str, size: int) -> Receiver:
-        work = work_on(report := self._cache.reports.get(name), version) or _work_on_share(report, version)
+    def _receiver(self, name: str, version: str) -> Receiver:
+        copy = self._fetching[name][version]
+        work = work_on(report := self._cache.reports.get(name), copy)
         if work:
             roomless = work.reason is not None and work.reason.cause == "last_copy"
         else:
             ready_bytes = report.custody.ready_bytes if report and report.custody else None
-            roomless = ready_bytes is not None and ready_bytes < size
+            roomless = ready_bytes is not None and ready_bytes < cargo.bytes_of(self._cache.state, copy)
+        work = work if copy == version else _work_on_share(report, version)
         return Receiver(self._peer(name), self._is_awaited(name, version), work, roomless)
 
     def _sources(self, version: str, swarm: _Swarm, receivers: dict[str, Receiver]) -> list[str]:
