@@ -15,14 +15,23 @@ import pytest
 import yaml
 from lightkube.resources.core_v1 import Event, Pod
 
-from tests.support.clusters import eventually, sha256_of_files
-from tests.support.installed_chart import CHECK, DISK, STORE, Installation, installed_chart, report
+from tests.support.clusters import eventually, sha256_of_files, write_model
+from tests.support.installed_chart import (
+    CHECK,
+    DISK,
+    STORE,
+    Installation,
+    container_pod,
+    installed_chart,
+    report,
+)
 from tests.support.kubelet import IMAGE, NODE
 from tests.support.pod_steps import MB, ask_to_enrol, await_shown, kill, run_pod, seen_by, under
 from weightline.client import State
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.csi import protocol
 from weightline.kubernetes.csi.process import socket_path
+from weightline.kubernetes.pods import WORKER_INDEX_LABEL
 from weightline.records.reasons import WeightlineError
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
@@ -381,3 +390,26 @@ def test_the_chart_grants_and_takes_no_more_than_it_needs(site: Installation) ->
     containers = [c for pod in site.api.list(Pod, namespace="weightline") for c in pod.spec.containers]
     assert [container.name for container in containers if container.resources.limits] == []
     assert "forbidden" not in site.node.container_logs("weightline-").lower().replace("[forbidden]", "")
+
+
+def test_a_pod_mounts_the_parts_that_its_attributes_and_its_worker_index_name(site: Installation) -> None:
+    source = write_model(site.cluster.root / "sources/parts", dict.fromkeys(("all", "r0", "r1", "r2"), MB))
+    site.cluster.run("publish", "ok/parts:1", source, "--part", "r{rank}", "--warm", 0)
+    hashes = sha256_of_files(source)
+
+    def create(name: str, *parts: str, **labels: str) -> None:
+        spec = container_pod(name, *["ok/parts:1"] * len(parts))
+        for volume, part in zip(spec["volumes"], parts, strict=False):
+            volume["csi"]["volumeAttributes"]["part"] = part
+        site.api.create(Pod.from_dict({"metadata": {"name": name, "labels": labels}, "spec": spec}))
+
+    create("worker", "worker-index", "0", **{WORKER_INDEX_LABEL: "2"})
+    seen = {"v0/all": "all", "v0/r2": "r2", "v1/all": "all", "v1/r0": "r0"}
+    assert site.checked("worker") == {path: hashes[name] for path, name in seen.items()}
+    eventually(
+        lambda: [copy.part for copy in site.client.copies(version="ok/parts:1") if copy.pins] == [0, 2]
+    )
+    create("beyond", "3")
+    await_shown(site, "beyond", "has only the parts 0 to 2")
+    create("unlabelled", "worker-index")
+    await_shown(site, "unlabelled", "which this Pod lacks")

@@ -414,7 +414,7 @@ class SimulatedCluster:
                 each.start.gpus,
                 each.phase,
                 reason=each.reason,
-                meeting=each.start.member and Meeting(name, 1),
+                meeting=Meeting(name, 1) if each.start.member else None,
             )
             for id, each in self._replicas_on[name].items()
         ]
