@@ -68,7 +68,7 @@ async def test_a_copy_crosses_whole_and_is_counted(
     await border.visitor.finish(fetch, model)
     await fetch.close()
     await until(lambda: not any(thread.name == "bond" for thread in threading.enumerate()))
-    assert set(border.visits) == {Visit("away", model.manifest.version)}
+    assert set(border.visits) == {Visit("away", ""), Visit("away", model.manifest.version)}
     [received] = border.visitor.transfers.flows()
     sent = {flow.site: flow for flow in border.gateway.transfers.flows()}
     assert received.site == "home"

@@ -118,9 +118,6 @@ class Core:
         self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
         holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)
         self._sessions.on_giving_up = holders.answer
-        self._sessions.on_visited = Visitors(
-            self.sites, self._sessions.revocations, self.telemetry, self._questions
-        ).answer
         self._feeding = Feeding(
             self.sites, self._leadership.entrances, self.telemetry.flows, self._leadership.wake
         )
@@ -141,6 +138,9 @@ class Core:
         self.consents = Consents(self.sites, self.recovery.secure, self.await_fleet, self.recovery.saver_ids)
         for_guests = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         proofs = Proofs(self.sites, self.names, for_guests, self.audit.look_into)
+        self._sessions.on_visited = Visitors(
+            self.sites, self._sessions.revocations, self.telemetry, self._questions, self.names.make_known
+        ).answer
         self._submitter.prepare = self.names.prepare
         self._sessions.on_proving = SeniorSites(self.sites, holders, proofs).answer
         self.audit.ask_trusted_site = proofs.damage_for_guest

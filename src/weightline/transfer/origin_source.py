@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from concurrent.futures import Future
 from functools import partial
 from itertools import chain
+from statistics import median_high
 from typing import NamedTuple
 
 from weightline.common.chunks import Buffer
@@ -46,6 +47,12 @@ Even the smallest windows of all stripes then arrive within two seconds, so none
 AHEAD_S = (0.25, 2.0)
 AHEAD_ANSWERS = 6
 """A stripe reads ahead by the time of so many answers, within AHEAD_S. That leaves time to ask twice."""
+AHEAD_RANGES = 2.5
+RANGE_S = 0.3
+"""Where each connection is capped, a range takes at most this long on one, and so many ranges' time is ahead.
+
+Longer ranges would use too few connections, and reach the machines below in bursts.
+"""
 LEAST_SPAN_S = 0.05
 PEAK_S = 1.0
 """LEAST_SPAN_S is the least time over which a rate is taken, and PEAK_S is how long the best one counts."""
@@ -99,6 +106,9 @@ class OriginSource:
         """What the reader's thread has read so far, and how much of that has been in a delivery."""
         self._first_bytes_at = math.inf
         self._peak_bytes_per_s = self._peak_at = 0.0
+        self._ranges = deque[tuple[float, float]](maxlen=32)
+        """How long each of the last ranges took, and the rate of its body."""
+        self._connection_bytes_per_s = math.inf
         self._ahead_bytes = 0.0
         """What the link carries in the time that it reads ahead, whether or not there is room for it."""
         self._paced_bytes_per_s = math.inf
@@ -123,7 +133,8 @@ class OriginSource:
         if time.monotonic() < self._waited_at + PEAK_S:
             self._bytes_per_s = max(self._bytes_per_s, reader.arriving_bytes_per_s / reader.source_count)
         answers_s = AHEAD_ANSWERS * reader.origin.bucket.answer_s
-        self._ahead_bytes = self._bytes_per_s * min(max(answers_s, AHEAD_S[0]), AHEAD_S[1])
+        ranges_s = AHEAD_RANGES * min((took_s for took_s, _ in tuple(self._ranges)), default=0.0)
+        self._ahead_bytes = self._bytes_per_s * min(max(answers_s, ranges_s, AHEAD_S[0]), AHEAD_S[1])
         return min(self._ahead_bytes, reader.share_bytes)
 
     def expect(self, bytes_per_s: float) -> None:
@@ -223,7 +234,10 @@ class OriginSource:
     def _next_range(self) -> list[Piece]:
         """Neighbouring pieces are cut into equal ranges, since a short remainder costs a whole request."""
         window = self._window_bytes
-        aim_bytes = min(max(window / 8, min(self._bytes_per_request, window / 2)), RANGE_BYTES)
+        in_time_bytes = RANGE_S * self._connection_bytes_per_s
+        aim_bytes = min(
+            max(min(window / 8, in_time_bytes), min(self._bytes_per_request, window / 2)), RANGE_BYTES
+        )
         if (file_bytes := self._unsent[0].file.entry.bytes) <= TINY_BYTES:
             aim_bytes = max(aim_bytes, file_bytes)
         near = next(runs(self._unsent, 3 * aim_bytes))
@@ -283,7 +297,7 @@ class OriginSource:
         return await self._reader.bodies.first(partial(self._request, file, offset, length), length)
 
     async def _request(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
-        buffers, heads = [], list[float]()
+        buffers, heads, asked_at = [], list[float](), time.monotonic()
         # Only a range that may take long has to show that it is moving. Others come in one buffer.
         at_once = length <= self._ahead_bytes or self._reader.arriving_bytes_per_s > FAST_BYTES_PER_S
         async with asyncio.timeout(LOST_S) as silence:
@@ -297,4 +311,9 @@ class OriginSource:
                     silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
         self._has_had_range = True
         self._reader.note_arrival(length, heads[0])
+        if length >= file.chunk_bytes:
+            now = time.monotonic()
+            self._ranges.append((now - asked_at, length / max(now - heads[0], 1e-6)))
+            # Not the best, since a head that is noticed late makes its body look fast.
+            self._connection_bytes_per_s = median_high(rate for _, rate in self._ranges)
         return buffers

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from weightline.controller.sessions.questions import Questions
@@ -39,12 +39,14 @@ class Visitors:
         revocations: Revocations,
         telemetry: Telemetry,
         questions: Questions,
+        make_known: Callable[[list[str]], Awaitable[None]],
     ) -> None:
         self._sites = sites
         self._state = sites.home.catalog.state
         self._revocations = revocations
         self._telemetry = telemetry
         self._questions = questions
+        self._make_known = make_known
         self._revoked: dict[str, tuple[int, frozenset[str]]] = {}
         """Each other site's revoked credentials, with their digest."""
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -61,6 +63,7 @@ class Visitors:
                 return reply(Passage(f"{site.name} has revoked its credential"))
             if asked.again:
                 return reply(permission(state, visit))
+            await self._make_known([visit.version])
             reply(granted := passage(state, visit, gateway, self._answers))
             if granted.caller and (me := self._sites.me) and (machine := state.machines.get(gateway)):
                 outlet = Outlet(me.name, gateway, machine.spec.gateway)

@@ -11,10 +11,12 @@ from weightline.records.plans import Peer, site_of
 
 
 def permission(state: CatalogState, visit: Visit) -> Passage:
-    """The refusal, or else the authority that must vouch for the visitor."""
+    """The refusal, or else the authority that must vouch for the visitor. No version asks only who it is."""
     site, version = state.sites.get(visit.site), state.holdable(visit.version)
     if site is None or site.removed:
         return Passage(f"{shown(visit.site)} is not one of the sites")
+    if not visit.version:
+        return Passage(authority=site.authority)
     if version is None or version.purged:
         return Passage(f"{site.name} asked for {shown(visit.version)}, which is not saved here")
     for each in (site, *(each for each in state.sites.values() if each.own)):
@@ -27,7 +29,7 @@ def passage(state: CatalogState, visit: Visit, gateway: str, answers: Callable[[
     """The permission, with the files and their source. Only a guest is given the origin."""
     allowed, version = permission(state, visit), state.holdable(visit.version)
     if allowed.refusal or version is None:
-        return allowed
+        return Passage(allowed.refusal or f"{visit.site} named no version")
     files = tuple(version.manifest.distinct_files().values())
     if name := site_of(visit.machine):
         if (caller := state.sites.get(name)) is None or caller.guest or caller.own:

@@ -64,6 +64,8 @@ class Visits:
     async def admit(self, stream: Stream, visit: Visit) -> Passage:
         """Raises OSError, and has then closed the stream."""
         try:
+            # First who it is, since a stranger must not have the controller look for versions.
+            await self._passage(stream, Visit(visit.site, ""), True)
             passage = await self._passage(stream, visit, visit.calling)
             if self._counts[visit.site] >= MAX_VISITS_OF_A_SITE:
                 raise ConnectionRefusedError(f"{visit.site} has too many connections")
