@@ -99,10 +99,11 @@ class Visits:
 
     async def _watch(self, stream: Stream, visit: Visit) -> None:
         try:
-            with suppress(OSError):
-                while True:
-                    await asyncio.sleep(RENEW_S)
-                    await self._passage(stream, visit, True)
+            while True:
+                await asyncio.sleep(RENEW_S)
+                await self._passage(stream, visit, True)
+        except OSError as error:
+            log.warning("stopped serving %s: %s", visit.site, str(error) or "no controller confirms it")
         finally:
             stream.abort()
 
