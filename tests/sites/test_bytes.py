@@ -10,7 +10,7 @@ from weightline.client import State
 from weightline.policy.sites.desk import planner_of
 
 SITES = (
-    {"name": "paris", "region": "eu", "machines": 2, "gateways": 1, "wan_bytes_per_s": 3_000_000},
+    {"name": "paris", "region": "eu", "gateways": 1},
     {"name": "oslo", "region": "eu"},
     {"name": "ohio", "region": "us"},
     {"name": "cellar", "region": "us", "gateways": 0},
@@ -24,7 +24,7 @@ SIZE = 3_000_000
 @pytest.fixture(scope="module")
 def lab(shared_up):
     links = {"wan_bytes_per_s": 2_000_000, "flow_bytes_per_s": 200_000, "round_trip_s": 0.04}
-    return shared_up(sites=SITES, machines=1, controllers=1, **links)
+    return shared_up(sites=SITES, machines=2, controllers=1, **links)
 
 
 @pytest.fixture
@@ -72,6 +72,7 @@ def test_the_only_copy_reaches_all_from_a_site_that_cannot_be_dialled(lab, at, t
     lab.fault("cut", "origin")
     check_all_run(at, {site: at[site].start("lone:1") for site in NAMES}, hashes)
     assert not into(lab, "lone:1", "cellar")
+    assert all(into(lab, "lone:1", site) >= SIZE for site in NAMES if site != "cellar")
 
 
 def test_nothing_crosses_into_a_site_that_holds_a_copy_and_sites_count_what_did(lab, at, tmp_path):

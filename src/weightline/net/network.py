@@ -40,10 +40,10 @@ class Network:
             self.via(address), context, lambda: self.channel(decoder, peer_role), timeout_s
         )
 
-    def via(self, address: str, version: str | None = None) -> str:
+    def via(self, address: str, version: str | None = None, sends: bool = False) -> str:
         """The address to dial in order to reach `address`. Every connection to a node or the origin uses it.
 
-        `version` names the version whose bytes it will bring, if there is one. Raises OSError.
+        `version` names the version whose bytes it will bring, or take there if it `sends`. Raises OSError.
         """
         return address
 

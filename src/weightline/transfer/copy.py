@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from weightline.common.chunks import Buffer
 from weightline.common.threads import WorkerPool
 from weightline.records.manifests import Manifest
@@ -38,7 +40,12 @@ class ArrivingCopy:
         """`explain` says what a stripe is waiting for."""
 
         def explain_chunk(file: ArrivingFile, chunk: int) -> Keepalive:
-            return explain(self.stripes.stripe_of(file, chunk))
+            if chunk != CHUNK_LIST:
+                return explain(self.stripes.stripe_of(file, chunk))
+            # Any stripe with a share of the file may bring its list, so that waits only on those above all.
+            first, *others = map(explain, self.stripes.sharing(file) or [0])
+            above_all = (name for name in first.upstream if all(name in each.upstream for each in others))
+            return replace(first, upstream=tuple(above_all))
 
         entries = manifest.distinct_files()
         self.files = {d: ArrivingFile(entries[d], path, explain_chunk) for d, path in targets.items()}

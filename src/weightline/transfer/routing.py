@@ -15,8 +15,6 @@ SILENCE_S = 1.2
 LATE_PLAN_S = 1.5
 """A source may hear of the plan this much later than we did."""
 STARVED_S = 8.0
-FIRST_BYTES_S = 4.0
-"""The first bytes may take this long to come from far away."""
 DOUBT_S = 2.0
 MAX_BACK_OFF_S = 60.0
 MAX_PROBE_PAUSE_S = 5.0
@@ -221,9 +219,7 @@ class Router:
             self._doubt_until = now + DOUBT_S
         if keepalive.absent and now > self._planned_at + LATE_PLAN_S:
             return False
-        # A peer that lacks a file's chunk list names its first stripe's path, which may rightly pass here.
-        may_await_list = not (self._was_fed or keepalive.reason) and now < self._planned_at + FIRST_BYTES_S
-        return (self._loops < 3 or may_await_list) and now < self._explained_at + STARVED_S
+        return self._loops < 3 and now < self._explained_at + STARVED_S
 
     def back_off(self, peer: Peer, fault: Fault, problem: str, now: float) -> None:
         """Leaves the peer alone for a time that doubles with each repeat."""
@@ -272,7 +268,7 @@ class Router:
 
     def _peers(self) -> tuple[Peer, ...]:
         origin_is_poor = self.origin_failures or ORIGIN in self._slow
-        return self.route.peers or (self.route.last_resort if origin_is_poor else ())
+        return self.route.peers + self.route.last_resort if origin_is_poor else self.route.peers
 
     def _planned(self) -> SourceId:
         return self.route.peers[0] if self.route.peers else ORIGIN

@@ -212,7 +212,8 @@ class Streams:
         Raises UnreachableError unless that very machine answers, and other OSErrors if it then fails.
         """
         try:
-            connection = dial(self._network.via(peer.address, version), timeout_s, cancelled, packet_bytes)
+            address = self._network.via(peer.address, version, bool(peer.crossing and peer.crossing.calling))
+            connection = dial(address, timeout_s, cancelled, packet_bytes)
         except OSError as error:
             if cancelled() or is_shortage(error):
                 raise

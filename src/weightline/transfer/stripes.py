@@ -90,6 +90,11 @@ class Stripes:
     def stripe_of(self, file: ArrivingFile, chunk: int) -> int:
         return bisect_right(self._bounds[file], max(chunk, 0)) - 1
 
+    def sharing(self, file: ArrivingFile) -> list[int]:
+        """The stripes that have chunks of that file."""
+        edges = self._bounds[file]
+        return [stripe for stripe in range(self.count) if edges[stripe] < edges[stripe + 1]]
+
     def claim(self, number: int) -> Piece | None:
         stripe = self._stripes[number]
         with self._lock:

@@ -61,12 +61,12 @@ class SiteNetwork(SwitchedNetwork):
         super().__init__(switch)
         self._site = site
         self._carrier = carrier
-        self._entrances: dict[tuple[str, str | None], str] = {}
+        self._entrances: dict[Via, str] = {}
 
-    def via(self, address: str, version: str | None = None) -> str:
-        if (address, version) not in self._entrances:
-            self._entrances[address, version] = ask(self._carrier, Via(self._site, address, version), str)
-        return self._entrances[address, version]
+    def via(self, address: str, version: str | None = None, sends: bool = False) -> str:
+        if (via := Via(self._site, address, version, sends)) not in self._entrances:
+            self._entrances[via] = ask(self._carrier, via, str)
+        return self._entrances[via]
 
 
 class _SwitchedChannel(Channel[In]):

@@ -19,6 +19,7 @@ class Via(Data, tag=True):
     site: str
     address: str
     version: str | None = None
+    sends: bool = False
 
 
 class Counts(Data, tag=True):

@@ -12,7 +12,7 @@ import sys
 from collections import Counter
 from collections.abc import Coroutine
 from contextlib import closing, suppress
-from functools import cache
+from functools import cache, partial
 
 import msgspec
 import uvloop
@@ -92,9 +92,12 @@ class Carrier:
 
         if there == ORIGIN:
             out.on_read = note_request
-        # Weights flow to the one who asks for them, so what it sends belongs to no version.
-        out.on_delivered = lambda count: self._crossed.update({(via.site, there, None): count})
-        back.on_delivered = lambda count: self._crossed.update({(there, via.site, subject): count})
+
+        def count(sender: str, receiver: str, has_weights: bool, size: int) -> None:
+            self._crossed[sender, receiver, subject if has_weights else None] += size
+
+        out.on_delivered = partial(count, via.site, there, via.sends)
+        back.on_delivered = partial(count, there, via.site, not via.sends)
         await connect(caller, via.address, out, back)
 
     def _open_place(self, name: str) -> Place:

@@ -216,7 +216,7 @@ class Entrances:
     def _feeder(self, name: str, version: Version) -> Site | None:
         """That site, if this site's own records let the version pass from there to here."""
         site = self.neighbours.record_of(name)
-        if site is None or site.own or site.guest:
+        if site is None or site.guest:
             return None
         return site if may_hold(site, version.terms) and may_hold(self.own, version.terms) else None
 
