@@ -9,6 +9,7 @@ import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from random import Random
@@ -21,16 +22,19 @@ from tests.simulation.world import play
 from weightline.catalog.archive import with_files
 from weightline.common.chunks import hash_chunks
 from weightline.controller.api import versions as calls
+from weightline.controller.api.context import Api
 from weightline.controller.api.version_lists import NAMES, VIEWS, NamesWanted, ViewsWanted
 from weightline.origin import layout
 from weightline.policy.scheduler.rulings import CONSENT_S
 from weightline.policy.sites.rulings import SHELVES
+from weightline.protocol.messages import Proving, ProvingTurn
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
+from weightline.records.pods import PodRequest
 from weightline.records.proofs import Attempt
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Ruling
-from weightline.records.starts import StartSpec, State
+from weightline.records.starts import Owner, StartSpec, State
 from weightline.records.views import FileView, VersionBody, VersionView
 from weightline.sites.consent import MOVE, Motion
 from weightline.sites.names import FIND, Search
@@ -83,6 +87,7 @@ class SharedNames:
             await asyncio.gather(self._disturb(backups), *(self._keep_calling() for _ in range(CALLERS)))
             await self._settle()
             await self._lose_a_claim()
+            await self._steer_a_pod()
 
     async def _begin_alone(self, site: SimulatedSite) -> None:
         self.names = ["old:0", "old:1"]
@@ -105,7 +110,7 @@ class SharedNames:
 
     async def _keep_calling(self) -> None:
         steps = [self.publish, self.start] * 5 + [self.scale, self.retire, self.purge, self.clear] * 2
-        steps += [self.warm, self.show, self.lie, self.contend, self.contend, self.delete]
+        steps += [self.warm, self.show, self.lie, self.contend, self.contend, self.delete, self.give_up]
         while self.now() < self.until:
             step, site = self.rng.choice(steps), self.rng.choice(list(self.fleet.sites.values()))
             await self._try(step(site, self.rng.choice(self.names)), step.__name__)
@@ -209,6 +214,34 @@ class SharedNames:
             if error.reason.code in REFUSALS[: 3 if what == "purged" else 4]:
                 self.stories[name].may_be.subtract(asked)
             raise
+
+    async def give_up(self, _: SimulatedSite, name: str) -> None:
+        """Every site asks at once whether it may rely on others' custodians. One holder must hear no."""
+
+        async def ask(api: Api) -> bool:
+            answers: list[ProvingTurn] = []
+            await api.core._sessions.on_proving("m0", Proving(0, name, by="reading"), answers.append)
+            return answers[0].turn.counts_s is not None
+
+        def trusted_holders() -> set[str]:
+            return {each for each in sites if each != GUEST and sites[each].state.holders.get(name)}
+
+        sites = dict(self.fleet.sites)
+        name = max(self.names, key=lambda each: sum(bool(s.state.holders.get(each)) for s in sites.values()))
+        holders = trusted_holders()
+        answers = await asyncio.gather(*(site.call(ask) for site in sites.values()), return_exceptions=True)
+        if relieved := {site for site, answer in zip(sites, answers, strict=True) if answer is True}:
+            kept = (holders | trusted_holders()) - relieved
+            assert kept or len(sites) < len(self.fleet.sites), f"every site gives up its copy: {name}"
+            self.counts["relied on another site"] += 1
+
+    async def _steer_a_pod(self) -> None:
+        site = self.fleet.sites[self.rng.choice(self._trusted())]
+        saved = {name for name, story in self.stories.items() if story.saved_at < math.inf}
+        if name := min(saved - site.state.versions.keys(), default=None):
+            pod = PodRequest(Owner("team", "pod", name), StartSpec(name, 1))
+            steer = partial(site.attempt, commands.SteerPods((pod,)))
+            await self._until(lambda: name not in site.state.versions and "a Pod imports nothing", steer)
 
     async def lie(self, site: SimulatedSite, name: str) -> None:
         """The guest passes rulings, vouches for the origin, and asks for what it may not know."""

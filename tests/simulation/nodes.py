@@ -22,7 +22,7 @@ from weightline.lab.cuts.network import SwitchedNetwork
 from weightline.policy.agent import events
 from weightline.policy.agent.layout import DiskBudget
 from weightline.protocol.controller_connection import ControllerConnection
-from weightline.protocol.messages import Manifests, ToAgent, Welcome
+from weightline.protocol.messages import Answer, Manifests, Question, ToAgent, VerifyCopies, Welcome
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.reasons import WeightlineError
@@ -191,6 +191,8 @@ class Machine:
                 self.tell(events.Welcomed(message.generation, message.incarnation))
             case Manifests():
                 self.tell(events.ManifestsArrived(message.manifests))
+            case Question(ask=VerifyCopies(version, vouch_for)):
+                self.tell(events.VerifyAsked(message.id, version, vouch_for))
             case _:
                 self.tell(message)
 
@@ -205,6 +207,9 @@ class Machine:
 
     def _keep_working(self) -> None:
         self._referee.check_servers(self.name)
+        while self.link and self.agent.answers:
+            answer = self.agent.answers.pop()
+            self.link.send(Answer(answer.question, checked=answer.checked, damaged=answer.damaged))
         if not self._working and self.agent.chores():
             self._working = True
             self._loop.call_later(self._rng.expovariate(60), self._work)

@@ -33,6 +33,10 @@ async def never(self, name):
     return False
 SharedNames._is_listed_as_retired = never
 """,
+    "every site gives up its copy": """
+from weightline.controller.sessions import senior_sites
+senior_sites.seniors = lambda asker, copy, trusted: list(trusted)
+""",
     "a guest learns too much": """
 from weightline.controller.api import version_lists
 version_lists.may_hold = lambda *_: True
@@ -46,7 +50,16 @@ def test_the_sites_keep_one_set_of_names_through_every_fault():
     assert all(
         counts[each] for each in ("cut", "one-way cut", "power cut", "restore", "join", "removal", "lie")
     )
-    assert all(counts[each] for each in ("being_retired", "version_in_use", "import_failed", "mended claims"))
+    assert all(
+        counts[each]
+        for each in (
+            "being_retired",
+            "version_in_use",
+            "import_failed",
+            "mended claims",
+            "relied on another site",
+        )
+    )
 
 
 @pytest.mark.parametrize("invariant", BREAKAGES)

@@ -328,6 +328,10 @@ class _Survey:
             return None
         view = self._api.render.version(version, with_files=False)
         notes = {"purged": view.purged, "retired": view.retired, "origin broken": view.origin_broken}
+        notes |= {
+            "not allowed here": version.barred,
+            f"only in {', '.join(view.only_in)}": bool(view.only_in),
+        }
         note = next((note for note, applies in notes.items() if applies), None)
         return VersionRow(name, view.bytes, view.copies, len(self.activity[name].running), note)
 
