@@ -1,8 +1,12 @@
 """The leaders of a lab's sites find each other, whatever happens to them."""
 
+import subprocess
+import sys
+
 import pytest
 
 from tests.support.clusters import eventually
+from tests.support.confined import needs_root
 from tests.support.sites import await_state, leader_of, states_seen_by
 
 SITES = ({"name": "a", "region": "eu"}, {"name": "b"}, {"name": "g", "guest": True})
@@ -38,3 +42,10 @@ def test_both_sides_notice_a_cut_and_its_end(lab, cut):
         await_state(lab, "a", "b", state)
         await_state(lab, "b", "a", state)
         await_state(lab, "a", "g", "reachable")
+
+
+@needs_root
+def test_a_distant_site_behind_nat_joins_and_is_reached_through_failovers_and_a_cut():
+    command = ["unshare", "--net", sys.executable, "-m", "tests.sites.behind_nat"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr

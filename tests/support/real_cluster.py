@@ -31,6 +31,7 @@ class RealCluster:
         release: Path | None = None,
         origin: str = "",
         init: Sequence[object] = (),
+        network: str = "",
     ) -> None:
         """`origin` is the host of another cluster's, which this one shares. `init` replaces that option."""
         rng = random.SystemRandom()
@@ -39,11 +40,13 @@ class RealCluster:
         """The source folder of another release, which then runs every command."""
         self.setup = root / "setup"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self._network = f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}"
+        self._network = network or f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}"
         self._hosts: dict[str, str] = {}
         self._orphans: list[psutil.Process] = []
         self.controllers = [f"c{index}" for index in range(controllers)]
-        hosts = [word for name in self.controllers for word in ("--controller", self.host(name))]
+        # Except on loopback, a node listens on all of its host's addresses.
+        ports = [f":{7401 + 100 * index}" * bool(network) for index in range(controllers)]
+        hosts = [f"--controller={self.host(name)}{port}" for name, port in zip(self.controllers, ports, strict=True)]
         init = init or ("--origin", origin or self.host("origin"))
         made = self.command("init", "--dir", self.setup, *hosts, *init, "--json")
         for node in json.loads(made)["nodes"]:
@@ -182,11 +185,11 @@ class RealCluster:
 
 @contextmanager
 def real_cluster(
-    controllers: int = 3, release: Path | None = None, init: Sequence[object] = ()
+    controllers: int = 3, release: Path | None = None, init: Sequence[object] = (), network: str = ""
 ) -> Iterator[RealCluster]:
     root = Path(tempfile.mkdtemp(prefix="weightline-test-"))
     root.chmod(0o755)
-    cluster = RealCluster(root, controllers, release, init=init)
+    cluster = RealCluster(root, controllers, release, init=init, network=network)
     try:
         cluster.start_control_plane()
         yield cluster
