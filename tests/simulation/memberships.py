@@ -30,7 +30,17 @@ from weightline.sites.messages import Members
 
 ROUNDS = 8
 STEPS = ["cut_off", "restore", "remove_or_rejoin"] * 2
-STEPS += ["power_cut", "lose_leader", "back_up", "accept_loss", "contest", "lie", "drill"]
+STEPS += [
+    "power_cut",
+    "lose_leader",
+    "back_up",
+    "accept_loss",
+    "contest",
+    "lie",
+    "drill",
+    "take_over",
+    "leave",
+]
 PATIENCE_S = 60.0
 SERVED = "served:1"
 QUICK_S = 2.5
@@ -170,6 +180,35 @@ class Memberships(Fleet):
         await asyncio.sleep(3)
         assert "standby" not in self.network.have_called_out, f"a drill called another site; {self.story}"
         standby.kill()
+
+    async def take_over(self, name: str) -> None:
+        """The heir has other authorities. It knows the fleet, but must join again."""
+        if name == "home" or name in self.guests:
+            return
+        backup = await self.sites[name].back_up()
+        await asyncio.sleep(1)
+        self.sites[name].kill()
+        self.sites[name] = heir = await self._new_cluster(name)
+        if self.rng.random() < 0.7:
+            blank = heir.leader.core.sites.home.blank_record()
+            await heir.confirm(commands.DescribeSite(blank, name, "us", None, False))
+        await asyncio.sleep(1)
+        await heir.restore(backup, take_over=True)
+        await self.until(lambda: self._wrong_list(name) if heir.is_whole else "the recovery does not end")
+        await self.remove(name, "home")
+        await self.join(heir, await self.invite("home", name, "us"))
+
+    async def leave(self, name: str) -> None:
+        """It removes itself during a cut, and afterwards cannot dial anybody."""
+        if name != "home" and name not in self.network.behind_nat:
+            self.cut(name, origin=False)
+            await asyncio.sleep(7)
+            await self.remove(name, name)
+            self._outcasts[name], hidden = self.sites.pop(name), self.network.behind_nat
+            self.network.behind_nat = set(self.sites)
+            self.heal()
+            await self.until(lambda: self._wrong_list("home"))
+            self.network.behind_nat = hidden
 
     async def _lose_disks(self, name: str) -> None:
         cluster = self.sites[name]

@@ -218,9 +218,9 @@ MEMBERSHIP_BREAKAGES = {
 
 
 def test_sites_agree_on_who_belongs_through_every_fault():
-    counts, failures = run("--memberships", "--seeds", 16)
+    counts, failures = run("--memberships", "--seeds", 24)
     assert "failures" not in counts, failures
-    assert min(counts[step] for step in (*MEMBERSHIP_BREAKAGES, "cut_off", "remove_or_rejoin")) > 2
+    assert min(counts[step] for step in (*MEMBERSHIP_BREAKAGES, "cut_off", "take_over", "leave")) > 2
 
 
 @pytest.mark.parametrize("step", MEMBERSHIP_BREAKAGES)

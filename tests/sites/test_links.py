@@ -5,9 +5,9 @@ import sys
 
 import pytest
 
-from tests.support.clusters import eventually
+from tests.support.clusters import eventually, publish
 from tests.support.confined import needs_root
-from tests.support.sites import await_state, leader_of, states_seen_by
+from tests.support.sites import await_state, leader_of, run_in, states_seen_by
 
 SITES = ({"name": "a", "region": "eu"}, {"name": "b"}, {"name": "g", "guest": True})
 
@@ -42,6 +42,24 @@ def test_both_sides_notice_a_cut_and_its_end(lab, cut):
         await_state(lab, "a", "b", state)
         await_state(lab, "b", "a", state)
         await_state(lab, "a", "g", "reachable")
+
+
+def test_a_site_that_is_cut_off_starts_what_it_holds_even_after_a_power_cut_and_nothing_stops(lab):
+    publish(lab, "held:1", warm=0)
+    with lab.client("a") as ours, lab.client("b") as theirs:
+        here, _ = run_in(ours, "held:1"), run_in(theirs, "held:1")
+        eventually(lambda: [copy.synced for copy in theirs.copies()] == [True])
+        lab.fault("cut", "site:b")
+        lab.fault("power", "site:b")
+        await_state(lab, "b", "a", "unreachable")
+        eventually(
+            lambda: not list(theirs.starts(state="live")) and theirs.get_machine("m1").state == "ready"
+        )
+        there = run_in(theirs, "held:1")
+        lab.fault("heal", "site:b")
+        await_state(lab, "b", "a", "reachable")
+        for client, start in ((ours, here), (theirs, there)):
+            assert [(each.id, each.state) for each in client.starts(state="live")] == [(start.id, "running")]
 
 
 @needs_root

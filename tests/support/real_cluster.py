@@ -46,7 +46,10 @@ class RealCluster:
         self.controllers = [f"c{index}" for index in range(controllers)]
         # Except on loopback, a node listens on all of its host's addresses.
         ports = [f":{7401 + 100 * index}" * bool(network) for index in range(controllers)]
-        hosts = [f"--controller={self.host(name)}{port}" for name, port in zip(self.controllers, ports, strict=True)]
+        hosts = [
+            f"--controller={self.host(name)}{port}"
+            for name, port in zip(self.controllers, ports, strict=True)
+        ]
         init = init or ("--origin", origin or self.host("origin"))
         made = self.command("init", "--dir", self.setup, *hosts, *init, "--json")
         for node in json.loads(made)["nodes"]:

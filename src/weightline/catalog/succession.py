@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from weightline.etcd.backup import BackupInfo
 from weightline.etcd.lasting import Enrolled, Lasting, is_drill, new_cluster_id
+from weightline.policy.sites import membership
 from weightline.records.reasons import Code, WeightlineError
 
 _NEW_CLUSTER = "set up a new cluster on the same origin with `weightline init`"
@@ -108,6 +109,8 @@ def inherit(
     lost = reduce(_followed_by, (others[each] for each in line), Lasting())
     if drill:
         own = _for_drill(own, lost, others.values())
+    if len(own.sites) <= 1:
+        lost = replace(lost, sites=membership.outlasting(lost.sites, own.sites))
     lost = _followed_by(lost, replace(own, enrolled={}))
     heir = Lasting(own.cluster or new_cluster_id(), predecessors=frozenset(family))
     return own.merged(lost.without_keys()).merged(heir), lost.keys

@@ -30,7 +30,7 @@ def sites(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     with Client.from_file(cluster) as client:
         listed = list(client.sites())
     if json:
-        print_json({"items": listed})
+        print_json({"items": listed, "next": None})
     elif listed:
         headings = [
             "SITE",

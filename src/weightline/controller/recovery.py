@@ -23,7 +23,6 @@ from weightline.origin.listing import leave_witness, read_listed, whole_sizes
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
 from weightline.policy.sites import membership
-from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
@@ -104,9 +103,8 @@ class Recovery:
             facts = facts.merged(Lasting(findings=findings))
         if settings := dict(_settings_in(transitions, seen, catalog.recovering)):
             facts = facts.merged(Lasting(settings=settings))
-        sites = {new.name: new for _, new in transitions if type(new) is Site}
-        if sites and (own := own_site(catalog.state.sites)):
-            facts = facts.merged(Lasting(sites=sites | {own.name: own}))
+        if any(type(new) is Site for _, new in transitions):
+            facts = facts.merged(Lasting(sites=dict(catalog.state.sites)))
         if facts != Lasting(self._lasting.cluster):
             self.remember(facts)
 

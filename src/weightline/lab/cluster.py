@@ -5,6 +5,7 @@ import shutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -227,7 +228,7 @@ class LocalCluster:
             launch.wait_until_listening()
             wait_for("to be ready", Kind.AGENT, _not_ready)
             if blueprint.options.sites:
-                wait_for("to reach the other sites", Kind.CONTROLLER, _not_linked)
+                wait_for("to reach the other sites", Kind.CONTROLLER, partial(_not_linked, sites))
 
     def _clear_remains(self, processes: NodeProcesses, nodes: Sequence[Node]) -> None:
         """Ends what is left of nodes that are about to start again.
@@ -310,12 +311,12 @@ def _not_voting(client: Client, names: list[str]) -> list[str]:
     return [name for name in names if name not in voting or not cluster.leader]
 
 
-def _not_linked(client: Client, names: list[str]) -> list[str]:
+def _not_linked(own: Sequence[str | None], client: Client, names: list[str]) -> list[str]:
     try:
         sites = list(client.sites())
     except WeightlineError:
         return names
-    return names if not sites or any(site.state != "reachable" for site in sites) else []
+    return names if not sites or any(site.name in own and site.state != "reachable" for site in sites) else []
 
 
 def _known_machines(client: Client, launch: Launch) -> set[str]:

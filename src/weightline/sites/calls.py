@@ -144,6 +144,7 @@ class Calls:
             self._begin("", question, lambda: self._handle(me, question), self._settle)
         elif link := self._links.open.get(question.site):
             link.channel.send(question)
+            self._links.expect_answer(link)
 
     def _settle(self, reply: Reply, site: str | None = None) -> None:
         if pending := self._pending.get(reply.id):

@@ -1,15 +1,16 @@
 """How much room a site has."""
 
 from weightline.records.base import Data
+from weightline.records.views import Count, Gpus
 from weightline.sites.summaries import Topic
 
 
 class Capacity(Data):
-    machines: int = 0
+    machines: Count = 0
     """Without the dead ones."""
-    ready_machines: int = 0
+    ready_machines: Count = 0
     gpus: int = 0
-    free: dict[int, int] = {}
+    free: dict[Gpus, Count] = {}
     """How many ready machines have each number of free GPUs."""
     fetches: int = 0
 

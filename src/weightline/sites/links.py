@@ -47,6 +47,8 @@ class Link:
     dialled: bool
     heard_s: float
     beat_s: float = -math.inf
+    asked_s: float = -math.inf
+    """When it was first sent a question since it was last heard."""
     arriving: int = 0
     lag: float | None = None
     """The other's clock in its last beat, less ours when that came."""
@@ -85,14 +87,24 @@ class Links:
         for link in list(self.open.values()):
             if link.arriving != (arriving := link.channel.arriving_bytes):
                 link.arriving, link.heard_s = arriving, now
-            if now - link.heard_s > SILENT_BEATS * beat_s + SILENT_MARGIN_S:
+            awaited_s = now - link.asked_s if link.asked_s >= link.heard_s else 0.0
+            if (
+                max(now - link.heard_s - SILENT_BEATS * beat_s, awaited_s - SILENT_BEATS * BEAT_S)
+                > SILENT_MARGIN_S
+            ):
+                self._unlinked_s[link.site] = link.heard_s
                 link.channel.close()
-            elif now - link.beat_s >= beat_s:
-                self._beat(link)
+            elif now - link.beat_s >= (BEAT_S if link.arriving or awaited_s > BEAT_S else beat_s):
+                self._beat(link, urgent=awaited_s > BEAT_S)
         for site in home.known.values():
             if site.name not in self.open and self._is_wanted(home.me, site):
                 self._unlinked_s.setdefault(site.name, now)
                 self._dial_if_due(home.me.name, site, now)
+
+    def expect_answer(self, link: Link) -> None:
+        """Its silence is then noticed as soon in a large fleet as in a small one."""
+        if link.asked_s < link.heard_s:
+            link.asked_s = self._home.awake_s()
 
     def site_changed(self, name: str) -> None:
         home = self._home
@@ -212,6 +224,8 @@ class Links:
             channel.send(Dismissed(site))
             return channel.close()
         self.on_message(link, Members((said,)))
+        if me.removed and not dialled:
+            channel.send(Hello(me, home.term))
         is_member = (said.fleet, said.tenure, said.removed) == (me.fleet, site.tenure, False)
         rival = self.open.get(site.name)
         if not (is_member and are_linked(me, site)) or (rival and not _replaces(link, rival, me.name)):
@@ -232,16 +246,18 @@ class Links:
         self._beat(link)
         return self.on_open(link)
 
-    def _beat(self, link: Link) -> None:
+    def _beat(self, link: Link, urgent: bool = False) -> None:
         link.beat_s, now = self._home.awake_s(), self._home.monotonic()
-        link.channel.send(Beat(self.roll, now, None if link.lag is None else now + link.lag))
+        link.channel.send(Beat(self.roll, now, None if link.lag is None else now + link.lag, urgent))
 
     def _receive(self, link: Link, message: BetweenSites) -> None:
-        link.heard_s, now = self._home.awake_s(), self._home.monotonic()
+        link.heard_s, link.asked_s, now = self._home.awake_s(), -math.inf, self._home.monotonic()
         if isinstance(message, Beat):
             link.lag, link.roll = message.at - now, message.roll
             if message.echo is not None and 0 <= now - message.echo < GREETING_TIMEOUT_S:
                 link.round_trip_s = now - message.echo
+            if message.urgent:
+                self._beat(link)
         elif isinstance(message, Dismissed):
             self._has_left, message = bool(self._home.me and self._home.me.removed), Members((message.site,))
         self.on_message(link, message)
@@ -249,7 +265,7 @@ class Links:
     def _drop(self, link: Link) -> None:
         if self.open.get(link.site) is link:
             del self.open[link.site]
-            self._unlinked_s[link.site] = link.heard_s
+            self._unlinked_s.setdefault(link.site, self._home.awake_s())
             log.info("lost the link to site %s", link.site)
 
 

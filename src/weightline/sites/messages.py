@@ -43,6 +43,8 @@ class Beat(Data, tag="beat"):
     at: float
     echo: float | None = None
     """The last `at` that the sender heard, plus the time since."""
+    urgent: bool = False
+    """The sender wants one in return."""
 
 
 class Roll(Data, tag="roll"):

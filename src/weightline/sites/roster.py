@@ -19,6 +19,8 @@ from weightline.sites.links import Link, Links
 from weightline.sites.messages import Beat, Members, Roll
 
 REVIEW_S = 1.0
+GUEST_CHANGES_EVERY_S = 5.0
+"""Each change of a guest's record costs every site a commit."""
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +35,7 @@ class Roster:
         self._heard: dict[tuple[str, int], dict[str, Site]] = {}
         """What is still to be committed, by the name and tenure of the site that said it."""
         self._passing: list[Site] = []
+        self._resting_s: dict[str, float] = {}
         self._due = asyncio.Event()
 
     def wake(self) -> None:
@@ -67,10 +70,12 @@ class Roster:
             case Roll(ranks=theirs):
                 if newer := [name for name, ours in self._ranks.items() if ours > theirs.get(name, ())]:
                     link.channel.send(Members(tuple(known[name] for name in newer)))
-            case Members():
+            case Members() if self._home.awake_s() >= self._resting_s.get(link.site, 0.0):
                 for site in news_in(known, believed(known, link.site, link.tenure, message.sites)):
                     self._heard.setdefault((link.site, link.tenure), {})[site.name] = site
                     self.wake()
+                    if known[link.site].guest:
+                        self._resting_s[link.site] = self._home.awake_s() + GUEST_CHANGES_EVERY_S
 
     async def _commit_heard(self) -> None:
         while self._heard:

@@ -15,7 +15,7 @@ from tests.faults.sites.checks import History, admits, judge
 from tests.faults.sites.load import DISK_BYTES, SITES, Load
 from tests.faults.sites.nemesis import FAULTS, REMOVED, disturb
 from tests.support.clusters import PATIENCE_S
-from tests.support.sites import MIXED
+from tests.support.sites import MIXED, states_seen_by
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
 
@@ -96,7 +96,12 @@ def _settle(load: Load, names: list[str], site: str) -> None:
             else None
         )
 
-    for wrong in (leftovers, *(partial(trouble_with, name) for name in names)):
+    def wrong_sites() -> str | None:
+        seen, agreed = (states_seen_by(load.lab, each) for each in (site, "paris"))
+        is_right = seen == agreed and set(seen.values()) == {"reachable"}
+        return None if is_right else f"the sites {seen}, where paris has {agreed}"
+
+    for wrong in (leftovers, wrong_sites, *(partial(trouble_with, name) for name in names)):
         until = time.monotonic() + PATIENCE_S
         while (problem := wrong()) and time.monotonic() < until:
             time.sleep(0.2)

@@ -57,6 +57,13 @@ def merged(known: Mapping[str, Site], other: Mapping[str, Site]) -> dict[str, Si
     return {**known, **{site.name: site for site in news_in(known, other.values())}}
 
 
+def outlasting(sites: Mapping[str, Site], other: Mapping[str, Site]) -> dict[str, Site]:
+    """The same list, dated so that `merged` prefers it to the other."""
+    if (own := own_site(sites)) is None:
+        return {}
+    return {**sites, own.name: replace(own, since=max(own.since, (own_site(other) or own).since) + 1)}
+
+
 def changes_for(known: Mapping[str, Site], other: Mapping[str, Site]) -> list[Change]:
     whole = merged(known, other)
     deletions = [Deletion(Site, name) for name in known if name not in whole]
