@@ -2,8 +2,8 @@
 
     python bench/relay.py --gib 8 encrypted plain bare libtorrent
 
-The relay has --cores of its own. It checks every chunk and writes it into pages that it has touched before,
-since first touches would time the hypervisor. Each way takes its turn in every round.
+The relay has --cores of its own. It checks every chunk and writes it over its files' old pages, or with
+--fresh into new ones. Each way takes its turn in every round. The Python of an installed 0.6.0 runs it too.
 
     encrypted, plain   the agent's transfer service, with and without encryption
     bf16               the same, encrypted, with synthetic BF16 weights, which travel packed
@@ -16,6 +16,7 @@ since first touches would time the hypervisor. Each way takes its turn in every 
 
 import argparse
 import asyncio
+import ctypes
 import io
 import mmap
 import multiprocessing
@@ -52,7 +53,7 @@ from weightline.net.pki.identity import Credentials, Role
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.transfer.codec import FloatCodec
-from weightline.transfer.frames import Kind
+from weightline.transfer.frames import HEADER, TAG_BYTES, Kind
 from weightline.transfer.link import MAX_RUN_BYTES
 from weightline.transfer.service import Transfers
 from weightline.transfer.stream import Streams
@@ -64,6 +65,7 @@ FILES = 4
 LANES = 8
 TICK_S = 0.01
 LIMIT_S = 180
+SPARE_BYTES = 1 << 30
 forking = multiprocessing.get_context("fork")
 
 
@@ -85,6 +87,7 @@ class Model:
 
     def __init__(self, options: argparse.Namespace, folder: Path, file_bytes: int, chunk_bytes: int) -> None:
         self.cores, self.stripes = options.cores, options.stripes
+        self.fresh, self.busy = options.fresh, options.busy
         self.folder, self.chunk_bytes, self.chunks = folder, chunk_bytes, file_bytes // chunk_bytes
         self.credentials = Credentials(folder / "credentials")
         self.chunk_lists = self._hash("source")
@@ -119,6 +122,14 @@ def write_files(folder: Path, file_bytes: int, block: Callable[[], bytes]) -> No
 
     folder.mkdir(parents=True, exist_ok=True)
     in_threads(write, FILES)
+
+
+def touch_and_free(size: int) -> None:
+    """A virtual machine may give free memory back, and the next touch would time its hypervisor."""
+    with mmap.mmap(-1, size, mmap.MAP_PRIVATE) as memory:
+        memory.madvise(mmap.MADV_HUGEPAGE)
+        start, each = ctypes.addressof(ctypes.c_char.from_buffer(memory)), size // LANES
+        in_threads(lambda lane: ctypes.memset(start + lane * each, 1, each), LANES)
 
 
 def block_of(values: str) -> bytes:
@@ -166,6 +177,8 @@ class Run:
         self.model.check_relay()
 
     def begin(self) -> None:
+        if self._barrier.wait() == 0:
+            touch_and_free(self.model.manifest.bytes * self.model.fresh + SPARE_BYTES)
         self._barrier.wait()
         self._began, self._cpu_before = time.monotonic(), self._cpu_s()
 
@@ -193,6 +206,9 @@ class Run:
             due = time.monotonic() + TICK_S
             await asyncio.sleep(TICK_S)
             self.stall_s = max(self.stall_s, time.monotonic() - due)
+            until = time.thread_time() + TICK_S * self.model.busy / (1 - self.model.busy)
+            while time.thread_time() < until:
+                pass
 
     def _cpu_s(self) -> float:
         return sum(psutil.Process().cpu_times()[:4])
@@ -245,11 +261,20 @@ class AgentRun(Run):
         def drain(stripe: int) -> None:
             stream = streams.connect(Peer("m", "r", self.addresses["relay"]), 30)
             stream.send([frame_of(Hello("r", FloatCodec.name))])
+            unanswered = 0
             for digest in file_order(manifest, stripe, count):
                 first, end = cut(manifest, count)[digest][stripe : stripe + 2]
                 stream.send([frame_of(ChunkRequest(digest, first, end - first, True, True, MAX_RUN_BYTES))])
-                while first < end:
-                    first += stream.receive_one(self.model.chunk_bytes).kind == Kind.PIECE
+                unanswered += end - first
+            # It opens no frame, so that it takes as little as it can of the host.
+            connection, nowhere = stream._socket, mmap.mmap(-1, 2 * self.model.chunk_bytes)
+            connection.setblocking(True)
+            while unanswered:
+                kind, size, _ = HEADER.unpack(connection.recv(HEADER.size, socket.MSG_WAITALL))
+                connection.recv_into(
+                    nowhere, size + TAG_BYTES * self.encrypt, socket.MSG_WAITALL | socket.MSG_TRUNC
+                )
+                unanswered -= kind == Kind.PIECE
 
         self.begin()
         in_threads(drain, count)
@@ -463,6 +488,10 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--stripes", type=int, default=8)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--fresh", action="store_true", help="the relay's files are new, as in a cold start")
+    parser.add_argument(
+        "--busy", type=float, default=0, help="the share of the time that its event loop computes"
+    )
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))
     options = parser.parse_args()
     runs = {way: [] for way in options.ways}
@@ -479,7 +508,8 @@ def main() -> None:
                 cut_into, written = cache(partial(Model, options, folder, file_bytes)), values
                 (folder / "torrent").unlink(missing_ok=True)
             model = cut_into(int(mib) * MIB if mib else chunk_bytes_for(file_bytes))
-            write_files(folder / "relay/model", file_bytes, lambda: bytes(MIB))
+            shutil.rmtree(folder / "relay/model", ignore_errors=True)
+            write_files(folder / "relay/model", 0 if options.fresh else file_bytes, lambda: bytes(MIB))
             runs[way].append(WAYS[name](model).measure())
     for way, figures in runs.items():
         columns = {name: [each[name] for each in figures] for name in figures[0]}

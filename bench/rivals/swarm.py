@@ -213,7 +213,10 @@ class Fetch:
                 reply[len(head) :] = b"".join(file.chunk_list for file in self._files.values())
             elif size:
                 digest, chunk = self._pieces[piece]
-                self._files[digest].read(chunk, reply[len(head) :])
+                file = self._files[digest]
+                file._with_descriptor(
+                    os.O_RDONLY, os.preadv, [reply[len(head) :]], chunk * file.entry.chunk_bytes
+                )
             write(stream, reply)
 
     def _pull(self, peer: Peer) -> None:
@@ -318,7 +321,7 @@ class Fetch:
             if piece == LISTS:
                 file.chunk_list = bytes(part)
             else:
-                file.write(chunk, [part])
+                file._with_descriptor(os.O_WRONLY, os.pwrite, part, chunk * file.entry.chunk_bytes)
         with self._changed:
             if self._lacking >> piece & 1:
                 self._lacking &= ~(1 << piece)

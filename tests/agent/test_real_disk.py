@@ -28,9 +28,9 @@ SIZE = 4_000_000
 CAP_BYTES = 20_000_000
 FULL_DISK_AND_NO_COLLECTOR = """
 import gc
-from weightline.transfer.chunks import Run
-full, store = open("/dev/full", "wb"), Run.store
-Run.store = lambda run, _, *arguments: store(run, full.fileno(), *arguments)
+from weightline.transfer.files import ArrivingFile, Place
+full = open("/dev/full", "wb")
+ArrivingFile.place = lambda file: Place(full)
 gc.disable()
 """
 

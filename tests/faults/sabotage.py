@@ -56,7 +56,7 @@ SAFEGUARDS = {
     ),
     "chunk-check": Sabotage(
         "transfer/mover.py",
-        {"tally.waited_s += (": "run.chunks += run.is_wrong; run.is_wrong = 0; tally.waited_s += ("},
+        {"job.held, job.stored": "job.held, job.stored + (job.outcome == Outcome.WRONG and job.first >= 0)"},
         ["lie", "change_origin"],
         {"wrong_bytes"},
         # A private copy is hashed again as it is made.

@@ -155,6 +155,26 @@ def test_a_slow_origin_is_held_against_no_reader() -> None:
     assert world.plans == first
 
 
+@pytest.mark.parametrize(("holders", "count"), [(0, 1), (1, 1), (0, 3), (1, 3), (0, 12)])
+def test_nobody_is_judged_slow_while_processors_set_the_pace(holders: int, count: int) -> None:
+    world = World(racks=1, version=version_of(SIZE_BY_STRIPES[4]))
+    world.add(holders, holders=True)
+    everyone = world.add(count)
+    world.computing = set(everyone)
+    world.down = {name: LINK * (0.6 if number else 0.25) for number, name in enumerate(everyone)}
+    first = world.plan()
+    world.run(10)
+    assert world.plans == first
+    assert world.fanout.slow("m:1") == set()
+
+
+def test_one_machine_that_lacks_its_processor_holds_no_fleet_up() -> None:
+    world = World()
+    everyone = world.add(60)
+    world.down, world.computing = {"m0": LINK / 4}, {"m0"}
+    assert world.time_for(set(everyone[1:])) < 1.1
+
+
 def test_a_fleet_that_is_slow_throughout_is_left_alone() -> None:
     world = World()
     world.down = world.up = dict.fromkeys(world.add(60), LINK / 3)

@@ -50,6 +50,8 @@ class World:
         self.exits: dict[str, float] = {}
         self.lulls: dict[tuple[str, int], float] = {}
         self.idle: set[str] = set()
+        self.computing: set[str] = set()
+        """The machines which say that their processor is their limit."""
         self.now = 0.0
 
     def add(self, count: int, holders: bool = False, done: float = 0.0) -> list[str]:
@@ -140,7 +142,11 @@ class World:
                 ahead = self.lacking[parent][stripe] if parent in self.lacking else 0
                 self.lacking[name][stripe] = after = min(before, max(before - rate * STEP_S, ahead, 0))
                 got = (before - after) / STEP_S
-                feeds[name].append(StripeState(round(after), parent, round(got), 1 - got / rate, 0.8))
+                feeds[name].append(
+                    StripeState(
+                        round(after), parent, round(got), 1 - got / rate, 0.8, False, name in self.computing
+                    )
+                )
         self.now += STEP_S
         self.feeds = {name: tuple(found) for name, found in feeds.items()}
         for name in [name for name, lacking in self.lacking.items() if not any(lacking)]:

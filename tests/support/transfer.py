@@ -8,16 +8,27 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from tests.support.origin import StandInOrigin, origin_in_loop, save, write_folder
+from tests.support.origin import StandInOrigin, noise, origin_in_loop, save, write_folder
 from weightline.common.chunks import hash_chunks
 from weightline.common.config import AgentConfig
 from weightline.lab.cuts.network import network_of
+from weightline.lab.weights import weights
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.transfer.codec import FloatCodec
 from weightline.transfer.service import Fetch, Transfers
+
+CHUNK = 65536
+SHARE = (1 + 0.68) / 2
+"""What is left of `half_packing` on a link."""
+NO_SOURCE = FetchPlan((Route(origin_after_s=600.0),))
+
+
+def half_packing() -> bytes:
+    """Every other chunk is BF16, and the rest does not pack at all."""
+    return b"".join(noise(CHUNK, n) + weights("bf16", CHUNK, n) for n in range(60))
 
 
 @dataclass

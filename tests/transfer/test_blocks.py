@@ -2,27 +2,25 @@
 
 import threading
 
+import pytest
+
 from tests.support.transfer import Model, Rig, via
-from weightline.transfer.copy import ArrivingCopy
+from weightline.records.plans import FetchPlan
 
 
-async def test_a_fetch_takes_its_blocks_before_it_writes_them(rig: Rig, model: Model, monkeypatch) -> None:
-    holder, machine, counts = await rig.machine(), await rig.machine(), []
-    store, taken, spare = ArrivingCopy.store, threading.local(), []
+@pytest.mark.parametrize("source", ["peer", "origin"])
+async def test_a_fetch_takes_its_blocks_before_it_writes_them(rig: Rig, model: Model, source: str) -> None:
+    holder, machine, counts, spare = await rig.machine(), await rig.machine(), [], []
+    counting = threading.Lock()
 
     def take(count: int) -> None:
-        counts.append(count)
-        taken.bytes = count
+        with counting:
+            contents = (machine.path(digest).read_bytes() for digest in model.content)
+            spare.append(sum(counts) - sum(len(each) - each.count(0) for each in contents))
+            counts.append(count)
 
-    def store_and_compare(copy, file, run, *more) -> None:
-        before = vars(taken).pop("bytes", 0)
-        store(copy, file, run, *more)
-        spare.append(before - run.plain_bytes)
-
-    monkeypatch.setattr(ArrivingCopy, "store", store_and_compare)
     holder.hold(model)
     machine.transfers.context.take_blocks = take
-    await machine.get(model, via(holder))
-    distinct = {file.digest: file.bytes for file in model.manifest.files}
-    assert counts[0] > 0 and sum(counts) >= sum(distinct.values())
+    await machine.get(model, via(holder) if source == "peer" else FetchPlan())
+    assert counts[0] > 0 and sum(counts) >= sum(map(len, model.content.values()))
     assert min(spare) >= 0

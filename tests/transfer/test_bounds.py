@@ -21,6 +21,15 @@ from weightline.transfer import origin_reader, origin_source, pool, stripe_fetch
 from weightline.transfer.wire import ChunkRequest, Hello, frame_of
 
 
+def thread_names(pid: int) -> list[str]:
+    names = []
+    with suppress(OSError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                names.append((task / "comm").read_text())
+    return names
+
+
 async def test_with_no_threads_to_be_had_both_ends_wait(
     rig: Rig, model: Model, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -123,14 +132,16 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
             cleanup.enter_context(closing(stream))
             stream.send([frame_of(Hello("r0")), frame_of(ChunkRequest(model.digest("w"), 0, 8, True, True))])
         finishing, threads = asyncio.create_task(child.communicate(b"\n")), []
-        with suppress(psutil.NoSuchProcess):
-            while not finishing.done():
-                threads.append(psutil.Process(child.pid).num_threads())
-                await asyncio.sleep(0.05)
+        while not finishing.done():
+            threads.append(thread_names(child.pid))
+            await asyncio.sleep(0.05)
         peak_bytes = int((await finishing)[0]) * 1024
-    # This does not grow with the number of reads that may be in flight, which need no thread each.
-    origin_client_threads = origin_reader.client_threads() + 96
-    assert 0 < max(threads) - upload.MAX_CONNECTIONS <= 2 + pool.MAX_THREADS + origin_client_threads
+    # The origin's client starts one for each answer that waits for the interpreter. Each stripe has two, and
+    # one that has just given up its turn may linger.
+    ours = max(sum(not name.startswith("tokio") for name in names) for names in threads)
+    theirs = max(sum(name.startswith("tokio") for name in names) for names in threads)
+    assert 0 < ours - upload.MAX_CONNECTIONS <= 2 + 3 * pool.MAX_THREADS
+    assert theirs <= origin_reader.client_threads() + origin_reader.MAX_READS
     # A connection that waits holds one sealed chunk. A stripe holds at most its share of this file.
     sending_bytes = upload.MAX_CONNECTIONS * chunks.MAX_CHUNK_BYTES
     fetching_bytes = pool.MAX_THREADS * 4 * chunks.MAX_CHUNK_BYTES

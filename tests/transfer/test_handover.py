@@ -7,7 +7,8 @@ import pytest
 
 from tests.support.transfer import Rig, until, via
 from weightline.records.plans import FetchPlan
-from weightline.transfer.upload import Upload
+from weightline.transfer.files import StoredFile
+from weightline.transfer.outlet import Outlet
 
 
 async def test_a_peer_keeps_its_source_when_the_staged_file_moves(
@@ -16,19 +17,19 @@ async def test_a_peer_keeps_its_source_when_the_staged_file_moves(
     caplog.set_level(logging.INFO)
     model = await rig.publish({"w": bytes(range(256)) * 8192})
     relay, child = await rig.machine(), await rig.machine()
-    paying, moved, pay = threading.Event(), threading.Event(), Upload._pay
+    sending, moved, send = threading.Event(), threading.Event(), Outlet.send
 
-    def pay_slowly(upload: Upload, wire_bytes: int, plain_bytes: int) -> None:
-        if not plain_bytes:
-            paying.set()
-            assert moved.wait(60)
-        pay(upload, wire_bytes, plain_bytes)
+    def send_late(outlet: Outlet, file: StoredFile, end: int) -> bool:
+        sending.set()
+        assert moved.wait(60)
+        file.native.is_withdrawn = False  # As if it had looked just before the file was.
+        return send(outlet, file, end)
 
-    monkeypatch.setattr(Upload, "_pay", pay_slowly)
+    monkeypatch.setattr(Outlet, "send", send_late)
     fetch = relay.fetch(model, FetchPlan())
     (chunk_list,) = (await fetch.wait()).values()
     behind = child.fetch(model, via(relay))
-    await until(paying.is_set)
+    await until(sending.is_set)
     staged = relay.path(model.digest("w"))
     listed = staged.with_name("listed")
     relay.transfers.offer(model.manifest.files[0], [str(staged), str(listed)], lambda: chunk_list)

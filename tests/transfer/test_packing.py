@@ -4,26 +4,16 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.origin import noise
-from tests.support.transfer import Model, Rig, until, via
+from tests.support.transfer import CHUNK, SHARE, Model, Rig, half_packing, until, via
 from weightline.lab.weights import weights
-from weightline.transfer.chunks import Run
 from weightline.transfer.codec import FloatCodec
 from weightline.transfer.files import StoredFile
 from weightline.transfer.frames import Frame, Kind
-from weightline.transfer.pump import Flow
-
-CHUNK = 65536
-SHARE = (1 + 0.68) / 2
+from weightline.transfer.outlet import Outlet
 
 
 class OtherCodec(FloatCodec):
     name = "other"
-
-
-def half_packing() -> bytes:
-    """Every other chunk is BF16, and the rest does not pack at all."""
-    return b"".join(noise(CHUNK, n) + weights("bf16", CHUNK, n) for n in range(60))
 
 
 @pytest.fixture
@@ -80,13 +70,15 @@ async def test_a_source_that_packs_wrongly_costs_only_time(
     bad, good, machine = [await rig.machine(codec=FloatCodec()) for _ in range(3)]
     bad.hold(model)
     good.hold(model)
-    send, lies = StoredFile.send, []
+    send, lies = Outlet.send, []
 
-    def send_and_lie(file: StoredFile, run: Run, flow: Flow) -> None:
-        send(file, run, flow)
-        if Path(file._paths[0]) == bad.path(model.digest("w")):
-            lies.append(flow.queue(Frame(Kind.PIECE, body)))
+    def send_and_lie(outlet: Outlet, file: StoredFile, end: int) -> None:
+        if Path(file._paths[0]) != bad.path(model.digest("w")):
+            send(outlet, file, end)
+        else:
+            send(outlet, file, outlet.index + 1)
+            lies.append(outlet._flow.queue(Frame(Kind.PIECE, body)))
 
-    monkeypatch.setattr(StoredFile, "send", send_and_lie)
+    monkeypatch.setattr(Outlet, "send", send_and_lie)
     await machine.get(model, via(bad, good))
     assert lies and good.transfers.sent_bytes > model.manifest.bytes / 2

@@ -1,24 +1,21 @@
 """Forwarding chunks as they arrive, and the limit on cores."""
 
-import threading
+import ctypes
+import os
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import pytest
 
-from tests.support.transfer import Machine, Model, Rig, until, via
-from tests.transfer.test_packing import SHARE, half_packing
-from weightline.records.plans import FetchPlan, Route
+from tests.support.origin import noise
+from tests.support.transfer import CHUNK, NO_SOURCE, SHARE, Machine, Model, Rig, half_packing, until, via
+from weightline.lab.weights import weights
+from weightline.records.plans import FetchPlan
 from weightline.transfer import link
-from weightline.transfer.chunks import Run
 from weightline.transfer.codec import FloatCodec
-from weightline.transfer.cores import CoreBudget
 from weightline.transfer.fetch import Fetch
-from weightline.transfer.files import ArrivingFile
-
-NO_SOURCE = FetchPlan((Route(origin_after_s=600.0),))
+from weightline.transfer.files import NativeFile, Place, StoredFile
+from weightline.transfer.stripe_machine import StripeMachine
 
 
 @pytest.fixture
@@ -32,8 +29,7 @@ async def followed(relay: Machine, children: Sequence[Machine], model: Model) ->
     """The relay's fetch has no source yet, and its children are waiting on both stripes."""
     fetch = relay.fetch(model, NO_SOURCE)
     below = [child.fetch(model, via(relay)) for child in children]
-    waiting = relay.transfers.context.served._waiting
-    await until(lambda: sum(map(len, [*waiting.values()])) == 2 * len(children))
+    await until(lambda: relay.transfers.context.served.exchange.waiting == 2 * len(children))
     return fetch, below
 
 
@@ -53,18 +49,17 @@ async def test_a_write_that_hangs_is_named_and_loses_nothing(
 ) -> None:
     holder, relay, child = [await rig.machine(codec=FloatCodec()) for _ in range(3)]
     holder.hold(model)
-    disk, store = threading.Event(), ArrivingFile.store
-
-    def stuck(file: ArrivingFile, *arguments: Any) -> None:
-        assert file is not fetch._copy.files[model.digest("w")] or disk.wait(60)
-        store(file, *arguments)
-
-    monkeypatch.setattr(ArrivingFile, "store", stuck)
     fetch, [below] = await followed(relay, [child], model)
-    fetch.update(via(holder), True)
-    await until(lambda: (reason := fetch.work().reason) and reason.cause == "slow_disk")
-    assert fetch.work().done_bytes == 0
-    disk.set()
+    (file,) = fetch._copy.files.values()
+    fetch._copy.learn(file, holder.transfers.context.served.whole[file.entry.digest].chunk_list_bytes())
+    libc, one_write = ctypes.CDLL(None), ctypes.c_void_p(file.native.address + ctypes.sizeof(NativeFile))
+    libc.pthread_mutex_lock(one_write)
+    try:
+        fetch.update(via(holder), True)
+        await until(lambda: (reason := fetch.work().reason) and reason.cause == "slow_disk")
+        assert fetch.work().done_bytes == below.work().done_bytes == 0
+    finally:
+        libc.pthread_mutex_unlock(one_write)
     await child.finish(below, model)
 
 
@@ -82,31 +77,52 @@ async def test_no_wrong_chunk_passes_a_relay_and_any_peer_can_follow(
     with open(bad.path(model.digest("w")), "r+b") as file:
         file.seek(17 * 65536)
         file.write(b"rot")
-    misled, store = set(), ArrivingFile.store
-
-    def noted(file: ArrivingFile, run: Run, *arguments: Any) -> None:
-        store(file, run, *arguments)
-        if run.is_wrong:
-            misled.add(file)
-
-    monkeypatch.setattr(ArrivingFile, "store", noted)
+    misled, reject = set(), StripeMachine._reject
+    monkeypatch.setattr(
+        StripeMachine, "_reject", lambda it, *more: misled.add(it.router._machine) or reject(it, *more)
+    )
     fetch, below = await followed(relay, children, model)
     fetch.update(via(bad, good), True)
     for child, each in zip([relay, *children], [fetch, *below], strict=True):
         await child.finish(each, model)
-    assert misled == {*fetch._copy.files.values()}
+    assert misled == {relay.peer.name}
 
 
-def test_threads_together_keep_to_their_cores() -> None:
-    budget = CoreBudget(0.2)
+async def test_a_child_that_keeps_up_gets_frames_as_they_came(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The relay's file cannot be read, and each stripe is too short for its child to fall behind."""
+    model = await rig.publish({"w": noise(5 * CHUNK) + weights("bf16", 7 * CHUNK, 1)})
+    holder, relay, child = [await rig.machine(codec=FloatCodec()) for _ in range(3)]
+    holder.hold(model)
+    chunk_list = holder.transfers.context.served.whole[model.digest("w")].chunk_list_bytes()
+    fetch, below = relay.fetch(model, NO_SOURCE), child.fetch(model, NO_SOURCE)
+    for each in (fetch, below):
+        each._copy.learn(each._copy.files[model.digest("w")], chunk_list)
+    file: StoredFile = fetch._copy.files[model.digest("w")]
+    monkeypatch.setattr(file, "read_with", lambda read: read(Place(os.devnull)))
+    monkeypatch.setattr("weightline.transfer.routing.SILENCE_S", 600.0)
+    monkeypatch.setattr("weightline.transfer.stripes.Stripes.claim_last", lambda *_: None)
+    below.update(via(relay), True)
+    await until(lambda: relay.transfers.context.served.exchange.waiting == 2)
+    fetch.update(via(holder), True)
+    await child.finish(below, model)
+    assert relay.transfers.context.served.exchange.handed == 12
 
-    def work(_: int) -> None:
-        for step in range(1, 21):
-            while time.thread_time() < step * 0.002:
-                pass
-            budget.charge(time.thread_time_ns())
 
-    began = time.monotonic()
-    with ThreadPoolExecutor(4) as threads:
-        list(threads.map(work, range(4)))
-    assert time.monotonic() - began > 0.7
+@pytest.mark.parametrize("limited", ["sender", "receiver"])
+async def test_keeping_to_a_share_of_the_cores_is_not_reported_as_a_slow_link(rig: Rig, limited: str) -> None:
+    model = await rig.publish({"w": noise(32 * 2**20)})
+    holder, machine = [
+        await rig.machine(transfer_cores=0.02 if role == limited else None) for role in ("sender", "receiver")
+    ]
+    holder.hold(model)
+    began_at, fetch = time.monotonic(), machine.fetch(model, via(holder))
+
+    def is_explained() -> bool:
+        feeds = fetch.work().detail.stripes
+        return any(feed.starved > 0.5 if limited == "sender" else feed.lacks_processor for feed in feeds)
+
+    await until(is_explained)
+    await machine.finish(fetch, model)
+    assert time.monotonic() - began_at > 0.25  # No core moves these bytes in 5 ms.

@@ -14,8 +14,8 @@ class RateLimiter:
     """First come, first served; safe across threads. Bytes are paid for before they pass, never on credit."""
 
     def __init__(self, bytes_per_s: float | None) -> None:
-        self._bytes_per_s = bytes_per_s
-        self._free_at: memoryview[float] = memoryview(bytearray(8)).cast("d")
+        self.bytes_per_s = bytes_per_s
+        self.free_at: memoryview[float] = memoryview(bytearray(8)).cast("d")
         self._lock = threading.Lock()
 
     @classmethod
@@ -27,18 +27,18 @@ class RateLimiter:
         limiter = cls(bytes_per_s)
         with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
             file.truncate(mmap.PAGESIZE)
-            limiter._free_at = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")[slot:]
-        if limiter._free_at[0] > time.monotonic() + 60:  # Written before a reboot.
-            limiter._free_at[0] = 0.0
+            limiter.free_at = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")[slot:]
+        if limiter.free_at[0] > time.monotonic() + 60:  # Written before a reboot.
+            limiter.free_at[0] = 0.0
         return limiter
 
     def reserve(self, count: int) -> float:
         """Books `count` bytes and returns the monotonic time at which they may pass."""
-        if not self._bytes_per_s:
+        if not self.bytes_per_s:
             return 0.0
         with self._lock:
             earliest = time.monotonic() - SAVINGS_S
-            self._free_at[0] = due = max(self._free_at[0], earliest) + count / self._bytes_per_s
+            self.free_at[0] = due = max(self.free_at[0], earliest) + count / self.bytes_per_s
         return due
 
     async def take(self, count: int) -> None:

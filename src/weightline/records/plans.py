@@ -99,6 +99,8 @@ class StripeState(Data, array_like=True):
     measured_s: float = 0.0
     """The span that the rate and the share cover."""
     origin_fails: bool = False
+    lacks_processor: bool = False
+    """Its receiver is mostly computing, waiting for a core, or keeping to its share of them."""
 
     def as_seen_inside(self) -> "StripeState":
         """To the trees inside a site, every source outside it is the origin."""

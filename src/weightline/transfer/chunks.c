@@ -1,142 +1,96 @@
-// Moves a run of neighbouring chunks between a connection and a file. chunks.py is the caller.
-//
-// Each chunk goes through all its steps while it is in the processor's cache, and the whole run takes one turn at
-// the GIL. Anything but a chunk that is simply next ends the run, and is left for Python to deal with. That includes
-// failures of the connection, which the flow keeps. Failures of the file are returned as negative error numbers.
+// The functions that chunks.h describes.
 
 #define _GNU_SOURCE
+#include "chunks.h"
+
 #include <errno.h>
 #include <fcntl.h>
-#include <pthread.h>
-#include <stdbool.h>
+#include <linux/magic.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
-#include "codec.h"
-#include "pump.h"
-
 enum {
-    HASH_BYTES = 32,
-    SEND_MS = 20,     // A peer that takes nothing for so long is waited for with no file open.
-    LEAST_GAIN = 50,  // A chunk must shrink by one part in so many. Less does not pay for unpacking it.
+    HUGE_BYTES = 2 << 20,
+    LEAST_COLLAPSED_BYTES = 4 << 20,  // Each call interrupts every core, so a slow link's short runs make none.
+    MOST_COLLAPSED_BYTES = 16 << 20,
+    COLLAPSE = 25,  // MADV_COLLAPSE, from Linux 6.1.
 };
 
-int64_t hash_whole_chunk(int64_t instructions, const uint8_t *chunk, int64_t size, uint8_t *hash);
+void hash_piece(int64_t instructions, const uint8_t *bytes, int64_t size, uint8_t *hash);
 
-typedef struct {
-    int64_t file;
-    int64_t offset;
-    int64_t chunk_bytes;
-    int64_t end;  // The offset after the last chunk, which may be short.
-    int64_t instructions;
-    uint8_t *scratch;  // Room for one plain chunk.
-    pthread_mutex_t *writing;  // The file takes one write at a time, and threads would spin on its own lock.
-    // The results:
-    int64_t chunks;
-    int64_t wire_bytes;
-    int64_t is_wrong;  // The next chunk did not give its hash.
-    int64_t waited_ns;
-    int64_t thread_ns;  // Python would often be put off its core, with the GIL, if it read this clock itself.
-    double starved_s;
-} Run;
+static int64_t offset_of(const File *file, int64_t index) { return least(index * file->chunk_bytes, file->bytes); }
 
-typedef void Hasher(const uint8_t *chunk, int64_t size, uint8_t *hash);
-
-typedef struct {
-    const uint8_t *bytes;
-    int64_t size;
-} Span;
-
-static int64_t next_chunk_bytes(const Run *run) {
-    return run->end - run->offset < run->chunk_bytes ? run->end - run->offset : run->chunk_bytes;
+int64_t piece_bytes(const File *file, int64_t index) {
+    if (index == CHUNK_LIST) return (file->bytes + file->chunk_bytes - 1) / file->chunk_bytes * HASH_BYTES;
+    return offset_of(file, index + 1) - offset_of(file, index);
 }
 
-static void advance(Run *run, int64_t wire_bytes) {
-    run->offset += next_chunk_bytes(run);
-    run->chunks++;
-    run->wire_bytes += wire_bytes;
+bool piece_matches(int64_t instructions, const File *file, int64_t index, const uint8_t *plain) {
+    uint8_t hash[HASH_BYTES];
+    hash_piece(instructions, plain, piece_bytes(file, index), hash);
+    return !memcmp(hash, index == CHUNK_LIST ? file->digest : file->chunk_list + index * HASH_BYTES, HASH_BYTES);
 }
 
-static int64_t write_next(const Run *run, const uint8_t *from) {
+void file_learn(File *file, const uint8_t *chunk_list) {
+    if (file->held[CHUNK_LIST]) return;
+    pthread_mutex_lock(&file->writing);
+    if (!file->held[CHUNK_LIST]) memcpy(file->chunk_list, chunk_list, piece_bytes(file, CHUNK_LIST));
+    file->held[CHUNK_LIST] = true;
+    pthread_mutex_unlock(&file->writing);
+}
+
+static int64_t move_chunk(const File *file, const Place *place, int64_t index, uint8_t *bytes, bool writing) {
+    int descriptor = place->path ? open(place->path, (writing ? O_WRONLY : O_RDONLY) | O_CLOEXEC) : place->descriptor;
+    if (descriptor < 0) return -errno;
     int64_t error = 0;
-    if (run->writing) pthread_mutex_lock(run->writing);
-    for (int64_t done = 0, size = next_chunk_bytes(run); done < size && !error;) {
-        ssize_t written = pwrite(run->file, from + done, size - done, run->offset + done);
-        if (written >= 0) done += written;
-        else if (errno != EINTR) error = -errno;
+    for (int64_t at = offset_of(file, index), end = offset_of(file, index + 1); at < end && !error;) {
+        ssize_t moved = writing ? pwrite(descriptor, bytes, end - at, at) : pread(descriptor, bytes, end - at, at);
+        if (moved > 0) at += moved, bytes += moved;
+        else if (!moved || errno != EINTR) error = moved ? -errno : -ENODATA;
     }
-    if (run->writing) pthread_mutex_unlock(run->writing);
+    if (place->path) close(descriptor);
     return error;
 }
 
-static int64_t read_next(const Run *run, const char *path, uint8_t *into) {
-    int file = path ? open(path, O_RDONLY | O_CLOEXEC) : run->file;
-    if (file < 0) return -errno;
-    int64_t error = 0;
-    for (int64_t done = 0, size = next_chunk_bytes(run); done < size && !error;) {
-        ssize_t got = pread(file, into + done, size - done, run->offset + done);
-        if (got > 0) done += got;
-        else error = got ? -errno : -ENODATA;
-    }
-    if (path) close(file);
+int64_t chunk_write(File *file, const Place *place, int64_t index, const uint8_t *from) {
+    file->writers++;
+    pthread_mutex_lock(&file->writing);
+    int64_t error = move_chunk(file, place, index, (uint8_t *)from, true);
+    pthread_mutex_unlock(&file->writing);
+    file->writers--;
     return error;
 }
 
-// A chunk is packed if it is shorter than its plain bytes. Nothing is written unless they give the chunk's hash.
-static int64_t store_next(Run *run, Span chunk, const uint8_t *hashes, Hasher *hash_any_size) {
-    int64_t size = next_chunk_bytes(run);
-    const uint8_t *plain = chunk.size == size ? chunk.bytes : run->scratch;
-    uint8_t hash[HASH_BYTES] = {0};
-    run->is_wrong = true;
-    if (chunk.size != size && codec_unpack(run->instructions, chunk.bytes, chunk.size, run->scratch, size)) return 0;
-    if (!hash_whole_chunk(run->instructions, plain, size, hash)) hash_any_size(plain, size, hash);
-    if (memcmp(hash, hashes + run->chunks * HASH_BYTES, HASH_BYTES)) return 0;
-    run->is_wrong = false;
-    int64_t error = write_next(run, plain);
-    if (!error) advance(run, chunk.size);
-    return error;
+int64_t chunk_read(const File *file, const Place *place, int64_t index, uint8_t *into) {
+    return move_chunk(file, place, index, into, false);
 }
 
-// Stores the chunks that have `arrived`, and then any that `flow` brings. It waits for none after `wait_ms`, but a
-// machine that is behind its source finds them waiting, so its runs grow and cost less.
-int64_t chunks_store(Run *run, const uint8_t *hashes, Hasher *hash_any_size, const Span *arrived, int64_t count,
-                     Flow *flow, int64_t wait_ms) {
-    int64_t error = 0, deadline_ns = pump_clock_ns(CLOCK_MONOTONIC) + wait_ms * 1000000;
-    while (!error && !run->is_wrong && run->offset < run->end) {
-        if (run->chunks < count) {
-            error = store_next(run, arrived[run->chunks], hashes, hash_any_size);
-            continue;
-        }
-        int64_t began_ns = pump_clock_ns(CLOCK_MONOTONIC);
-        if (!flow) break;
-        pump_receive(flow, began_ns < deadline_ns ? (deadline_ns - began_ns) / 1000000 : 0, run->chunks ? run->wire_bytes / run->chunks : 0);
-        run->waited_ns += pump_clock_ns(CLOCK_MONOTONIC) - began_ns;
-        if (!flow->end || flow->bytes[0] != KIND_PIECE || pump_body_bytes(flow) > next_chunk_bytes(run)) break;
-        flow->end = flow->done = 0;
-        run->starved_s += pump_starved_s(flow);
-        error = store_next(run, (Span){flow->bytes + HEADER_BYTES, pump_body_bytes(flow)}, hashes, hash_any_size);
-        if (error) flow->error = error;  // That frame is gone, so the next would be taken for it.
-    }
-    run->thread_ns = pump_clock_ns(CLOCK_THREAD_CPUTIME_ID);
-    return error;
+// Gives that range of a tmpfs huge pages, as far as it is a hole. The mapping is never touched.
+static bool collapse(int descriptor, int64_t start, int64_t length) {
+    struct statfs system;
+    if (fstatfs(descriptor, &system) || system.f_type != TMPFS_MAGIC) return false;
+    off_t data = lseek(descriptor, start, SEEK_DATA);
+    if (data >= 0 && !(length = least(length, (data - start) & -HUGE_BYTES))) return true;
+    for (int64_t at = start; at < start + length; at += HUGE_BYTES)
+        if (fallocate(descriptor, 0, at, 1)) return false;  // The kernel collapses no range that is all hole.
+    uint8_t *room = mmap(NULL, length + HUGE_BYTES, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (room == MAP_FAILED) return false;
+    void *mapped = mmap(room + -(uintptr_t)room % HUGE_BYTES, length, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, start);
+    bool works = mapped != MAP_FAILED && (!madvise(mapped, length, COLLAPSE) || errno == EAGAIN);
+    munmap(room, length + HUGE_BYTES);
+    return works;
 }
 
-// Sends chunks through a flow that has nothing queued, packing them if the run has a scratch. The last may be left
-// queued. If `path` is given, it is opened for each.
-int64_t chunks_send(Run *run, const char *path, Flow *flow) {
-    uint8_t *body = flow->bytes + HEADER_BYTES;
-    while (run->offset < run->end) {
-        int64_t size = next_chunk_bytes(run), error = read_next(run, path, run->scratch ? run->scratch : body);
-        if (error) return error;
-        if (run->scratch) {
-            int64_t packed = codec_pack(run->instructions, run->scratch, size, body, size - 1 - size / LEAST_GAIN);
-            if (packed) size = packed;
-            else memcpy(body, run->scratch, size);
-        }
-        pump_queue(flow, KIND_PIECE, size, run->chunks ? 0 : run->starved_s);
-        advance(run, size);
-        if (pump_send(flow, SEND_MS)) break;
-    }
-    run->thread_ns = pump_clock_ns(CLOCK_THREAD_CPUTIME_ID);
-    return 0;
+// ext4 and XFS give a large write large pages by themselves. A tmpfs does only if it was mounted to.
+int64_t chunks_take_pages(File *file, const Place *place, int64_t first, int64_t end) {
+    if (file->has_small_pages || place->path) return end;
+    if ((end - first) * file->chunk_bytes >= MOST_COLLAPSED_BYTES + LEAST_COLLAPSED_BYTES)
+        end = first + (MOST_COLLAPSED_BYTES + file->chunk_bytes - 1) / file->chunk_bytes;
+    if (offset_of(file, end) - offset_of(file, first) < LEAST_COLLAPSED_BYTES) return end;
+    int64_t start = (offset_of(file, first) + HUGE_BYTES - 1) & -HUGE_BYTES;
+    int64_t length = (least(offset_of(file, end) + HUGE_BYTES - 1, file->bytes) & -HUGE_BYTES) - start;
+    if (!collapse(place->descriptor, start, length)) file->has_small_pages = true;
+    return end;
 }

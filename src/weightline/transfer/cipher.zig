@@ -13,11 +13,11 @@ fn nonce(number: u64) [Aegis.nonce_length]u8 {
     return bytes;
 }
 
-/// Encrypts the body in place, and writes the tag after it. The tag covers the header too.
-export fn cipher_seal(key: *const Key, number: u64, frame: [*]u8, header_bytes: usize, body_bytes: usize) void {
-    const body = frame[header_bytes..][0..body_bytes];
+/// Encrypts the body into the frame, where it may lie already, and writes the tag after it. The tag covers the header too.
+export fn cipher_seal(key: *const Key, number: u64, frame: [*]u8, header_bytes: usize, body: [*]const u8, body_bytes: usize) void {
+    const sealed = frame[header_bytes..][0..body_bytes];
     const tag = frame[header_bytes + body_bytes ..][0..Aegis.tag_length];
-    Aegis.encrypt(body, tag, body, frame[0..header_bytes], nonce(number), key.*);
+    Aegis.encrypt(sealed, tag, body[0..body_bytes], frame[0..header_bytes], nonce(number), key.*);
 }
 
 /// Decrypts the body in place. If this returns false, the body holds nothing of use.

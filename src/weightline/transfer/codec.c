@@ -14,7 +14,7 @@
 //   the symbols that no tier names, a byte each.
 // A block that would gain nothing is one zero byte and then its plain bytes.
 //
-// Any change to this format needs a new name in codec.py. All loops over a strip are written for the compiler
+// Any change to this format needs a new encoding in encodings.h. All loops over a strip are written for the compiler
 // to vectorise, and are compiled once for each instruction set.
 
 #include "codec.h"

@@ -1,6 +1,7 @@
 """What all of one agent's transfers share."""
 
 import asyncio
+import threading
 from collections.abc import Callable
 
 from weightline.common.config import AgentConfig
@@ -9,6 +10,7 @@ from weightline.net.pki.identity import Credentials
 from weightline.origin.store import Origin
 from weightline.transfer.codec import FloatCodec
 from weightline.transfer.cores import CoreBudget
+from weightline.transfer.frames import PLAIN
 from weightline.transfer.link import Direction, Inbound
 from weightline.transfer.origin_reader import OriginReader
 from weightline.transfer.pool import FetchPool
@@ -17,6 +19,8 @@ from weightline.transfer.served import ServedFiles
 from weightline.transfer.stream import Stream, Streams
 
 WRITE_BACK_THREADS = 4
+FURTHER_CONNECTIONS = 56
+"""The most that all stripes open beyond their first. With those, they leave a source room for other peers."""
 
 
 class TransferContext:
@@ -27,6 +31,7 @@ class TransferContext:
     def __init__(self, config: AgentConfig, network: Network, codec: FloatCodec | None = None) -> None:
         self.config = config
         self.codec = codec
+        self.encodings = (PLAIN, codec.name) if codec else (PLAIN,)
         self.streams = Streams(Credentials(config.credentials), network, config.encrypt_transfers)
         self.prober = Prober(self.streams)
         self.origin = Origin(config.origin, network)
@@ -34,6 +39,7 @@ class TransferContext:
         self.inbound = Inbound(config)
         self.origin_reader = OriginReader(self.origin, config.link_bytes_per_s, self.cores, self.inbound)
         self.pool = FetchPool()
+        self.further_connections = threading.BoundedSemaphore(FURTHER_CONNECTIONS)
         self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)
         self.outbound = Direction(config, inbound=False)
         self.take_blocks: Callable[[int], None] = lambda count: None

@@ -7,13 +7,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from weightline.common.chunks import Buffer
 from weightline.common.threads import WorkerPool
 from weightline.records.manifests import Manifest
-from weightline.transfer.chunks import Run
 from weightline.transfer.files import ArrivingFile
 from weightline.transfer.native import Room
-from weightline.transfer.pump import Flow
 from weightline.transfer.served import ServedFiles
 from weightline.transfer.stripes import Stripes
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
@@ -25,7 +22,7 @@ _CHECKERS = WorkerPool("check", CHECKING_THREADS - 1)
 
 
 class ArrivingCopy:
-    """Stores checked pieces, and passes them on to peers and to the write-back."""
+    """Counts the pieces that have been stored, and passes them on to the write-back."""
 
     stripes: Stripes
 
@@ -52,8 +49,6 @@ class ArrivingCopy:
         self.advanced_at = time.monotonic()
         self.checked_bytes: int | None = None
         """While bytes left by an earlier attempt are being hashed, how many are done."""
-        self.writes: set[int] = set()
-        """The threads that are in the middle of a write."""
         self.version = manifest.version
         self._manifest = manifest
         self._served = served
@@ -91,24 +86,15 @@ class ArrivingCopy:
 
     def learn(self, file: ArrivingFile, chunk_list: bytes) -> None:
         """Takes a chunk list that has passed its hash."""
-        file.chunk_list = chunk_list
-        self._served.announce(file.entry.digest, [CHUNK_LIST])
-        self.hold(file, file.good_leftovers(chunk_list))
+        right = file.learn(chunk_list)
+        self._served.announce(file.entry.digest, [CHUNK_LIST, *right])
+        self.hold(file, right)
         file.leftovers = None
 
-    def store(self, file: ArrivingFile, run: Run, arrived: Sequence[Buffer], flow: Flow | None) -> None:
-        """Checks and writes a run. The caller then passes the stored chunks to `hold`."""
-        self.writes.add(thread := threading.get_ident())
-        try:
-            file.store(run, arrived, flow)
-        finally:
-            self.writes.discard(thread)
-
     def hold(self, file: ArrivingFile, chunks: Sequence[int]) -> None:
-        """Counts chunks that are in the file and have passed their hashes, and offers them to peers."""
+        """Counts chunks that are in the file and have passed their hashes."""
         pending, step = self._write_back.pending, file.entry.chunk_bytes
         for chunk in chunks:
             if self.stripes.hold(file, chunk):
                 pending.append((file, chunk * step, file.piece_bytes(chunk)))
-        self._served.announce(file.entry.digest, chunks)
         self.advanced_at = time.monotonic()

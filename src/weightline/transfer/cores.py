@@ -1,11 +1,10 @@
 """Holding transfers to a share of the machine's cores, since they run beside servers."""
 
 import os
-import threading
-import time
 
 from weightline.common.cgroups import cpu_quota
 from weightline.common.rate_limiter import RateLimiter
+from weightline.transfer.caps import Cap
 
 LEAST_CORES = 4
 SHARE_OF_MACHINE = 0.25
@@ -13,12 +12,8 @@ SHARE_OF_QUOTA = 0.8
 """A cgroup that has used up its quota is stopped whole, with the thread that sends heartbeats."""
 
 
-class _Account(threading.local):
-    paid_ns = 0
-
-
 class CoreBudget:
-    """A limit on the processor time of all the threads that charge it, the kernel's work for them included.
+    """A limit on the processor time of all the threads that move chunks, with the kernel's work for them.
 
     It is an average over some tens of milliseconds. Threads stay free to run on whichever cores are idle.
     """
@@ -26,22 +21,8 @@ class CoreBudget:
     def __init__(self, cores: float | None) -> None:
         wanted = cores or max(LEAST_CORES, (os.cpu_count() or 1) * SHARE_OF_MACHINE)
         self.cores = min(wanted, SHARE_OF_QUOTA * cpu_quota())
-        self._nanoseconds = RateLimiter(self.cores * 1e9)
-        self._thread = _Account()
+        self.cap = Cap(RateLimiter(self.cores))
 
     def book(self, used_ns: int) -> None:
-        """Counts the time of threads that cannot be made to sleep. Callers of `charge` sleep for them."""
-        self._nanoseconds.reserve(used_ns)
-
-    def begin(self) -> None:
-        """What this thread has used for earlier work is not charged."""
-        self._thread.paid_ns = time.thread_time_ns()
-
-    def charge(self, used_ns: int) -> None:
-        """Counts what this thread has used since its last call, and sleeps if the budget is overdrawn.
-
-        `used_ns` is the thread's total processor time.
-        """
-        paid_ns, self._thread.paid_ns = self._thread.paid_ns, used_ns
-        if (delay := self._nanoseconds.reserve(used_ns - paid_ns) - time.monotonic()) > 0:
-            time.sleep(delay)
+        """Counts the time of threads that cannot be made to sleep. The native threads sleep for them."""
+        self.cap.reserve(used_ns / 1e9)

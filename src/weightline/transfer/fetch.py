@@ -268,8 +268,9 @@ class Fetch:
     def _stall_reason(self, sources: tuple[str, ...], now: float) -> Reason | None:
         if now <= self._copy.advanced_at + REASON_AFTER_S:
             return None
-        if self._copy.complete or self._copy.writes:
-            return _SLOW_DISK if self._copy.writes or self._write_back.busy_since else None
+        is_writing = any(file.is_being_written for file in self._copy.files.values())
+        if self._copy.complete or is_writing:
+            return _SLOW_DISK if is_writing or self._write_back.busy_since else None
         machines = [fetcher.machine for fetcher in self._fetchers]
         if reasons := [machine.reason for machine in machines if machine.reason]:
             return min(reasons, key=lambda reason: reason.code == Code.STALLED)

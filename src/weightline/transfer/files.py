@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import threading
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -13,10 +14,8 @@ from blake3 import blake3
 from weightline.common.chunks import HASH_BYTES, Buffer, digest_of
 from weightline.common.files import unless_moved
 from weightline.records.manifests import FileEntry
-from weightline.transfer.chunks import Run
 from weightline.transfer.descriptors import SPARE
-from weightline.transfer.native import Room
-from weightline.transfer.pump import Flow
+from weightline.transfer.native import Room, Shared, fields, library, pointer
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
 _START_WRITING = 2
@@ -24,6 +23,7 @@ _WRITE_AND_WAIT = 7
 """Flags of sync_file_range."""
 _sync_file_range = ctypes.CDLL(None, use_errno=True).sync_file_range
 _sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
+_MAKING = threading.Lock()
 
 T = TypeVar("T")
 
@@ -38,6 +38,26 @@ class Handle(Protocol):
         """The descriptor, for reads in this thread. The store notes any that go to the disk."""
 
 
+class NativeFile(Shared):
+    """chunks.h's `File`."""
+
+    _fields_ = [
+        *fields("bytes chunk_bytes held chunk_list writers is_withdrawn has_small_pages"),
+        ("digest", ctypes.c_ubyte * HASH_BYTES),
+    ]
+    whole = "File"
+
+
+class Place(Shared):
+    """A descriptor or a path, as in chunks.h."""
+
+    _fields_ = fields("descriptor path")
+
+    def __init__(self, at: Handle | str) -> None:
+        self._at = os.fsencode(at) if isinstance(at, str) else at
+        super().__init__(*((-1, pointer(self._at)) if isinstance(self._at, bytes) else (self._at.fileno(),)))
+
+
 class StoredFile:
     """A whole, verified file. It is opened for each read, so nothing holds its space once it is deleted."""
 
@@ -49,6 +69,14 @@ class StoredFile:
         """The store's open file, if any. Opening the path instead would break the store's lease on it."""
         self._paths = paths
         self._load_chunk_list = load_chunk_list
+        self._native: NativeFile | None = None
+
+    @property
+    def native(self) -> NativeFile:
+        """Made at its first use, since most of a machine's files are never asked for."""
+        with _MAKING:
+            self._native = self._native or self._make_native()
+        return self._native
 
     def holds(self, index: int) -> bool:
         return True
@@ -68,12 +96,11 @@ class StoredFile:
             raise OSError(errno.EIO, "its chunk list has the wrong size", self._paths[-1])
         return chunk_list
 
-    def send(self, run: Run, flow: Flow) -> None:
+    def read_with(self, read: Callable[[Place], T]) -> T:
         if handle := self.handle:
-            with handle.reading() as descriptor:
-                run.send(descriptor, flow)
-        else:
-            SPARE.run(lambda: self._at_path(run.send, flow))
+            with handle.reading():
+                return read(Place(handle))
+        return self._at_path(lambda path: read(Place(path)))
 
     def read(self, index: int, room: Room) -> Buffer:
         """One piece's bytes."""
@@ -94,6 +121,11 @@ class StoredFile:
         if index == CHUNK_LIST:
             return digest_of(data) == self.entry.digest
         return self._load_chunk_list().startswith(blake3(data).digest(), index * HASH_BYTES)
+
+    def _make_native(self) -> NativeFile:
+        native = NativeFile(self.entry.bytes, self.entry.chunk_bytes)
+        native.digest[:] = bytes.fromhex(self.entry.digest)
+        return native
 
     def _with_descriptor(self, flags: int, use: Callable[..., T], *arguments: Any) -> T:
         if handle := self.handle:
@@ -121,17 +153,37 @@ class ArrivingFile(StoredFile):
     def __init__(
         self, entry: FileEntry, path: Path, explain: Callable[["ArrivingFile", int], Keepalive]
     ) -> None:
-        super().__init__(entry, [os.fspath(path)], lambda: self.chunk_list or b"")
+        super().__init__(entry, [os.fspath(path)], lambda: self.chunk_list or bytes(self._hashes))
         self.chunk_list: bytes | None = None if entry.bytes else b""
         self.held = bytearray(self.chunk_count)
+        """The chunks that the fetch has counted. Peers are served from `_map`, which is ahead of it."""
+        self._map = bytearray([not entry.bytes]) + self.held
+        self._hashes = bytearray(self.piece_bytes(CHUNK_LIST))
+        """The native threads fill this and `_map`."""
         self.leftovers: bytearray | None = None
         """Hashes of the bytes that were there already, until the chunk list says which are right."""
         self._explain = explain
-        self._writing = (ctypes.c_int64 * 8)()
-        """A `pthread_mutex_t`, for chunks.c."""
+
+    @property
+    def is_being_written(self) -> bool:
+        return bool(self._native and self._native.writers)
+
+    def place(self) -> Place:
+        return Place(self.handle or self._paths[0])
 
     def holds(self, index: int) -> bool:
-        return self.chunk_list is not None if index == CHUNK_LIST else bool(self.held[index])
+        return bool(self._map[index - CHUNK_LIST])
+
+    def learn(self, chunk_list: bytes) -> list[int]:
+        """Takes a chunk list that has passed its hash, and returns the leftovers that are right."""
+        if not self.holds(CHUNK_LIST):
+            library().file_learn(self.native.address, chunk_list)
+        self.chunk_list, found = chunk_list, self.leftovers or b""
+        spans = range(0, len(found), HASH_BYTES)
+        right = [i for i, at in enumerate(spans) if chunk_list.startswith(found[at : at + HASH_BYTES], at)]
+        for index in right:
+            self._map[index - CHUNK_LIST] = True
+        return right
 
     def explain(self, index: int) -> Keepalive:
         return self._explain(self, index)
@@ -151,20 +203,16 @@ class ArrivingFile(StoredFile):
         if self.leftovers is not None:
             self.leftovers[index * HASH_BYTES : (index + 1) * HASH_BYTES] = blake3(data).digest()
 
-    def good_leftovers(self, chunk_list: bytes) -> list[int]:
-        found = self.leftovers or b""
-        spans = range(0, len(found), HASH_BYTES)
-        return [i for i, at in enumerate(spans) if chunk_list.startswith(found[at : at + HASH_BYTES], at)]
-
-    def store(self, run: Run, arrived: Sequence[Buffer], flow: Flow | None) -> None:
-        run.writing = ctypes.addressof(self._writing)
-        self._with_descriptor(os.O_WRONLY, run.store, self._load_chunk_list(), arrived, flow)
-
     def write_back(self, offset: int, length: int, *, wait: bool) -> None:
         """Sends that range from the page cache to the disk. It stays cached."""
         self._with_descriptor(
             os.O_RDONLY, _write_back, offset, length, _WRITE_AND_WAIT if wait else _START_WRITING
         )
+
+    def _make_native(self) -> NativeFile:
+        native = super()._make_native()
+        native.held, native.chunk_list = pointer(self._map) - CHUNK_LIST, pointer(self._hashes)
+        return native
 
 
 def _size_and_survey(descriptor: int, entry: FileEntry) -> list[int]:

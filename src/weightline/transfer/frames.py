@@ -14,14 +14,18 @@ HEADER = struct.Struct("!BIf")
 """The kind, the body's length and `starved_s`. pump.h has these sizes too."""
 TAG_BYTES = 32
 KEY_BYTES = 16
+ENCODINGS = PLAIN, EXPONENT_TIERS = "plain", "exponent-tiers-1"
+"""By their numbers in encodings.h. Neither a name nor a number ever gets another meaning."""
 
 
 class Kind(IntEnum):
     MESSAGE = 0
     PIECE = 1
-    """One piece. A chunk is packed if the body is shorter than its plain bytes."""
+    """One piece whose encoding is not named. It is packed if it is shorter than its plain bytes."""
     NOT_AVAILABLE = 2
     """Answers a piece that the receiver did not want to wait for."""
+    ENCODED = 0x40
+    """Added to the number of a chunk's encoding."""
 
 
 class Frame(NamedTuple):

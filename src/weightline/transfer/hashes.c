@@ -1,5 +1,5 @@
-// BLAKE3 of whole chunks, so that chunks.c can check one and write it without a turn at the GIL. The `blake3`
-// package has no C interface. chunks.c gives every other size to that package.
+// BLAKE3 of whole chunks, with AVX2 or AVX-512. The `blake3` package has no C interface, and hashes.zig, which takes
+// every other size and processor, is several times slower.
 //
 // A chunk whose size is a power of two is a perfect binary tree with leaves of 1 KiB. Each level is hashed
 // eight or sixteen nodes at a time, one in each lane of a vector.
@@ -74,15 +74,13 @@ INLINE void load_blocks_16(const uint8_t *first, int stride, Words16 *m) {
 #include "hashes_tree.h"
 #endif
 
-// Returns 1 if it has filled `hash`, or 0 if this size or processor is for the package.
-int64_t hash_whole_chunk(int64_t instructions, const uint8_t *chunk, int64_t size, uint8_t *hash) {
+void hash_any_size(const uint8_t *bytes, size_t size, uint8_t *hash);
+
+void hash_piece(int64_t instructions, const uint8_t *bytes, int64_t size, uint8_t *hash) {
 #ifdef __x86_64__
-    if (instructions == CODEC_PORTABLE) return 0;
-    if (size < MIN_CHUNK_BYTES || size > MAX_CHUNK_BYTES || size & (size - 1)) return 0;
-    (instructions == CODEC_AVX512 ? hash_chunk_16 : hash_chunk_8)(chunk, size, hash);
-    return 1;
-#else
-    (void)instructions, (void)chunk, (void)size, (void)hash;
-    return 0;
+    if (instructions != CODEC_PORTABLE && size >= MIN_CHUNK_BYTES && size <= MAX_CHUNK_BYTES && !(size & (size - 1)))
+        return (instructions == CODEC_AVX512 ? hash_chunk_16 : hash_chunk_8)(bytes, size, hash);
 #endif
+    (void)instructions;
+    hash_any_size(bytes, size, hash);
 }

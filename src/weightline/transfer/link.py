@@ -4,6 +4,8 @@ import math
 
 from weightline.common.config import AgentConfig
 from weightline.common.rate_limiter import RateLimiter
+from weightline.transfer.caps import Cap
+from weightline.transfer.native import Shared, fields, library
 
 LEAST_LINK_BYTES_PER_S = 1_250_000
 """The rate that is assumed of a link until it has shown more."""
@@ -24,37 +26,42 @@ RUNS_PER_S = 100
 
 A run costs as much of the interpreter's time whatever its length, so runs grow with the rate.
 """
-MAX_RUN_BYTES = 16 * 1024 * 1024
+MAX_RUN_BYTES = 48 * 1024 * 1024
+_SAME_RACK, _OTHER_RACK, _AT_ORIGIN = range(3)
 
 
-class Direction:
-    """One direction of the machine's link, and of its rack's uplink."""
+class Direction(Shared):
+    """One direction of the machine's link, and of its rack's uplink. It is caps.h's `Link`."""
+
+    _fields_ = [
+        ("machine", Cap),
+        ("uplink", Cap),
+        *fields("wire_bytes plain_bytes cross_rack_bytes origin_bytes"),
+    ]
+    wire_bytes: int
+    plain_bytes: int
+    cross_rack_bytes: int
+    origin_bytes: int
 
     def __init__(self, config: AgentConfig, *, inbound: bool) -> None:
-        self.wire_bytes = self.plain_bytes = self.cross_rack_bytes = self.origin_bytes = 0
         self.is_capped = bool(config.link_bytes_per_s or config.rack_bytes_per_s)
         self._rack = config.rack
-        self._machine = RateLimiter(config.link_bytes_per_s)
-        self._uplink = (
+        uplink = (
             RateLimiter.shared(config.rack_bytes_per_s, config.rack_link_file, slot=inbound)
             if config.rack_bytes_per_s and config.rack_link_file
             else RateLimiter(None)
         )
+        self._caps = Cap(RateLimiter(config.link_bytes_per_s)), Cap(uplink)
+        super().__init__(*self._caps)
+
+    def other_end(self, rack: str | None) -> int:
+        """`rack` is None for the origin."""
+        return _AT_ORIGIN if rack is None else _SAME_RACK if rack == self._rack else _OTHER_RACK
 
     def reserve(self, wire_bytes: int, plain_bytes: int, other_rack: str | None) -> float:
-        """Counts a piece against the caps, and returns the monotonic time at which they let it pass.
-
-        `other_rack` is None for the origin.
-        """
-        self.wire_bytes += wire_bytes
-        self.plain_bytes += plain_bytes
-        due = self._machine.reserve(wire_bytes)
-        if other_rack == self._rack:
-            return due
-        self.cross_rack_bytes += wire_bytes
-        if other_rack is None:
-            self.origin_bytes += wire_bytes
-        return max(due, self._uplink.reserve(wire_bytes))
+        """Counts a piece against the caps, and returns the monotonic time at which they let it pass."""
+        other_end = self.other_end(other_rack)
+        return float(library(keep_gil=True).link_reserve(self.address, wire_bytes, plain_bytes, other_end))
 
 
 class Inbound(Direction):

@@ -1,99 +1,92 @@
-"""Storing what a stripe's source delivers, and counting it. It decides nothing."""
+"""Keeping count of what a stripe's native threads store. It decides nothing."""
 
-import threading
 import time
+from collections import deque
 from collections.abc import Sequence
 
-from weightline.common.chunks import Buffer
-from weightline.transfer.chunks import Run
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
-from weightline.transfer.native import Room, fastest
+from weightline.transfer.intake import Crew, Halt, Intake, Job, Outcome
 from weightline.transfer.pump import Flow
-from weightline.transfer.source import Delivery, follows
 from weightline.transfer.stripe_events import Received
 from weightline.transfer.stripes import Piece
-from weightline.transfer.wire import CHUNK_LIST
+from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
 
-MOST_RUNS_PER_S = 800
-LEAST_WAIT_MS = 10
-"""The least time that a run waits for more chunks.
-
-No chunk of a run is forwarded before the run ends, so the wait is short. It grows only to keep all stripes
-together within MOST_RUNS_PER_S, which is what the interpreter can manage.
-"""
-SHORT_SLEEP_S = 0.1
-"""A shorter pause is not worth making interruptible."""
+RUN_S = 0.05
+"""After this long, any piece ends a wait for a whole run, in case the source has slowed down."""
 
 
 class Mover:
-    """Stores the deliveries of one connection. Raises OSError for this machine's disk.
+    """The jobs and threads of one open source. It must be closed."""
 
-    Nothing is written, and so nothing is forwarded, before it has passed its hash.
-    """
-
-    def __init__(
-        self, context: TransferContext, copy: ArrivingCopy, rack: str | None, stop: threading.Event
-    ) -> None:
+    def __init__(self, context: TransferContext, copy: ArrivingCopy, rack: str | None) -> None:
         """The source's rack is None for the origin."""
         self._context = context
         self._copy = copy
-        self._rack = rack
-        self._stop = stop
-        self._scratch = Room()
+        self._crew = Crew(context, rack)
+        self._intakes: list[Intake] = []
+        self._jobs: deque[Job] = deque()
+        self.wake = self._crew.wake
 
-    def store(self, delivery: Delivery, asked: Sequence[Piece], run_bytes: int, tally: Received) -> None:
-        """Adds the outcome to `tally`. It also stores a peer's next chunks, up to `run_bytes`."""
-        tally.arrived_bytes += delivery.arrived_bytes
-        tally.starved_s += delivery.starved_s
-        tally.keepalive = delivery.keepalive
-        answers, start = delivery.answers, 0
-        while start < len(answers) and not tally.wrong:
-            first, end = asked[start], start + 1
-            if (data := answers[start]) is None:
-                tally.kept.append(False)
-            elif first.chunk == CHUNK_LIST:
-                self._learn(first, data, tally)
-            else:
-                most = run_bytes // first.size if delivery.following else len(answers)
-                while end < min(most, len(asked)) and follows(asked[end], asked[end - 1]):
-                    end += 1
-                arrived = [answer or b"" for answer in answers[start:end]]
-                self._store_run(first, end - start, arrived, delivery.following, tally)
-            start = end
+    def start_intake(self, flow: Flow | None) -> Intake:
+        self._intakes.append(intake := Intake(self._crew, flow))
+        return intake
 
-    def _learn(self, piece: Piece, chunk_list: Buffer, tally: Received) -> None:
-        self._context.inbound.reserve(len(chunk_list), piece.size, self._rack)
-        tally.wrong = not piece.file.matches(CHUNK_LIST, chunk_list)
-        if not tally.wrong:
-            self._copy.learn(piece.file, bytes(chunk_list))
-            tally.kept.append(True)
-            tally.wire_bytes += piece.size
+    def stop_intake(self, intake: Intake) -> None:
+        self._intakes.remove(intake)
+        intake.stop()
 
-    def _store_run(
-        self, first: Piece, count: int, arrived: Sequence[Buffer], flow: Flow | None, tally: Received
-    ) -> None:
-        file, began_at, total_bytes = first.file, time.monotonic(), flow.total_bytes if flow else 0
-        run = Run(file.entry, first.chunk, count, fastest(), self._scratch)
-        run.wait_ms = max(LEAST_WAIT_MS, len(self._context.inbound.readers) * 1000 // MOST_RUNS_PER_S)
-        self._context.take_blocks(most_bytes := count * first.size)
-        self._copy.store(file, run, arrived, flow)
-        self._context.take_blocks(run.plain_bytes - most_bytes)
-        tally.waited_s += (waited_s := run.waited_ns / 1e9)
-        tally.disk_s += time.monotonic() - began_at - waited_s
-        tally.arrived_bytes += flow.total_bytes - total_bytes if flow else 0
-        tally.starved_s += run.starved_s
-        tally.kept += [True] * run.chunks
-        tally.wire_bytes += run.wire_bytes
-        tally.wrong = bool(run.is_wrong)
-        if run.chunks:
-            self._sleep_until(self._context.inbound.reserve(run.wire_bytes, run.plain_bytes, self._rack))
-            tally.forwarded |= self._context.served.is_awaited(file.entry.digest, first.chunk)
-            self._copy.hold(file, range(first.chunk, first.chunk + run.chunks))
-            self._context.cores.charge(run.thread_ns)
+    def new_job(self, pieces: Sequence[Piece], may_lack: bool = False) -> Job:
+        """Make jobs in the order of asking, and give each to an intake. It may wait for room on the disk."""
+        self._jobs.append(job := Job(pieces, may_lack))
+        self._context.take_blocks(job.plain_bytes())
+        return job
 
-    def _sleep_until(self, due: float) -> None:
-        if (delay := due - time.monotonic()) > SHORT_SLEEP_S:
-            self._stop.wait(delay)
-        elif delay > 0:
-            time.sleep(delay)
+    def collect(self, run_bytes: int) -> Received:
+        """Waits at most KEEPALIVE_S for that much to be stored. Raises OSError for this machine's disk."""
+        began_at = time.monotonic()
+        counts = self._crew.wait(run_bytes, RUN_S, KEEPALIVE_S)
+        tally = Received(
+            # Any more than KEEPALIVE_S was this machine's own pause.
+            waited_s=max(min(time.monotonic() - began_at, KEEPALIVE_S) - counts.own_s, 0.0),
+            starved_s=counts.starved_s,
+            busy_s=counts.busy_s,
+            disk_s=counts.disk_s,
+            forwarded=bool(counts.forwarded),
+        )
+        for intake in self._intakes:
+            if intake.halt == Halt.UNWRITTEN:
+                intake.mend_write()
+        while self._jobs and self._report(self._jobs[0], tally):
+            self._end(self._jobs.popleft())
+        return tally
+
+    def close(self) -> None:
+        """Shut the connections down first. Pieces that were stored out of turn are kept."""
+        while self._intakes:
+            self._intakes.pop().stop()
+        while self._jobs:
+            self._hold(self._jobs[0])
+            self._end(self._jobs.popleft())
+
+    def _report(self, job: Job, tally: Received) -> bool:
+        """Adds the job's news to the tally, and returns whether it has been answered in full."""
+        outcome = job.outcome  # Read first, since the count is final only after it.
+        self._hold(job)
+        wire_bytes = job.wire_bytes
+        tally.kept += [True] * (job.held - job.reported) + [False] * (outcome == Outcome.LACKING)
+        tally.wire_bytes += wire_bytes - job.reported_wire_bytes
+        tally.wrong = outcome == Outcome.WRONG
+        job.reported, job.reported_wire_bytes = job.held, wire_bytes
+        return outcome in (Outcome.STORED, Outcome.LACKING)
+
+    def _hold(self, job: Job) -> None:
+        first, before, job.held = job.pieces[0], job.held, job.stored
+        if job.held > before and first.chunk == CHUNK_LIST:
+            self._copy.learn(first.file, first.file.chunk_list_bytes())
+        elif job.held > before:
+            self._copy.hold(first.file, range(first.chunk + before, first.chunk + job.held))
+
+    def _end(self, job: Job) -> None:
+        if unwritten_bytes := job.plain_bytes(job.held):
+            self._context.take_blocks(-unwritten_bytes)

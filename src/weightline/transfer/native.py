@@ -1,29 +1,49 @@
 """The library that `hatch_build.py` compiles from this folder's C and Zig files at installation."""
 
 import ctypes
+import errno
 import mmap
+import os
 import zlib
-from ctypes import c_char_p, c_float, c_int, c_int64, c_void_p
+from ctypes import c_double, c_float, c_int, c_int64, c_void_p
 from enum import IntEnum
 from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
+from typing import Any, ClassVar
 
 from weightline.common.chunks import Buffer
 from weightline.records.reasons import Code, WeightlineError
 
 _SOURCES = (".c", ".h", ".zig")
-_ARGUMENTS = {
-    "pump_receive": [c_void_p, c_int64, c_int64],
-    "pump_send": [c_void_p, c_int64],
-    "pump_queue": [c_void_p, c_int64, c_int64, c_float],
-    "pump_can_seal": [],
-    "chunks_store": [c_void_p, c_char_p, c_void_p, c_void_p, c_int64, c_void_p, c_int64],
-    "chunks_send": [c_void_p, c_char_p, c_void_p],
-    "codec_fastest": [],
-    "codec_pack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
-    "codec_unpack": [c_int64, c_void_p, c_int64, c_void_p, c_int64],
+_TYPES = {"p": c_void_p, "i": c_int64, "f": c_float, "d": c_double, "-": None}
+_SIGNATURES = {
+    "cap_reserve": "d pd",
+    "link_reserve": "d piii",
+    "pump_receive": "i pii",
+    "pump_send": "i pi",
+    "pump_queue": "i pipif",
+    "pump_can_seal": "i ",
+    "file_learn": "- pp",
+    "exchange_announce": "i ppip",
+    "crew_init": "- p",
+    "crew_wait": "- pidd",
+    "crew_wake": "- p",
+    "intake_start": "i p",
+    "intake_add": "- pp",
+    "intake_write": "i p",
+    "intake_resume": "- p",
+    "intake_stop": "- p",
+    "outlet_open": "- p",
+    "outlet_close": "- p",
+    "outlet_follow": "- pp",
+    "outlet_wait": "- p",
+    "outlet_send": "i pppi",
+    "codec_fastest": "i ",
+    "codec_pack": "i ipipi",
+    "codec_unpack": "i ipipi",
 }
+"""The type of each function's result, and those of its arguments."""
 _BufferView = c_void_p * 11
 """Python's `Py_buffer`, which begins with the address."""
 _get_buffer = ctypes.PYFUNCTYPE(c_int, ctypes.py_object, c_void_p, c_int)(
@@ -57,10 +77,43 @@ def library(keep_gil: bool = False) -> ctypes.CDLL:
         message = f"the native sources in {folder} have changed; run `make setup`, or `pip install .` again"
         raise WeightlineError(Code.BAD_CONFIG, message)
     loaded = (ctypes.PyDLL if keep_gil else ctypes.CDLL)(built.origin)
-    for name, arguments in _ARGUMENTS.items():
-        getattr(loaded, name).argtypes = arguments
-        getattr(loaded, name).restype = c_int64
+    for name, signature in _SIGNATURES.items():
+        getattr(loaded, name).restype = _TYPES[signature[0]]
+        getattr(loaded, name).argtypes = [_TYPES[letter] for letter in signature[2:]]
     return loaded
+
+
+def check(result: int) -> int:
+    """Raises OSError for a negative error number."""
+    if result == -errno.ENODATA:
+        raise OSError(errno.EIO, "it has the wrong size")
+    if result < 0:
+        raise OSError(-result, os.strerror(-result))
+    return result
+
+
+def fields(integers: str, doubles: str = "") -> list[tuple[str, Any]]:
+    """For a structure. Pointers count as integers."""
+    return [(name, c_int64) for name in integers.split()] + [(name, c_double) for name in doubles.split()]
+
+
+class Shared(ctypes.Structure):
+    """A structure that Python owns and C uses. It must outlive that use."""
+
+    whole: ClassVar[str | None] = None
+    """Its name in sizes.c, if C has private fields after the declared ones."""
+
+    def __init__(self, *values: object) -> None:
+        if self.whole:
+            ctypes.resize(self, size := _size_of(self.whole))
+            view_of(ctypes.addressof(self), size)[:] = bytes(size)
+        super().__init__(*values)
+        self.address = ctypes.addressof(self)
+
+
+@cache
+def _size_of(name: str) -> int:
+    return c_int64.in_dll(library(), f"{name}_bytes").value
 
 
 def pointer(data: Buffer) -> int:
@@ -100,3 +153,8 @@ class Room:
             grown[:keep] = self.view[:keep]
             self.view, self.address = grown, pointer(grown)
         return self.view[:size]
+
+    def forget(self, size: int) -> None:
+        """Gives the pages of its first `size` bytes back, until they are next written."""
+        if isinstance(memory := self.view.obj, mmap.mmap):
+            memory.madvise(mmap.MADV_DONTNEED, 0, size - size % mmap.PAGESIZE)

@@ -6,7 +6,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -105,8 +105,8 @@ class OriginReader:
         self._booked_ns, self._book_at = 0, 0.0
         self._arrivals = ArrivalRate()
         self._announced_bytes_per_s = 0.0
-        self._sources: set[threading.Event] = set()
-        """For each open source, the event that makes it look at its window again."""
+        self._sources: set[Callable[[], None]] = set()
+        """For each open source, the call that makes it look at its window again."""
         self._bytes = self._reads = 0
         self._lock = threading.Lock()
 
@@ -142,10 +142,10 @@ class OriginReader:
             self.submit(exists(self.origin.bucket, purged_key(version_of(version))))
         )
 
-    def join(self, source: threading.Event) -> None:
+    def join(self, source: Callable[[], None]) -> None:
         self._sources.add(source)
 
-    def leave(self, source: threading.Event) -> None:
+    def leave(self, source: Callable[[], None]) -> None:
         self._sources.discard(source)
         if not self._sources:
             self._loop.call_soon_threadsafe(self._loop.call_later, 1.0, self._return_memory)
@@ -176,8 +176,8 @@ class OriginReader:
         rate = self.arriving_bytes_per_s
         if rate > RISE * self._announced_bytes_per_s:
             self._announced_bytes_per_s = rate
-            for source in tuple(self._sources):
-                source.set()
+            for wake in tuple(self._sources):
+                wake()
         self._announced_bytes_per_s = min(self._announced_bytes_per_s, rate)
 
     def book(self, count: int) -> int:

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import threading
 import time
 from collections import deque
 from collections.abc import Sequence
@@ -20,10 +19,14 @@ from weightline.origin.tasks import together
 from weightline.records.manifests import FileEntry
 from weightline.records.plans import TINY_BYTES
 from weightline.records.reasons import Code, WeightlineError
-from weightline.transfer.origin_reader import OriginReader
-from weightline.transfer.source import Delivery, runs
+from weightline.transfer.context import TransferContext
+from weightline.transfer.copy import ArrivingCopy
+from weightline.transfer.intake import Job, Outcome
+from weightline.transfer.mover import Mover
+from weightline.transfer.source import runs
+from weightline.transfer.stripe_events import Received
 from weightline.transfer.stripes import Piece
-from weightline.transfer.wire import CHUNK_LIST, KEEPALIVE_S
+from weightline.transfer.wire import CHUNK_LIST
 
 log = logging.getLogger(__name__)
 
@@ -82,28 +85,30 @@ The origin's client has shorter limits, but an answer for which it cannot start 
 class _Read(NamedTuple):
     """A run of pieces that has been asked for."""
 
-    outcome: Future[memoryview]
+    job: Job
+    outcome: Future[None]
     booked_bytes: int
     sent_at: float
     received_before: int
 
 
 class OriginSource:
-    """Keeps as many ranges in flight as the link needs, and delivers them in order. Raises WeightlineError.
+    """Keeps as many ranges in flight as the link needs, and stores each as it comes. Raises WeightlineError.
 
     The origin's client hides its sockets, so their windows cannot be limited as a peer's are. On a link that
     others need too, the requests are paced instead, which works however long the origin takes to answer.
     """
 
-    def __init__(self, reader: OriginReader) -> None:
-        self._reader = reader
+    def __init__(self, context: TransferContext, copy: ArrivingCopy) -> None:
+        self.mover = Mover(context, copy, None)
+        self._intake = self.mover.start_intake(None)
+        self._reader = reader = context.origin_reader
         self._unsent: deque[Piece] = deque()
         self._window_bytes = 0.0
         self._reads: deque[_Read] = deque()
-        self._unread = memoryview(b"")
-        self._unread_booked = self._received_bytes = 0
+        self._received_bytes = 0
         self._arrived_bytes = self._reported_bytes = 0
-        """What the reader's thread has read so far, and how much of that has been in a delivery."""
+        """What the reader's thread has read so far, and how much of that has been reported."""
         self._first_bytes_at = math.inf
         self._peak_bytes_per_s = self._peak_at = 0.0
         self._ranges = deque[tuple[float, float]](maxlen=32)
@@ -117,10 +122,8 @@ class OriginSource:
         self._parts_out: set[asyncio.Task[list[Buffer]]] = set()
         self._bytes_per_s = 0.0
         self._waited_at = -math.inf
-        self._aborted = self._has_had_range = False
-        self._awaited: Future[memoryview] | None = None
-        self._news = threading.Event()
-        reader.join(self._news)
+        self._has_had_range = False
+        reader.join(self.mover.wake)
 
     def window_bytes(self, bytes_per_s: float) -> float:
         """How far to read ahead, from the rate of delivery and, while it waits, the rate of arrivals.
@@ -143,52 +146,40 @@ class OriginSource:
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         self._unsent += pieces
         self._window_bytes = window_bytes
-
-    def receive(self, asked: Sequence[Piece], run_bytes: int) -> Delivery:
-        if not self._unread:
-            self._drop_unread()
         self._send_reads()
-        if not self._unread:
-            self._news.clear()
-            if not (self._reads[0].outcome.done() or self._aborted):
-                self._awaited = self._reads[0].outcome
-                if not self._awaited.done():
-                    self._news.wait(KEEPALIVE_S)
-                self._awaited, self._waited_at = None, time.monotonic()
-            if self._reads[0].outcome.done():
-                read = self._reads.popleft()
-                self._unread_booked = read.booked_bytes
-                self._unread = read.outcome.result()
-                self._measure(read)
-        answers: list[Buffer] = []
-        # The caller's rate lags behind a rise, and short runs would hold that rise back.
-        run_bytes = max(run_bytes, int(min(self._bytes_per_request / 2, RANGE_BYTES)))
-        for piece in asked:
-            run_bytes -= piece.size
-            if not self._unread or (answers and run_bytes < 0):
-                break
-            answers.append(self._unread[: piece.size])
-            self._unread = self._unread[piece.size :]
-            self._received_bytes += piece.size
+
+    def attend(self, tally: Received) -> None:
+        if tally.waited_s > tally.disk_s:
+            self._waited_at = time.monotonic()
+        for read in self._reads:
+            if read.job.outcome and read.job.arrived_bytes:
+                read.job.fill(memoryview(b""))
+        while self._reads and self._reads[0].job.outcome == Outcome.STORED:
+            read = self._reads.popleft()
+            self._reader.release(read.booked_bytes)
+            self._received_bytes += read.job.plain_bytes()
+            self._measure(read)
         reported, self._reported_bytes = self._reported_bytes, self._arrived_bytes
-        return Delivery(answers, self._reported_bytes - reported)
+        tally.arrived_bytes = self._reported_bytes - reported
+        if self._reads and (oldest := self._reads[0].outcome).done() and oldest.exception():
+            self.mover.wake() if tally.kept or tally.wrong else oldest.result()
 
     def abort(self) -> None:
-        self._aborted = True
-        self._news.set()
+        self.mover.wake()
 
     def close(self) -> None:
-        dropped = len(self._unread) + sum(read.booked_bytes for read in self._reads)
+        self.mover.close()
+        used = self._received_bytes + sum(read.job.wire_bytes for read in self._reads)
+        dropped = sum(read.job.plain_bytes(read.job.stored) for read in self._reads)
         repeated = self._reader.bodies.repeated_bytes + self._reader.origin.bucket.repeated_bytes
-        counts = {"used": self._received_bytes, "dropped": dropped, "repeated_by_agent": repeated}
-        if self._received_bytes:
+        if used:
+            counts = {"used": used, "dropped": dropped, "repeated_by_agent": repeated}
             log.info("stopped reading a stripe from the origin", extra={"bytes": counts})
-        self._drop_unread()
         while self._reads:
             read = self._reads.popleft()
             read.outcome.cancel()
             self._reader.release(read.booked_bytes)
-        self._reader.leave(self._news)
+        self._reader.leave(self.mover.wake)
 
     @property
     def _bytes_per_request(self) -> float:
@@ -202,13 +193,9 @@ class OriginSource:
         """
         now = time.monotonic()
         span_s = max(now - max(read.sent_at, self._first_bytes_at), LEAST_SPAN_S)
-        bytes_per_s = (self._received_bytes + len(self._unread) - read.received_before) / span_s
+        bytes_per_s = (self._received_bytes - read.received_before) / span_s
         if bytes_per_s > self._peak_bytes_per_s or now > self._peak_at + PEAK_S:
             self._peak_bytes_per_s, self._peak_at = bytes_per_s, now
-
-    def _drop_unread(self) -> None:
-        self._reader.release(self._unread_booked)
-        self._unread, self._unread_booked = memoryview(b""), 0
 
     def _send_reads(self) -> None:
         while self._unsent:
@@ -217,19 +204,20 @@ class OriginSource:
                 return
             run = self._next_range()
             booked = self._reader.book(sum(piece.size for piece in run))
-            if not booked and (self._reads or self._unread):
+            if not booked and self._reads:
                 return
             # A stripe's thread is allowed one piece, so it gets on even while others have all the room.
             run = run if booked else run[:1]
             for _ in run:
                 self._unsent.popleft()
-            outcome = self._reader.submit(self._read(run))
-            outcome.add_done_callback(self._wake_if_awaited)
-            self._reads.append(_Read(outcome, booked, time.monotonic(), self._received_bytes))
+            job = self.mover.new_job(run)
+            outcome = self._reader.submit(self._deliver(job))
+            outcome.add_done_callback(self._wake_if_failed)
+            self._reads.append(_Read(job, outcome, booked, time.monotonic(), self._received_bytes))
 
-    def _wake_if_awaited(self, outcome: Future[memoryview]) -> None:
-        if outcome is self._awaited:
-            self._news.set()
+    def _wake_if_failed(self, outcome: Future[None]) -> None:
+        if not outcome.cancelled() and outcome.exception():
+            self.mover.wake()
 
     def _next_range(self) -> list[Piece]:
         """Neighbouring pieces are cut into equal ranges, since a short remainder costs a whole request."""
@@ -244,7 +232,11 @@ class OriginSource:
         ranges = max(round(len(near) * near[0].size / max(aim_bytes, 1)), 1)
         return near[: -(-len(near) // ranges)]
 
-    async def _read(self, run: list[Piece]) -> memoryview:
+    async def _deliver(self, job: Job) -> None:
+        job.fill(await self._read(job.pieces))
+        self._intake.add(job)
+
+    async def _read(self, run: Sequence[Piece]) -> memoryview:
         file = run[0].file.entry
         try:
             if run[0].chunk == CHUNK_LIST:

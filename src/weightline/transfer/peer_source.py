@@ -1,106 +1,130 @@
 """Reading a stripe from another agent."""
 
+import threading
 from collections.abc import Callable, Sequence
+from functools import partial
 
+from weightline.common.threads import try_to_start
 from weightline.records.plans import Peer
 from weightline.transfer.context import TransferContext
-from weightline.transfer.frames import Kind, ProtocolError
-from weightline.transfer.source import Delivery, runs
+from weightline.transfer.copy import ArrivingCopy
+from weightline.transfer.mover import Mover
+from weightline.transfer.peer_connection import PeerConnection
+from weightline.transfer.source import runs
+from weightline.transfer.stripe_events import Received
 from weightline.transfer.stripes import Piece
-from weightline.transfer.wire import (
-    KEEPALIVE_S,
-    MAX_MESSAGE_BYTES,
-    ChunkRequest,
-    Complaint,
-    Hello,
-    Keepalive,
-    frame_of,
-    message_in,
-)
+from weightline.transfer.wire import ChunkRequest, Complaint, frame_of
 
 WINDOW_S = 0.05
-MAX_WINDOW_BYTES = 96 * 1024 * 1024
+MAX_WINDOW_BYTES = 192 * 1024 * 1024
 RUNS_IN_WINDOW = 4
 ROUND_TRIPS_IN_WINDOW = 3
 """On a long path. With more than one, a rate that the window limits soon rises."""
 
 
 class PeerSource:
-    """One connection to a peer. Raises OSError."""
+    """The connections to one peer: one, or more after `widen`. Raises OSError."""
 
     def __init__(
         self,
         context: TransferContext,
         peer: Peer,
-        version: str,
+        copy: ArrivingCopy,
         stripe: int,
         timeout_s: float,
         cancelled: Callable[[], bool],
     ) -> None:
+        self.mover = Mover(context, copy, peer.rack)
         self._stripe = stripe
-        self._inbound = context.inbound
-        self._run_bytes = 0
-        self._stream = context.streams.connect(
-            peer, timeout_s, cancelled, context.inbound.packet_bytes, version
-        )
-        self._open = context.source_streams
-        # Listed before the check, so that no revocation falls between the two.
-        self._open.add(self._stream)
-        try:
-            if self._stream.peer.credential in context.revoked:
-                raise PermissionError("its credential is revoked")
-            self._stream.send(
-                [frame_of(Hello(context.config.rack, context.codec.name if context.codec else None))]
-            )
-        except OSError:
-            self.close()
-            raise
+        self._context = context
+        self._run_bytes = self._chunk_bytes = 0
+        self._connect = partial(PeerConnection, context, peer, copy.version, timeout_s, cancelled)
+        self._width = 1
+        self._connections: list[PeerConnection] = []
+        """Other threads add to it. All but the first hold one of the agent's `further_connections`."""
+        self._adding = threading.Lock()
+        self._add(self._connect())
 
     def window_bytes(self, bytes_per_s: float) -> float:
         """How far ahead to ask at that rate. It also sets the size of the next runs."""
-        self._run_bytes = self._inbound.run_bytes(bytes_per_s)
-        near_bytes = min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * self._run_bytes), MAX_WINDOW_BYTES)
-        return near_bytes + bytes_per_s * ROUND_TRIPS_IN_WINDOW * self._stream.round_trip_s
+        self._run_bytes = self._context.inbound.run_bytes(bytes_per_s)
+        least_run_bytes = max(self._run_bytes, (self._width - 1) * self._chunk_bytes)
+        near_bytes = min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * least_run_bytes), MAX_WINDOW_BYTES)
+        return near_bytes + bytes_per_s * ROUND_TRIPS_IN_WINDOW * self._connections[0].stream.round_trip_s
 
     def expect(self, bytes_per_s: float) -> None:
         if bytes_per_s:
-            self._stream.limit_in_flight(bytes_per_s)
+            for connection in (in_use := self._connections[: self._width]):
+                connection.stream.limit_in_flight(bytes_per_s / len(in_use))
+
+    def widen(self, width: int) -> None:
+        """Opens further connections in the background, as far as it can, or lets some run dry."""
+        self._width = width
+        for _ in range(width - len(self._connections)):
+            try_to_start("connect", self._open_further)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
-        run_bytes, frames = self._run_bytes, []
-        for run in runs(pieces, window_bytes):
-            file, first = run[0].file.entry, run[0]
+        in_use = self._connections[: self._width]
+        # Several connections take short runs in turn, since peers below want the chunks in order.
+        for run in runs(pieces, window_bytes / (1 if len(in_use) == 1 else 2 * RUNS_IN_WINDOW * len(in_use))):
+            file = run[0].file.entry
             # This peer was chosen for one stripe. For others it may be waiting on us, so they must not block.
-            blocking = first.stripe == self._stripe
-            longest = run_bytes if run_bytes >= 2 * file.chunk_bytes else 0
-            frames.append(
-                frame_of(ChunkRequest(file.digest, first.chunk, len(run), awaited, blocking, longest))
-            )
-        self._stream.send(frames)
+            blocking = run[0].stripe == self._stripe
+            longest = self._run_bytes if self._run_bytes >= 2 * file.chunk_bytes else 0
+            self._chunk_bytes = file.chunk_bytes
+            for part in [run] if blocking else [[piece] for piece in run]:
+                request = ChunkRequest(file.digest, part[0].chunk, len(part), awaited, blocking, longest)
+                connection = min(in_use, key=PeerConnection.unanswered_pieces)
+                connection.queue(frame_of(request), self.mover.new_job(part, may_lack=not blocking))
+        for connection in in_use:
+            connection.stream.flush()
 
-    def receive(self, asked: Sequence[Piece], run_bytes: int) -> Delivery:
-        """Receives one frame. The mover takes the chunks that follow it straight from the connection."""
-        before = self._stream.received_bytes
-        frame = self._stream.receive(max(asked[0].size, MAX_MESSAGE_BYTES), KEEPALIVE_S)
-        arrived_bytes = self._stream.received_bytes - before
-        if frame is None:
-            return Delivery((), arrived_bytes)
-        if frame.kind == Kind.MESSAGE:
-            if not isinstance(message := message_in(frame), Keepalive):
-                raise ProtocolError(f"unexpected {message!r}")
-            return Delivery((), arrived_bytes, frame.starved_s, message)
-        if frame.kind == Kind.NOT_AVAILABLE and asked[0].stripe != self._stripe:
-            return Delivery([None], arrived_bytes, frame.starved_s)
-        if frame.kind != Kind.PIECE or len(frame.body) > asked[0].size:
-            raise ProtocolError(f"unexpected frame of kind {frame.kind} and {len(frame.body)} bytes")
-        return Delivery([frame.body], arrived_bytes, frame.starved_s, None, self._stream.inflow())
+    def attend(self, tally: Received) -> None:
+        for connection in (connections := self._connections[:]):
+            connection.attend(tally)
+        tally.starved_s /= len(connections)
+        tally.busy_s /= len(connections)
+        for connection in connections[self._width :]:
+            if not connection.unanswered_pieces():
+                self._drop(connection)
 
     def complain(self, piece: Piece) -> None:
-        self._stream.send([frame_of(Complaint(piece.file.entry.digest, piece.chunk))])
+        self._connections[0].stream.send([frame_of(Complaint(piece.file.entry.digest, piece.chunk))])
 
     def abort(self) -> None:
-        self._stream.abort()
+        for connection in self._connections[:]:
+            connection.stream.abort()
+        self.mover.wake()
 
     def close(self) -> None:
-        self._open.discard(self._stream)
-        self._stream.close()
+        with self._adding:
+            self._width = 0
+        for connection in self._connections[::-1]:
+            self._drop(connection)
+        self.mover.close()
+
+    def _open_further(self) -> None:
+        if self._context.further_connections.acquire(blocking=False):
+            try:
+                self._add(self._connect())
+            except OSError:
+                self._context.further_connections.release()
+
+    def _add(self, connection: PeerConnection) -> None:
+        try:
+            with self._adding:
+                if len(self._connections) >= self._width:
+                    raise ConnectionAbortedError("it is no longer wanted")
+                connection.intake = self.mover.start_intake(connection.stream.inflow)
+                self._connections.append(connection)
+        except OSError:
+            connection.close()
+            raise
+
+    def _drop(self, connection: PeerConnection) -> None:
+        connection.stream.abort()
+        self.mover.stop_intake(connection.intake)
+        connection.close()
+        self._connections.remove(connection)
+        if self._connections:
+            self._context.further_connections.release()

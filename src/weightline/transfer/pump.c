@@ -14,14 +14,16 @@
 #include <cpuid.h>
 #endif
 
+#include "caps.h"
 #include "codec.h"
 
 enum {
     BATCH_BYTES = 512 * 1024,  // A reader sleeps until this much has come, since waking it is costly,
     BATCH_MS = 20,             // but no longer than this.
+    VALVE_MS = 50,
 };
 
-void cipher_seal(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, size_t body_bytes);
+void cipher_seal(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, const uint8_t *body, size_t body_bytes);
 bool cipher_open(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, size_t body_bytes);
 
 // Whether this processor has the instructions that hatch_build.py compiles cipher.zig for.
@@ -36,15 +38,7 @@ int64_t pump_can_seal(void) {
 #endif
 }
 
-static int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
-
-int64_t pump_clock_ns(clockid_t clock) {
-    struct timespec now;
-    clock_gettime(clock, &now);
-    return now.tv_sec * 1000000000 + now.tv_nsec;
-}
-
-static int64_t now_ms(void) { return pump_clock_ns(CLOCK_MONOTONIC) / 1000000; }
+static int64_t now_ms(void) { return now_s() * 1000; }
 
 static int wait_for(int socket, short event, int64_t deadline_ms) {
     struct pollfd polled = {.fd = socket, .events = event};
@@ -57,6 +51,16 @@ static int wait_for(int socket, short event, int64_t deadline_ms) {
 static int wait_for_bytes(int socket, int count, int64_t deadline_ms) {
     if (setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &count, sizeof count)) return -errno;
     return wait_for(socket, POLLIN, deadline_ms);
+}
+
+static bool is_shut(const Flow *flow) { return flow->valve && *flow->valve & flow->shut; }
+
+static int wait_for_valve(const Flow *flow, int64_t wait_ms) {
+    for (int64_t deadline_ms = now_ms() + wait_ms; is_shut(flow);) {
+        if (now_ms() >= deadline_ms) return -ETIMEDOUT;
+        if (!wait_for(flow->socket, 0, least(now_ms() + VALVE_MS, deadline_ms))) return -ECONNABORTED;
+    }
+    return 0;
 }
 
 static uint32_t read_word(const uint8_t *at) {
@@ -84,12 +88,15 @@ static int64_t frame_end(const Flow *flow) {
     return HEADER_BYTES + (flow->done < HEADER_BYTES ? 0 : pump_body_bytes(flow) + flow->tag_bytes);
 }
 
+bool pump_is_too_long(const Flow *flow) { return frame_end(flow) > flow->capacity; }
+
 static int64_t receive_bytes(Flow *flow, int64_t wait_ms, int64_t expected_bytes) {
     int64_t deadline_ms = now_ms() + wait_ms, end;
-    while (flow->done < (end = frame_end(flow)) && end <= flow->capacity) {
+    while (flow->done < (end = frame_end(flow)) && end <= flow->capacity && !is_shut(flow)) {
         ssize_t got = recv(flow->socket, flow->bytes + flow->done, end - flow->done, 0);
         if (got > 0) {
             flow->done += got;
+            flow->total_bytes += got;
             continue;
         }
         if (got == 0) return -ECONNRESET;
@@ -105,9 +112,9 @@ static int64_t receive_bytes(Flow *flow, int64_t wait_ms, int64_t expected_bytes
 
 int64_t pump_receive(Flow *flow, int64_t wait_ms, int64_t expected_bytes) {
     if (flow->error || flow->end) return flow->error;
-    int64_t before = flow->done;
+    int held_up = wait_for_valve(flow, wait_ms);
+    if (held_up) return held_up == -ETIMEDOUT ? 0 : (flow->error = held_up);
     flow->error = flow->move ? flow->move(wait_ms) : receive_bytes(flow, wait_ms, expected_bytes);
-    flow->total_bytes += flow->done - before;
     if (flow->error || flow->done < frame_end(flow)) return flow->error;
     if (flow->tag_bytes && !cipher_open(flow->key, flow->frames++, flow->bytes, HEADER_BYTES, pump_body_bytes(flow)))
         return flow->error = -EBADMSG;
@@ -115,12 +122,13 @@ int64_t pump_receive(Flow *flow, int64_t wait_ms, int64_t expected_bytes) {
     return 0;
 }
 
-int64_t pump_queue(Flow *flow, int64_t kind, int64_t body_bytes, float starved_s) {
+int64_t pump_queue(Flow *flow, int64_t kind, const uint8_t *body, int64_t body_bytes, float starved_s) {
     uint8_t *frame = flow->bytes + flow->end;
     frame[0] = kind;
     write_word(frame + 1, body_bytes);
     write_word(frame + 5, (Time){.seconds = starved_s}.word);
-    if (flow->tag_bytes) cipher_seal(flow->key, flow->frames++, frame, HEADER_BYTES, body_bytes);
+    if (flow->tag_bytes) cipher_seal(flow->key, flow->frames++, frame, HEADER_BYTES, body, body_bytes);
+    else if (body != frame + HEADER_BYTES) memcpy(frame + HEADER_BYTES, body, body_bytes);
     return flow->end += HEADER_BYTES + body_bytes + flow->tag_bytes;
 }
 
@@ -139,7 +147,8 @@ static int64_t send_bytes(Flow *flow, int64_t timeout_ms) {
 
 int64_t pump_send(Flow *flow, int64_t timeout_ms) {
     if (flow->error) return flow->error;
-    int64_t error = flow->move ? flow->move(timeout_ms) : send_bytes(flow, timeout_ms);
+    int64_t error = wait_for_valve(flow, timeout_ms);
+    if (!error) error = flow->move ? flow->move(timeout_ms) : send_bytes(flow, timeout_ms);
     if (!error) flow->done = flow->end = 0;
     if (error != -ETIMEDOUT) flow->error = error;
     return error;

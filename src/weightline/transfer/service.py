@@ -82,7 +82,7 @@ class Transfers:
         self.context.served.whole[file.digest] = StoredFile(file, paths, chunk_list)
 
     def withdraw(self, digest: str) -> None:
-        self.context.served.whole.pop(digest, None)
+        self.context.served.withdraw(digest)
 
     def fetch(
         self,

@@ -1,4 +1,4 @@
-"""A blocking, mutually authenticated stream of frames between two agents. One thread uses it at a time."""
+"""A blocking, mutually authenticated stream of frames between two agents."""
 
 import errno
 import socket
@@ -49,7 +49,7 @@ class UnreachableError(ConnectionError):
 
 
 class Stream:
-    """One connection. Every failure is an OSError."""
+    """One connection. One thread at a time may send, and one receive. Every failure is an OSError."""
 
     peer: Identity
     bond: Bond
@@ -64,12 +64,12 @@ class Stream:
         self._is_bond = connection.family == socket.AF_UNIX
         self._authority: str | None = None
         self._aborted = self._limited = False
-        self._inflow, self._outflow = Flow(connection), Flow(connection)
+        self.inflow, self.outflow = Flow(connection), Flow(connection)
 
     @property
     def received_bytes(self) -> int:
         """The bytes received, even of an unfinished frame, so a slow peer can be told from a silent one."""
-        return self._inflow.total_bytes
+        return self.inflow.total_bytes
 
     def authenticate(self, context: Context, *, client: bool) -> None:
         self._check_open()
@@ -83,11 +83,11 @@ class Stream:
         if self.peer.role != Role.AGENT:
             raise PermissionError(f"{self.peer.name} is not an agent")
         if session.protocol == tls.SEALED:
-            for flow, key in zip((self._outflow, self._inflow), session.keys(), strict=True):
+            for flow, key in zip((self.outflow, self.inflow), session.keys(), strict=True):
                 flow.seal_with(key)
         elif not session.protocol:
-            self._inflow.move_with(session.receive)
-            self._outflow.move_with(session.send)
+            self.inflow.move_with(session.receive)
+            self.outflow.move_with(session.send)
 
     def check_authority(self, authority: str) -> None:
         """Raises PermissionError unless it vouches for this peer of another site. Until then, nobody does."""
@@ -98,7 +98,7 @@ class Stream:
     def receive(self, max_body_bytes: int, wait_s: float) -> Frame | None:
         """The next frame, or None after `wait_s`. Its body is valid until more is received."""
         self._check_open()
-        flow = self._inflow
+        flow = self.inflow
         if not flow.end:
             flow.make_room(max_body_bytes)
             flow.receive(wait_s)
@@ -114,15 +114,6 @@ class Stream:
         flow.end = flow.done = 0
         return Frame(kind, flow.buffer[HEADER.size :][:size], starved_s)
 
-    def inflow(self) -> Flow:
-        """The receiving direction, from which a run takes the chunks that follow the last frame."""
-        return self._inflow
-
-    def outflow(self) -> Flow:
-        """The sending direction, for a run of chunks. Call `flush` afterwards."""
-        self.flush()
-        return self._outflow
-
     def receive_one(self, max_body_bytes: int) -> Frame:
         """Raises TimeoutError unless a whole frame comes within the timeout."""
         deadline = time.monotonic() + self.timeout_s
@@ -133,14 +124,14 @@ class Stream:
 
     def send(self, frames: Sequence[Frame]) -> None:
         for frame in frames:
-            self._outflow.queue(frame)
+            self.outflow.queue(frame)
         self.flush()
 
     def flush(self) -> None:
         """Sends what is queued."""
         self._check_open()
-        if self._outflow.end:
-            self._outflow.send(self.timeout_s)
+        if self.outflow.end:
+            self.outflow.send(self.timeout_s)
 
     def avoid_bbr(self) -> None:
         """Takes CUBIC if the kernel allows. BBR's timers are costly, and it shares a full link unevenly."""
@@ -174,8 +165,8 @@ class Stream:
 
     def close(self) -> None:
         self._aborted = True
-        self._inflow.close()
-        self._outflow.close()
+        self.inflow.close()
+        self.outflow.close()
         self._socket.close()
 
     def _round_trip_s(self) -> float:

@@ -57,6 +57,8 @@ class Received:
     forwarded: bool = False
     """A peer was waiting for one of the pieces."""
     keepalive: Keepalive | None = None
+    busy_s: float = 0.0
+    """The time in which receiving had a core, or waited for one."""
 
 
 @dataclass(slots=True)
@@ -100,12 +102,13 @@ class Open:
 
 @dataclass(slots=True)
 class Read:
-    """Asks the source for the `new` pieces, and then receives and stores the oldest outstanding ones."""
+    """Asks the source for the `new` pieces, and then waits for the oldest outstanding ones to be stored."""
 
     new: Sequence[Piece]
     asked: Sequence[Piece]
     """Every outstanding piece, oldest first. It includes `new`."""
     window_bytes: float
+    asked_bytes: int
 
 
 @dataclass(slots=True)
@@ -113,6 +116,13 @@ class Pace:
     """Holds the source to this share of the link."""
 
     bytes_per_s: float
+
+
+@dataclass(slots=True)
+class Widen:
+    """Reads the peer over so many connections."""
+
+    connections: int
 
 
 @dataclass(slots=True)
@@ -140,4 +150,4 @@ class Fail:
     reason: Reason
 
 
-Action = Wait | Open | Read | Pace | Close | Probe | Complain | Fail
+Action = Wait | Open | Read | Pace | Widen | Close | Probe | Complain | Fail

@@ -14,9 +14,8 @@ from weightline.transfer import stripe_events as events
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.descriptors import is_shortage
-from weightline.transfer.mover import Mover
 from weightline.transfer.origin_source import OriginSource
-from weightline.transfer.peer_source import PeerSource
+from weightline.transfer.peer_source import RUNS_IN_WINDOW, PeerSource
 from weightline.transfer.probing import failure_of
 from weightline.transfer.routing import ORIGIN
 from weightline.transfer.source import Source
@@ -25,8 +24,6 @@ from weightline.transfer.stripe_machine import StripeMachine
 log = logging.getLogger(__name__)
 
 OBSERVE_S = 0.1
-RUN_S = 0.05
-"""A run ends after this long, in case the source has slowed down."""
 TURN_S = (2.0, 64.0)
 """How long to keep a thread that others wait for. It doubles while turns bring nothing."""
 
@@ -56,7 +53,6 @@ class StripeFetcher:
         self._news: deque[events.Event] = deque()
         self._wake = threading.Event()
         self._source: Source | None = None
-        self._mover: Mover | None = None
         self._interrupted = False
         self._observe_at = 0.0
         self._run_bytes = 0
@@ -87,7 +83,6 @@ class StripeFetcher:
         Raises WeightlineError if the fetch has failed for good, and OSError for this machine's disk.
         """
         began_at, kept = time.monotonic(), self.machine.chunks_kept
-        self._context.cores.begin()
         try:
             while not (self._stop.is_set() or self._copy.complete):
                 now = time.monotonic()
@@ -128,6 +123,8 @@ class StripeFetcher:
                 return self._read(action)
             case events.Pace(bytes_per_s) if self._source:
                 self._source.expect(bytes_per_s)
+            case events.Widen(connections) if isinstance(self._source, PeerSource):
+                self._source.widen(connections)
             case events.Wait(seconds):
                 self._wake.wait(seconds)
                 self._wake.clear()
@@ -155,11 +152,9 @@ class StripeFetcher:
             else:
                 if self.machine.reason and self.machine.reason.code is Code.ORIGIN_CHANGED:
                     self._context.origin.forget_copies()
-                self._source = OriginSource(self._context.origin_reader)
+                self._source = OriginSource(self._context, self._copy)
         except OSError as error:
             return self._failure(error)
-        rack = action.source.rack if isinstance(action.source, Peer) else None
-        self._mover = Mover(self._context, self._copy, rack, self._stop)
         self._context.inbound.readers.add(self)
         return events.Opened()
 
@@ -167,42 +162,34 @@ class StripeFetcher:
         def cancelled() -> bool:
             return self._interrupted or self._stop.is_set()
 
-        return PeerSource(self._context, peer, self._copy.version, self._stripe, timeout_s, cancelled)
+        return PeerSource(self._context, peer, self._copy, self._stripe, timeout_s, cancelled)
 
     def _read(self, action: events.Read) -> events.Event:
-        """Carries out a Read.
+        source = self._source
+        assert source
+        if self._interrupted:
+            return events.Interrupted()
+        if failure := self._try(source.ask, action.new, action.window_bytes, self.awaited):
+            return failure
+        try:
+            tally = source.mover.collect(min(self._run_bytes, action.asked_bytes // RUNS_IN_WINDOW))
+        except OSError as error:
+            if not is_shortage(error):
+                raise
+            return self._failure(error)
+        return self._try(source.attend, tally) or tally
 
-        On a fast link it takes several deliveries, since a step of the state machine costs more than a
-        delivery.
-        """
-        source, mover, tally = self._source, self._mover, events.Received()
-        assert source and mover
-        new, asked, ends_at = action.new, [*action.asked], time.monotonic() + RUN_S
-        while not self._interrupted:
-            try:
-                if new:
-                    source.ask(new, action.window_bytes, self.awaited)
-                began_at = time.monotonic()
-                delivery = source.receive(asked, self._run_bytes)
-            except WeightlineError as error:
-                return events.OriginFailed(error.reason)
-            except OSError as error:
-                if not isinstance(self.machine.reading, Peer) and not is_shortage(error):
-                    raise
-                return self._failure(error)
-            tally.waited_s += (now := time.monotonic()) - began_at
-            settled = len(tally.kept)
-            try:
-                mover.store(delivery, asked, self._run_bytes, tally)
-            except OSError as error:
-                if not is_shortage(error):
-                    raise
-                return self._failure(error)
-            new, asked = (), asked[len(tally.kept) - settled :]
-            goes_on = delivery.answers and asked and not tally.wrong
-            if not goes_on or tally.wire_bytes + asked[0].size > self._run_bytes or now > ends_at:
-                return tally
-        return events.Interrupted()
+    def _try(self, call: Callable[..., None], *arguments: object) -> events.Event | None:
+        """Calls the source, and returns its failure."""
+        try:
+            call(*arguments)
+        except WeightlineError as error:
+            return events.OriginFailed(error.reason)
+        except OSError as error:
+            if not isinstance(self.machine.reading, Peer) and not is_shortage(error):
+                raise
+            return self._failure(error)
+        return None
 
     def _failure(self, error: OSError) -> events.Event:
         if is_shortage(error):
@@ -211,6 +198,6 @@ class StripeFetcher:
 
     def _close(self) -> None:
         if source := self._source:
-            self._source = self._mover = None
+            self._source = None
             self._context.inbound.readers.discard(self)
             source.close()

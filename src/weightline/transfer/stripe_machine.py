@@ -14,6 +14,7 @@ from weightline.transfer.requests import Requests
 from weightline.transfer.routing import ORIGIN, Choice, Fault, Router, SourceId
 from weightline.transfer.share import LinkShare
 from weightline.transfer.stripes import Stripes
+from weightline.transfer.width import Width
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
 IDLE_S = 0.1
@@ -38,6 +39,8 @@ PATIENCE_S = 4.0
 """How far a source may fall behind that rate. It doubles while no source does better."""
 SOLE_SOURCE_S = 60.0
 """A fetch that has one source, and so nothing to compare it with, tries another if it would take longer."""
+BUSY = 0.5
+"""A stripe that needs a core for over this share of the time is said to be limited by the processor."""
 HOPELESS_BYTES_PER_S = 8_000
 HOPELESS_S = 120.0
 """The fetch fails once its sources have only trickled for this long."""
@@ -71,6 +74,7 @@ class StripeMachine:
         self._rng = rng
         self._requests = Requests(stripes, stripe)
         self._share = LinkShare(stripe)
+        self._width = Width(stripe)
         self._around = events.Observed()
         self._actions: deque[events.Action] = deque()
         self._advanced_at = self._paused_until = -math.inf
@@ -97,6 +101,7 @@ class StripeMachine:
             round(rates.starved, 2),
             round(rates.span_s, 2),
             self.router.origin_failures >= ORIGIN_TRIES,
+            rates.busy > BUSY,
         )
 
     @property
@@ -159,6 +164,7 @@ class StripeMachine:
             if self._around.outranked or choice is None or not self._stripes.has_unclaimed(self._stripe):
                 return events.Wait(IDLE_S)
             self.reading, self._quiet_s, self._source_is_slow = choice, 0.0, False
+            self._width = Width(self._stripe)
             if choice != self._lagging:
                 self._lagging, self._source_lag = choice, Lag()
             return events.Open(choice, self._connect_timeout_s(now))
@@ -170,7 +176,7 @@ class StripeMachine:
             window_bytes(bytes_per_s), self._around if may_help else None, now, limit_bytes
         )
         if self._requests.asked:
-            return events.Read(new, self._requests.asked, window)
+            return events.Read(new, self._requests.asked, window, self._requests.asked_bytes)
         if may_help:
             return events.Wait(IDLE_S / 2)
         self._close()
@@ -190,6 +196,11 @@ class StripeMachine:
         self._around = around
         if around.outranked or self.reason is _YIELDING:
             self.reason = _YIELDING if around.outranked else None
+        # A stream to another site has many connections of its own.
+        if isinstance(self.reading, Peer) and not self.reading.crossing and around.stripes:
+            share = around.share_bytes_per_s if around.capped else math.inf
+            if self._width.review(around.stripes, share, now):
+                self._actions.append(events.Widen(self._width.connections))
         # An agent that caps itself keeps the network's queues short anyway.
         if self.reading is None or around.capped:
             return
@@ -210,7 +221,7 @@ class StripeMachine:
         pieces = self._requests.settle(event.kept, now)
         self._has_part_of_piece = bool(event.arrived_bytes) and not (event.kept or event.keepalive)
         plain_bytes = sum(piece.size for piece in pieces)
-        self.meter.add(now, event.wire_bytes, plain_bytes, event.starved_s)
+        self.meter.add(now, event.wire_bytes, plain_bytes, event.starved_s, event.busy_s)
         if pieces:
             self._share.kept(event.forwarded, now)
             chunks = sum(piece.chunk != CHUNK_LIST for piece in pieces)

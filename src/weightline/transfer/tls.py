@@ -1,14 +1,15 @@
 """The mutual TLS 1.3 handshake between agents, which also settles how frames travel afterwards.
 
-Current agents then leave TLS and seal whole frames with keys exported from it, since TLS costs a call for
-every 16 KiB record. An agent that is older, or whose processor cannot seal, names no such protocol in the
-handshake, and gets its frames in TLS records.
+Agents then leave TLS and seal whole frames with keys exported from it, since TLS costs a call for
+every 16 KiB record. An agent whose processor cannot seal names no such protocol in the handshake, and
+gets its frames in TLS records.
 """
 
 import errno
 import os
 import select
 import socket
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -76,6 +77,8 @@ class Session:
     def __init__(self, context: SSL.Context, connection: socket.socket, *, client: bool) -> None:
         self._socket = connection
         self._client = client
+        self._lock = threading.Lock()
+        """One thread may receive while another sends, which OpenSSL does not allow for."""
         self._tls = SSL.Connection(context, connection)
         self._tls.set_connect_state() if client else self._tls.set_accept_state()
 
@@ -120,9 +123,11 @@ class Session:
             if flow.done == end or end > flow.capacity:
                 return
             try:
-                flow.done += self._retry(self._tls.recv_into, deadline, into[flow.done : end][:RECORD_BYTES])
+                count = self._retry(self._tls.recv_into, deadline, into[flow.done : end][:RECORD_BYTES])
             except TimeoutError:
                 return
+            flow.done += count
+            flow.total_bytes += count
 
     def send(self, flow: Flow, timeout_s: float) -> None:
         while rest := flow.buffer[flow.done : flow.end]:
@@ -130,7 +135,7 @@ class Session:
 
     def _retry(self, call: Callable[..., T], deadline: float, *arguments: object) -> T:
         while True:
-            with _as_os_errors():
+            with self._lock, _as_os_errors():
                 try:
                     return call(*arguments)
                 except SSL.WantReadError:

@@ -1,7 +1,9 @@
 """Serving pieces to other agents: one thread for each connection."""
 
 import asyncio
+import ctypes
 import logging
+import re
 import socket
 import threading
 import time
@@ -15,14 +17,13 @@ from weightline.common import threads
 from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.transfer.chunks import Run
-from weightline.transfer.codec import Sampler
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.files import ArrivingFile, StoredFile
 from weightline.transfer.frames import Frame, Kind, ProtocolError
 from weightline.transfer.link import MAX_RUN_BYTES
-from weightline.transfer.native import Room, fastest
+from weightline.transfer.native import Room
+from weightline.transfer.outlet import Outlet
 from weightline.transfer.stream import Stream
 from weightline.transfer.wire import (
     CHUNK_LIST,
@@ -48,6 +49,7 @@ HANDSHAKE_S = 10.0
 IDLE_S = 30.0
 PIPELINED_S = 0.02
 """A request that comes this soon after a refusal was queued behind it, and has waited long enough."""
+_DIGEST = re.compile("[0-9a-f]{64}")
 _ABSENT = Keepalive(absent=True)
 _YIELDING = Keepalive(
     reason=Reason(Code.STALLED, "its source is busy with a transfer that a start waits for")
@@ -75,7 +77,7 @@ class Uploads:
         self.context = context
         self.on_damage = on_damage
         """Called from a connection's thread."""
-        self.awaited_at = 0.0
+        self.awaited_at = ctypes.c_double()
         """When a piece that some start waits for was last sent."""
         self._slots = threading.BoundedSemaphore(MAX_CONNECTIONS)
         self._streams: set[Stream] = set()
@@ -135,7 +137,7 @@ class Uploads:
 
 
 class Upload:
-    """One connection's conversation. Chunks come from the page cache, also those that have just arrived."""
+    """One connection's conversation. It says what may be sent, and its `Outlet` sends the chunks."""
 
     def __init__(self, uploads: Uploads, stream: Stream, digests: Container[str] | None = None) -> None:
         """A machine of another site may read only the files with those `digests`."""
@@ -144,14 +146,14 @@ class Upload:
         self._context = uploads.context
         self._stream = stream
         self._rack = ""
-        self._scratch = Room()
-        self._sampler: Sampler | None = None
-        """Set if the peer can unpack."""
-        self._keepalive_at = self._refused_at = 0.0
-        self._starved_s = 0.0
         self._is_tuned = False
+        self._refused_at = 0.0
 
     def run(self) -> None:
+        with closing(Outlet(self._context, self._stream.outflow)) as self._outlet:
+            self._converse()
+
+    def _converse(self) -> None:
         while True:
             match next_message(self._stream.receive_one(MAX_MESSAGE_BYTES), self._digests):
                 case ChunkRequest() as request:
@@ -164,8 +166,8 @@ class Upload:
                     raise ProtocolError(f"unexpected {other!r}")
 
     def _greet(self, hello: Hello) -> None:
-        self._rack, codec = hello.rack, self._context.codec
-        self._sampler = Sampler() if codec and codec.name == hello.unpacks else None
+        self._rack = hello.rack
+        self._outlet.greet(hello)
         self._stream.timeout_s = IDLE_S
 
     def _serve(self, request: ChunkRequest) -> None:
@@ -173,70 +175,60 @@ class Upload:
         if not self._is_tuned and (request.longest_run or self._context.outbound.is_capped):
             self._is_tuned = True
             self._stream.avoid_bbr()
-        index, end = request.first, request.first + request.count
-        while index < end:
-            self._keepalive_at = time.monotonic() + KEEPALIVE_S
-            if not (file := self._wait_for(request, index)):
-                self._stream.send([Frame(Kind.NOT_AVAILABLE, b"", self._take_starved_s())])
-                index += 1
-                continue
-            if request.awaited:
-                self._uploads.awaited_at = time.monotonic()
-            if index == CHUNK_LIST:
-                chunk_list = self._reading(file, lambda each: each.chunk_list_bytes())
-                self._pay(len(chunk_list), len(chunk_list))
-                self._stream.send([Frame(Kind.PIECE, chunk_list, self._take_starved_s())])
-                index += 1
-                continue
-            most = min(request.longest_run, MAX_RUN_BYTES) // file.entry.chunk_bytes
-            most, count = min(most, end - index, file.chunk_count - index), 1
-            while count < most and file.holds(index + count):
-                count += 1
-            index += self._send_run(file, index, count)
+        if request.first < CHUNK_LIST or request.first >= 1 << 62 or not _DIGEST.fullmatch(request.digest):
+            raise ProtocolError("there is no such piece")
+        outlet, end = self._outlet, request.first + request.count
+        outlet.index, outlet.quiet_until = request.first, time.monotonic() + KEEPALIVE_S
+        outlet.sent_at = ctypes.addressof(self._uploads.awaited_at) if request.awaited else 0
+        while outlet.index < end:
+            if not (file := self._wait_for(request)):
+                self._send(Frame(Kind.NOT_AVAILABLE, b""))
+                outlet.index += 1
+            elif outlet.index == CHUNK_LIST:
+                self._send_chunk_list(file)
+                outlet.index += 1
+            else:
+                # What no start waits for goes a run at a time, since it may have to yield.
+                run = max(min(request.longest_run, MAX_RUN_BYTES) // file.entry.chunk_bytes, 1)
+                self._send_chunks(
+                    file, min(end, file.chunk_count, end if request.awaited else outlet.index + run)
+                )
 
-    def _send_run(self, file: StoredFile, first: int, count: int) -> int:
-        """Returns how many chunks went, which is fewer if the peer is slow to take them."""
-        sampler = (
-            self._sampler if self._sampler and self._sampler.is_worth_trying(file.entry.digest) else None
-        )
-        run = Run(file.entry, first, count, fastest(), self._scratch if sampler else None)
-        # A cap is paid before the bytes pass. What packing leaves is a guess, corrected afterwards.
-        paid_bytes = round((run.end - run.offset) * (sampler.share if sampler else 1))
-        self._pay(paid_bytes, 0)
-        run.starved_s = self._take_starved_s()
-        flow = self._stream.outflow()
-        self._reading(file, lambda each: each.send(run, flow))
-        self._context.outbound.reserve(run.wire_bytes - paid_bytes, run.plain_bytes, self._rack)
-        if sampler:
-            sampler.tried(run.chunks, run.wire_bytes / run.plain_bytes)
-        self._stream.flush()
-        self._context.cores.charge(run.thread_ns)
-        return run.chunks
+    def _send_chunks(self, file: StoredFile, end: int) -> None:
+        if self._reading(file, lambda each: self._outlet.send(each, end)):
+            self._keep_alive(Keepalive())
+        elif self._stream.outflow.end:
+            self._outlet.shrink()
+            self._stream.flush()
+            self._outlet.quiet_until = time.monotonic() + KEEPALIVE_S
 
-    def _pay(self, wire_bytes: int, plain_bytes: int) -> None:
-        due = self._context.outbound.reserve(wire_bytes, plain_bytes, self._rack)
+    def _send_chunk_list(self, file: StoredFile) -> None:
+        chunk_list = self._reading(file, lambda each: each.chunk_list_bytes())
+        due = self._context.outbound.reserve(len(chunk_list), len(chunk_list), self._rack)
         while (now := time.monotonic()) < due:
-            time.sleep(max(min(due, self._keepalive_at) - now, 0))
-            if due > self._keepalive_at:
+            time.sleep(max(min(due, self._outlet.quiet_until) - now, 0))
+            if due > self._outlet.quiet_until:
                 self._keep_alive(Keepalive())
+        self._send(Frame(Kind.PIECE, chunk_list))
 
-    def _wait_for(self, request: ChunkRequest, index: int) -> StoredFile | None:
+    def _wait_for(self, request: ChunkRequest) -> StoredFile | None:
+        outlet, index = self._outlet, self._outlet.index
         while True:
-            now = time.monotonic()
-            file = self._find(request.digest, index)
-            yielding = not request.awaited and now < self._uploads.awaited_at + KEEPALIVE_S
+            outlet.follow(bytes.fromhex(request.digest))
+            now, file = time.monotonic(), self._find(request.digest, index)
+            yielding = not request.awaited and now < self._uploads.awaited_at.value + KEEPALIVE_S
             if file and file.holds(index) and not yielding:
                 return file
-            if not request.blocking and (now >= self._keepalive_at or now < self._refused_at + PIPELINED_S):
+            if not request.blocking and (now >= outlet.quiet_until or now < self._refused_at + PIPELINED_S):
                 self._refused_at = now
                 return None
-            if now >= self._keepalive_at:
+            if now >= outlet.quiet_until:
                 self._keep_alive(_YIELDING if yielding else file.explain(index) if file else _ABSENT)
             if yielding:
                 time.sleep(KEEPALIVE_S)
+                outlet.starved_s += time.monotonic() - now
             else:
-                self._context.served.wait_for(request.digest, index, self._keepalive_at - now)
-            self._starved_s += time.monotonic() - now
+                outlet.wait()
 
     def _find(self, digest: str, index: int) -> StoredFile | None:
         file = self._context.served.find(digest, index)
@@ -245,12 +237,11 @@ class Upload:
         return file
 
     def _keep_alive(self, keepalive: Keepalive) -> None:
-        self._stream.send([frame_of(keepalive, self._take_starved_s())])
-        self._keepalive_at = time.monotonic() + KEEPALIVE_S
+        self._send(frame_of(keepalive))
 
-    def _take_starved_s(self) -> float:
-        starved_s, self._starved_s = self._starved_s, 0.0
-        return starved_s
+    def _send(self, frame: Frame) -> None:
+        self._stream.send([Frame(frame.kind, frame.body, self._outlet.starved_s)])
+        self._outlet.starved_s, self._outlet.quiet_until = 0.0, time.monotonic() + KEEPALIVE_S
 
     def _reading(self, file: StoredFile, read: Callable[[StoredFile], T]) -> T:
         """Calls `read`, and waits out a shortage of descriptors for as long as the peer stays.
@@ -277,6 +268,6 @@ class Upload:
         if not file or not file.holds(index):
             return
         for piece in (CHUNK_LIST, index):
-            if not file.matches(piece, self._reading(file, methodcaller("read", piece, self._scratch))):
+            if not file.matches(piece, self._reading(file, methodcaller("read", piece, Room()))):
                 self._uploads.on_damage(file)
                 return

@@ -21,7 +21,9 @@ MAX_MESSAGE_BYTES = 64 * 1024
 class Hello(Data, tag="hello"):
     rack: str
     unpacks: str | None = None
-    """The name of the codec that the receiver can unpack."""
+    """The codec that the receiver can unpack, for a sender of 0.6.0."""
+    encodings: tuple[str, ...] = ()
+    """The encodings that it decodes. If it gives any, each chunk's frame names its own."""
 
 
 class ChunkRequest(Data, tag="want"):
@@ -33,7 +35,7 @@ class ChunkRequest(Data, tag="want"):
     blocking: bool = field(name="patient")
     """Whether to wait for the pieces. If not, one that takes over KEEPALIVE_S gets NOT_AVAILABLE."""
     longest_run: int = 0
-    """How many bytes the sender may send before it checks its caps and priorities again.
+    """How many bytes the sender may send before it checks its priorities again.
 
     On a slow link it is 0.
     """

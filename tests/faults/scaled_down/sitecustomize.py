@@ -36,18 +36,19 @@ def map_small_files() -> None:
 
 def lengthen_runs(record: str) -> None:
     """Half of the time, a stripe takes several chunks in one step, as on a fast link. Those are noted."""
-    from weightline.transfer import chunks, link
+    from weightline.transfer import link, mover
 
     def run_bytes(inbound: link.Inbound, bytes_per_s: float, run_bytes=link.Inbound.run_bytes) -> int:
         return max(run_bytes(inbound, bytes_per_s), random.choice([0, 512 * 1024]))
 
-    def store(run: chunks.Run, descriptor, chunk_list, arrived, flow, store=chunks.Run.store) -> None:
-        store(run, descriptor, chunk_list, arrived, flow)
-        if flow and run.chunks > 1:
+    def collect(it: mover.Mover, run_bytes: int, collect=mover.Mover.collect):
+        tally = collect(it, run_bytes)
+        if any(intake.flow for intake in it._intakes) and tally.kept.count(True) > 1:
             os.write(log, json.dumps({"kind": "long_run", "at": 0}).encode() + b"\n")
+        return tally
 
     log = os.open(f"{record}/runs.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
-    link.Inbound.run_bytes, chunks.Run.store = run_bytes, store
+    link.Inbound.run_bytes, mover.Mover.collect = run_bytes, collect
 
 
 roles = {argument.removeprefix("weightline.") for argument in sys.orig_argv[:4]}

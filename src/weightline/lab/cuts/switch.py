@@ -12,12 +12,12 @@ class PartitionSwitch:
 
     def __init__(self, path: str) -> None:
         with open(path, "rb") as file:
-            self._flags = mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_READ)
+            self.flags = memoryview(mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_READ))
 
     @property
     def can_receive(self) -> bool:
-        return not self._flags[0] & CUT_INBOUND
+        return not self.flags[0] & CUT_INBOUND
 
     @property
     def can_send(self) -> bool:
-        return not self._flags[0] & CUT_OUTBOUND
+        return not self.flags[0] & CUT_OUTBOUND

@@ -40,6 +40,11 @@ MAX_STRIKES = 2
 
 With two, a machine that is blamed again after its move ranks below any that was blamed once by mistake.
 """
+COMPUTING, COMPUTING_S = 1 / 4, 3.0
+"""Processors set a burst's pace while over this share of its machines lack them, and for so long after.
+
+A lone machine that lacks one among many that do not is still moved, since it would hold them all up.
+"""
 DESERTED_AFTER_S = 2.0
 FORGIVE_S = 60.0
 
@@ -97,7 +102,8 @@ class StragglerTracker:
         self._proven: set[str] = set()
         """Machines seen at full speed."""
         self._measured_since: dict[str, float] = {}
-        self._rotate_at = self._judged_at = 0.0
+        self._computing: set[str] = set()
+        self._rotate_at = self._judged_at = self._computing_until = 0.0
 
     def is_slow(self, name: str) -> bool:
         return name in self.sources.guilty or name in self.receivers.guilty
@@ -127,8 +133,16 @@ class StragglerTracker:
             (full, STRAINED_PACE, 1 / 3),
             (min(usual, full), STRAINED_PACE, 1.0),
         )
-        for rate, bar, most in standards:
+        # Where processors set the pace, the link's rate is no standard, and a move would gain nothing.
+        computing = {name for name, found in feeds.items() if any(feed.lacks_processor for feed in found)}
+        if len(computing) > COMPUTING * len(feeds):
+            self._computing, self._computing_until = self._computing | computing, now + COMPUTING_S
+        elif now > self._computing_until:
+            self._computing = set()
+        excused = self._computing | {racks[name] for name in self._computing & racks.keys()}
+        for rate, bar, most in standards[-1:] if excused else standards:
             blamed = traffic.slow_links(rate, bar, self._proven)
+            blamed = {link: shortfall for link, shortfall in blamed.items() if link[1] not in excused}
             if len({owner for _, owner in blamed}) <= max(1, most * len(feeds)):
                 break
         senders, receivers = dict[str, Shortfall](), dict[str, Shortfall]()

@@ -1,0 +1,73 @@
+"""One connection on which this machine reads from another."""
+
+from collections import deque
+from collections.abc import Callable
+
+from weightline.records.plans import Peer
+from weightline.transfer.context import TransferContext
+from weightline.transfer.frames import Frame, ProtocolError
+from weightline.transfer.intake import Halt, Intake, Job
+from weightline.transfer.stripe_events import Received
+from weightline.transfer.wire import MAX_MESSAGE_BYTES, Hello, Keepalive, frame_of, message_in
+
+
+class PeerConnection:
+    """Raises OSError."""
+
+    intake: Intake
+    """The thread that receives from it."""
+
+    def __init__(
+        self,
+        context: TransferContext,
+        peer: Peer,
+        version: str,
+        timeout_s: float,
+        cancelled: Callable[[], bool],
+    ) -> None:
+        self.stream = context.streams.connect(
+            peer, timeout_s, cancelled, context.inbound.packet_bytes, version
+        )
+        self._jobs: deque[Job] = deque()
+        self._asked_pieces = self._reported_bytes = 0
+        self._open = context.source_streams
+        # Listed before the check, so that no revocation falls between the two.
+        self._open.add(self.stream)
+        try:
+            if self.stream.peer.credential in context.revoked:
+                raise PermissionError("its credential is revoked")
+            unpacks = context.codec.name if context.codec else None
+            self.stream.send([frame_of(Hello(context.config.rack, unpacks, context.encodings))])
+        except OSError:
+            self.close()
+            raise
+
+    def unanswered_pieces(self) -> int:
+        while self._jobs and self._jobs[0].outcome:
+            self._asked_pieces -= len(self._jobs.popleft().pieces)
+        return self._asked_pieces - (self._jobs[0].stored if self._jobs else 0)
+
+    def queue(self, request: Frame, job: Job) -> None:
+        """The request goes with the stream's next flush."""
+        self.stream.outflow.queue(request)
+        self._jobs.append(job)
+        self._asked_pieces += len(job.pieces)
+        self.intake.add(job)
+
+    def attend(self, tally: Received) -> None:
+        """Takes any frame that the intake has left, but only once the pieces before it have been reported."""
+        if self.intake.halt == Halt.OTHER_FRAME and not (tally.kept or tally.wrong):
+            frame = self.stream.receive(MAX_MESSAGE_BYTES, 0)
+            if frame is None or not isinstance(message := message_in(frame), Keepalive):
+                raise ProtocolError("unexpected message")
+            tally.keepalive = message
+            tally.starved_s += frame.starved_s
+            self.intake.resume()
+        reported, self._reported_bytes = self._reported_bytes, self.stream.received_bytes
+        tally.arrived_bytes += self._reported_bytes - reported
+
+    def close(self) -> None:
+        """Stop its intake first."""
+        self._open.discard(self.stream)
+        self._jobs.clear()
+        self.stream.close()
