@@ -46,7 +46,7 @@ def main() -> None:
             if summary.estimate_error_p90 is not None:
                 line += f"; p90 error {summary.estimate_error_p90:.1%} ({errors_by_wait(result.samples)})"
             if floors := sorted(each.wait_p99_s / each.floor_s for each in summary.labels.values()):
-                line += f"; sites' p99 from {floors[0]:.2f} to {floors[-1]:.2f} floors"
+                line += "; each site's p99 in floors: " + " ".join(f"{each:.2f}" for each in floors)
             print(f"{line}; took {time.monotonic() - began:.0f} s", flush=True)
             gc.collect()
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
+from tests.simulation.anywhere import simulate_anywhere
 from tests.simulation.contests import simulate_contest
 from tests.simulation.disasters import simulate_disasters
 from tests.simulation.groups import simulate_groups
@@ -43,6 +44,7 @@ def main() -> None:
     for option, play, about in (
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
+        ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),

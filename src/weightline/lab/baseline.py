@@ -38,20 +38,17 @@ class Roomiest(PlannerSettings):
     """Weightline within each site, but `anywhere` goes to the site with the most free GPUs."""
 
 
-POLICIES = {
-    "weightline": PlannerSettings(),
-    "kubernetes": Baseline(),
-    "serverless": Serverless(),
-    "roomiest": Roomiest(),
-}
+POLICIES = {"weightline": PlannerSettings(), "kubernetes": Baseline(), "serverless": Serverless()}
+"""Those that differ within one cluster."""
+_EVERY_POLICY = POLICIES | {"roomiest": Roomiest()}
 
 
 def settings_of(policy: str) -> PlannerSettings:
-    return POLICIES[policy]
+    return _EVERY_POLICY[policy]
 
 
 def policy_of(settings: PlannerSettings) -> str:
-    return next(name for name, known in POLICIES.items() if type(known) is type(settings))
+    return next(name for name, known in _EVERY_POLICY.items() if type(known) is type(settings))
 
 
 def chooser_for(settings: PlannerSettings) -> ChooserFactory:

@@ -26,6 +26,8 @@ class Tier(Data):
     replicas: int
     source: CopySource
     pinned_in_s: float
+    harm_s: float = 0.0
+    """What each would add to later starts' waits, as by breaking up an idle machine or evicting a copy."""
 
 
 class Offer(Data):

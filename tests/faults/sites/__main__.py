@@ -11,8 +11,9 @@ from random import Random
 from cyclopts import App
 
 from tests.faults.record import Recorder, read_record
+from tests.faults.sites import anywhere
 from tests.faults.sites.checks import History, admits, judge
-from tests.faults.sites.load import DISK_BYTES, SITES, Load
+from tests.faults.sites.load import DISK_BYTES, SITES, TRUSTED, Load
 from tests.faults.sites.nemesis import FAULTS, REMOVED, disturb
 from tests.support.clusters import PATIENCE_S
 from tests.support.sites import MIXED, states_seen_by
@@ -48,11 +49,13 @@ def run(
     try:
         lab.up(sites=MIXED, machines=1, controllers=controllers, disk_bytes=DISK_BYTES, round_trip_s=0.02)
         load = Load(lab, Recorder(folder / "record" / "calls.jsonl", time.monotonic), folder / "sources")
-        with ThreadPoolExecutor(callers * len(SITES) + 1) as pool:
+        anywhere.publish(load, folder)
+        with ThreadPoolExecutor(len(TRUSTED) + callers * len(SITES) + 1) as pool:
             work = [
                 pool.submit(load.keep_calling, s, f"{seed} {s} {n}") for s in SITES for n in range(callers)
             ]
             work.append(pool.submit(load.watch_disks))
+            work += [pool.submit(anywhere.keep_asking, load, site, f"{seed} {site}") for site in TRUSTED]
             try:
                 disturb(load, folder, Random(seed), rounds, only)
             finally:
@@ -63,7 +66,9 @@ def run(
                 {call["version"] for call in History(read_record(folder / "record")).calls["publish"]}
             )
             members = [site for site in SITES if site != REMOVED or "removal" not in only]
+            anywhere.await_agreement(load, members)
             list(pool.map(partial(_settle, load, names), members))
+            anywhere.note_launches(load)
     finally:
         lab.down()
     status = check(folder / "record")

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import product
 
 from tests.faults.record import Entry
+from tests.faults.sites import anywhere
 from tests.faults.sites.load import SITES, TRUSTED
 
 _UNKNOWN_OUTCOME = ("catalog_unavailable", "origin_unavailable", "overloaded")
@@ -130,10 +131,21 @@ def nothing_lost(history: History) -> Iterator[str]:
                 yield f"{call['site']} did not know {call['version']} after it was saved"
 
 
+def never_twice(history: History) -> Iterator[str]:
+    return anywhere.never_twice(history.calls)
+
+
 def judge(entries: list[Entry]) -> tuple[list[str], Counter[str]]:
     """The violations, and how often each thing happened."""
     history = History(entries)
-    checks = (one_content, only_where_allowed, retired_everywhere, only_with_consent, nothing_lost)
+    checks = (
+        one_content,
+        only_where_allowed,
+        retired_everywhere,
+        only_with_consent,
+        never_twice,
+        nothing_lost,
+    )
     counts = Counter[str]()
     for call in (each for each in entries if each["kind"] == "call"):
         refusal = call.get("refusal", {"code": "answered"})

@@ -8,11 +8,11 @@ from random import Random
 
 from tests.faults.sites.load import SITES, Load
 from tests.support.clusters import eventually
-from tests.support.sites import states_seen_by
+from tests.support.sites import leader_of, states_seen_by
 from weightline.client import WeightlineError
 from weightline.client.catalog import CatalogClient
 
-FAULTS = ("cut", "cut-in", "cut-out", "power", "restore", "origin", "pause", "removal")
+FAULTS = ("cut", "cut-in", "cut-out", "power", "restore", "origin", "pause", "removal", "leader")
 REMOVED = "oslo"
 
 
@@ -36,6 +36,8 @@ def disturb(load: Load, folder: Path, rng: Random, rounds: int, faults: tuple[st
                         or load.clients["paris"].remove_site(REMOVED)
                     )
                 )
+            elif fault == "leader":
+                lab.fault("power", leader_of(lab, site))
             elif fault == "power":
                 lab.fault("power", f"site:{site}")
             else:

@@ -30,7 +30,7 @@ def test_no_promise_about_versions_breaks_under_faults_on_whole_sites():
         _, counts = judge(read_record(folder / "record"))
     finally:
         remove_tree(folder)
-    assert all(counts[f"{what} answered"] for what in ("publish", "read", "scale")), counts
+    assert all(counts[f"{what} answered"] for what in ("publish", "read", "scale", "anywhere")), counts
 
 
 def call(at: float, site: str, what: str, reply: dict, **sent: object) -> dict:
@@ -55,6 +55,7 @@ RETIRE = call(3, "paris", "retire", VIEW | {"retired": True}, force=False)
         ("two contents", [call(1, "oslo", "show", VIEW | {"only_in": []})]),
         ("other bytes than", [call(1, "oslo", "read", RUNNING, files={"own.bin": "2"})]),
         ("lay in ohio", [{"kind": "file", "at": 1, "site": "ohio", "sha256": "1"}]),
+        ("ran twice", [{"kind": "launch", "at": 1, "site": site, "id": "s"} for site in ("oslo", "ohio")]),
         ("ohio accepted a start", [call(1, "ohio", "start", RUNNING)]),
         ("a guest answered", [call(1, "rented", "show", VIEW)]),
         ("after it was retired", [RETIRE, call(4, "oslo", "start", RUNNING)]),

@@ -1,5 +1,6 @@
 """Prometheus metrics. A controller's own need no majority, since they matter most when there is none."""
 
+import collections
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -89,6 +90,15 @@ class _OwnGauges:
         yield _by_state(
             "controllers", "Controllers.", {s: states.count(s) for s in ("voting", "catching_up", "down")}
         )
+        remote = GaugeMetricFamily(
+            "weightline_remote_starts", "Live starts at other sites.", labels=["site", "state"]
+        )
+        for site, given in self.api.state.remote_starts_at.items() if self.is_current else ():
+            for state, count in collections.Counter(
+                "unanswered" if e.split else e.start.state for e in given.values()
+            ).items():
+                remote.add_metric([site, state], count)
+        yield remote
         leads = self.is_current and core.leader() == core.config.name
         for name, meaning, value in (
             ("leader", "1 if this controller runs the scheduler.", leads),

@@ -65,7 +65,9 @@ class Leadership:
     ) -> None:
         planner = PlannerSettings(
             link_bytes_per_s=config.link_bytes_per_s,
-            origin_bytes_per_s=config.origin_bytes_per_s,
+            origin_bytes_per_s=min(
+                filter(None, (config.origin_bytes_per_s, config.wan_bytes_per_s)), default=None
+            ),
             warming_writes_per_day=config.warming_writes_per_day,
             warming_share=config.warming_share,
         )

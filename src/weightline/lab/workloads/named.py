@@ -188,7 +188,7 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
         link_bytes_per_s=3e9,
         wan_bytes_per_s=(1.25e9, 12.5e9),
         bursting_sites=20,
-        busy_share=0.4,
+        replicas_a_machine=0.08,
         old_versions=70_000,
         old_shares=(0.5, 10.0),
         disk_bytes=3_800 * 10**9,
@@ -200,10 +200,10 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
         anywhere=True,
     ),
     "anywhere": SitesTraffic(
-        "a day of mixed traffic on 2,000 machines in 20 sites, 90% busy; every start may run in any site",
-        replace(_READS, load=0.9, warm_up_days=0.5, days=1.0),
+        "half a day of mixed traffic on 1,000 machines in 20 sites, 90% busy; a start may run in any site",
+        replace(_READS, load=0.9, warm_up_days=0.3, days=0.5, burst_sizes=(5, 100)),
         sites=20,
-        machines=2_000,
+        machines=1_000,
         anywhere=True,
     ),
 }

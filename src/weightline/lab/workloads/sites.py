@@ -58,6 +58,8 @@ class SitesBurst:
     bursting_sites: int | None = None
     """Default: all."""
     busy_share: float = _BUSY_SHARE
+    replicas_a_machine: float | None = None
+    """In place of `busy_share`: the burst's size beside the whole fleet's, as far as its sites have room."""
     values: Values = "random"
     twist: Literal["held", "origin-away", "one-dies", "cut-off"] | None = None
     old_versions: int = 20
@@ -118,13 +120,16 @@ class SitesBurst:
             case "cut-off":
                 bursting = fleet.sites[:2]
                 faults = [FaultEvent(_QUIET_S / 2, "cut", "site:s0", round(3 * floor_s, 3))]
+        share, machines = self.busy_share, sum(site.machines for site in bursting)
+        if self.replicas_a_machine:
+            share = min(share, self.replicas_a_machine * fleet.machines / machines)
         # No replica may end while another waits, even if each site must wait its turn at the origin.
         hold_s = round(len(bursting) * floor_s, 3)
         starts = [
             StartEvent(
                 _QUIET_S,
                 model.version,
-                max(1, int(self.busy_share * s.machines)),
+                max(1, int(share * s.machines)),
                 hold_s,
                 site=s.name,
                 label=s.name,

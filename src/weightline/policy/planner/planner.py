@@ -47,7 +47,7 @@ from weightline.records.parts import copy_names
 from weightline.records.pods import PodGroup
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Report
-from weightline.records.starts import Start, StartSpec, State
+from weightline.records.starts import CopySource, Start, StartSpec, State
 from weightline.records.versions import Version
 
 _NEWS_S = 10.0
@@ -325,9 +325,21 @@ class Planner:
         if isinstance(need := self._need(spec), Reason):
             return need
         need, size = self._preempting(need), spec.machines or 1
-        tiers = outlook(self._index, [self._for_rank(need, rank) for rank in range(size)], now)
+        effort, self._index.effort = self._index.effort, EFFORT_PER_CALL
+        first = (
+            None if size > 1 else self._placer.choose(need._replace(gains={}), self._fleet.registered, now)
+        )
+        self._index.effort = effort
+        tiers = outlook(self._index, [self._for_rank(need, rank) for rank in range(size)], first, now)
         cramped = Reason(Code.NO_DISK_SPACE, f"too few machines with free GPUs have room for {need.names}")
         return tiers or filters.refusal(self._fleet, need, size=size) or cramped
+
+    def read_s(self, start: Start) -> float:
+        """How long its machine is taken to have read the copy before the pin."""
+        index, host = self._index, self._fleet.by_name.get(start.machine or "")
+        version = index.version(start.spec.versions[0])
+        is_read = start.source is CopySource.DISK or (host and 0 < index.memory_bytes(host) < version.bytes)
+        return index.rates.read_s(version) if is_read else 0.0
 
     @property
     def free_gpus(self) -> int:

@@ -16,6 +16,7 @@ from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.policy.scheduler.lifecycle import REMEMBERED_ENDS
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.startups import Startups
+from weightline.policy.sites.membership import are_linked, own_site
 from weightline.policy.sites.splitting import less_promised, shortage, split
 from weightline.records import commands
 from weightline.records.anywhere import (
@@ -51,7 +52,7 @@ class Anywhere:
         self._planner = planner
         self._starts = starts
         self._create = create
-        self._startups = Startups(cache)
+        self._startups = Startups(cache, planner.read_s)
         self._sites_changed = True
         cache.listen(Site, self._site_changed)
         self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
@@ -116,17 +117,23 @@ class Anywhere:
         self._sites_changed = True
 
     def step(self) -> None:
-        """Gives up the starts of sites that have been removed."""
+        """Gives up the starts of sites that have been removed, and all if this one has."""
         if not self._sites_changed:
             return
         self._sites_changed = False
+        own = own_site(self._state.sites)
         for name, starts in list(self._state.remote_starts_at.items()):
-            if name not in self._state.sites or self._state.sites[name].removed:
-                reason = Reason(Code.MACHINE_DEAD, f"the site {name} was removed", "site_removed")
+            if not (own and self._is_linked(own.name, name)):
+                gone = own.name if own and own.removed else name
+                reason = Reason(Code.MACHINE_DEAD, f"the site {gone} was removed", "site_removed")
                 lost = list(starts.values())
                 for remote in lost:
                     self._end(remote, State.LOST, reason)
                 self._close(*{remote.split: None for remote in lost})
+
+    def _is_linked(self, own: str, other: str) -> bool:
+        sites = self._state.sites
+        return own in sites and other in sites and are_linked(sites[own], sites[other])
 
     def _site_changed(self, old: Site | None, new: Site | None) -> None:
         self._sites_changed = True
@@ -155,6 +162,7 @@ class Anywhere:
             if offer.site != own
             else self.offer(own, plan.spec)
             for offer in offers
+            if offer.site == own or self._is_linked(own, offer.site)
         ]
         counts = Counter[str]()
         for pick in split(offers, len(ids)):

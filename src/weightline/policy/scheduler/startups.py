@@ -1,6 +1,7 @@
 """How long servers have lately taken from having their copies to being ready. Only estimates use it."""
 
 from collections import defaultdict, deque
+from collections.abc import Callable
 from statistics import median
 
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -13,7 +14,8 @@ _REMEMBERED_VERSIONS = 500
 
 
 class Startups:
-    def __init__(self, cache: SchedulerCache) -> None:
+    def __init__(self, cache: SchedulerCache, read_s: Callable[[Start], float]) -> None:
+        self._read_s = read_s
         self._versions = cache.state.versions
         self._seconds: defaultdict[str | None, dict[str, tuple[int, deque[float]]]] = defaultdict(dict)
         """By runtime and version: its size, and the latest times."""
@@ -34,11 +36,16 @@ class Startups:
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
         # A start with no source was adopted.
-        if not (new and new.running_at and new.source) or (old and old.running_at):
+        if not (new and new.running_at and new.source and new.machine) or (old and old.running_at):
             return
-        began = new.created_at if new.source is CopySource.MEMORY else new.fetched_at or new.placed_at
         timed, name = self._seconds[new.spec.runtime], new.spec.version
+        if new.source is CopySource.DISK and name in timed:
+            # It may have joined a read or waited behind one, so any other start says more.
+            return
+        began = (new.fetched_at or new.created_at) + self._read_s(new)
+        if new.source is not CopySource.MEMORY:
+            began = max(began, new.placed_at or began)
         timed[name] = timed.pop(name) if name in timed else (self._size(name), deque(maxlen=_SAMPLES))
-        timed[name][1].append(max(0.0, new.running_at - (new.created_at if began is None else began)))
+        timed[name][1].append(max(0.0, new.running_at - began))
         if len(timed) > _REMEMBERED_VERSIONS:
             del timed[next(iter(timed))]

@@ -28,6 +28,7 @@ class Pick(NamedTuple):
     source: CopySource
     replicas: int
     ready_in_s: float
+    harm_s: float
 
 
 def eligible(sites: Iterable[Site], terms: Sequence[Terms], regions: Collection[str]) -> list[str]:
@@ -51,7 +52,10 @@ def shortlist(free_gpus: Mapping[str, int], holders: Collection[str], gpus: int)
 
 
 def is_sane(offer: Offer) -> bool:
-    seconds = offer.startup_s, *(tier.pinned_in_s for tier in offer.tiers)
+    seconds = (
+        offer.startup_s,
+        *(s for tier in offer.tiers for s in (tier.pinned_in_s, tier.harm_s)),
+    )
     counts = offer.replica_gpus, offer.free_gpus, *(tier.replicas for tier in offer.tiers)
     is_brief = len(offer.tiers) <= _MOST_TIERS and len(repr(offer.reason)) < 10_000
     is_known = all(tier.source in tuple(CopySource) for tier in offer.tiers)
@@ -60,7 +64,9 @@ def is_sane(offer: Offer) -> bool:
 
 def worth_waiting_s(offers: Sequence[Offer], replicas: int) -> float:
     """The most that further offers could take off the mean wait."""
-    soonest = sorted((tier.pinned_in_s, tier.replicas) for offer in offers for tier in offer.tiers)
+    soonest = sorted(
+        (tier.pinned_in_s + tier.harm_s, tier.replicas) for offer in offers for tier in offer.tiers
+    )
     total_s, left = 0.0, replicas
     for seconds, count in soonest:
         total_s, left = total_s + seconds * min(left, count), left - min(left, count)
@@ -68,18 +74,18 @@ def worth_waiting_s(offers: Sequence[Offer], replicas: int) -> float:
 
 
 def split(offers: Sequence[Offer], replicas: int) -> list[Pick]:
-    """The soonest places for up to that many, soonest first. Among equals, the site with more room wins."""
+    """The places for up to that many that cost the least waiting, theirs and later starts'."""
     timed = [offer.startup_s for offer in offers if offer.is_timed]
     # A site that has never run the version must not seem quicker for that.
     usual_s = median(timed) if timed else max((offer.startup_s for offer in offers), default=0.0)
     places = [
-        Pick(offer, tier.source, tier.replicas, tier.pinned_in_s + beside_s)
+        Pick(offer, tier.source, tier.replicas, tier.pinned_in_s + beside_s, tier.harm_s)
         for offer in offers
         for beside_s in [offer.round_trip_s + (offer.startup_s if offer.is_timed else usual_s)]
         for tier in offer.tiers
     ]
     picks = []
-    for place in sorted(places, key=lambda each: (each.ready_in_s, -each.offer.free_gpus, each.offer.site)):
+    for place in sorted(places, key=lambda each: (each.ready_in_s + each.harm_s, -each.offer.free_gpus)):
         if (count := min(replicas, place.replicas)) > 0:
             picks.append(place._replace(replicas=count))
             replicas -= count

@@ -15,12 +15,13 @@ from weightline.controller.api.across.courier import Courier, persist
 from weightline.controller.api.across.hosting import Hosting
 from weightline.controller.api.across.offers import Offers
 from weightline.controller.api.across.own_site import OwnSite
+from weightline.controller.leader.history import START_KEY_PREFIX
 from weightline.policy.state import Transition
-from weightline.records.anywhere import SITE_UNREACHABLE, Dealings, RemoteStart, asker_of
+from weightline.records.anywhere import RECALLING_SHARES, SITE_UNREACHABLE, Dealings, RemoteStart, asker_of
 from weightline.records.commands import CreateStarts, MoveStarts, SplitStarts
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
-from weightline.records.starts import Start, State
+from weightline.records.starts import Request, Start, State
 from weightline.sites import shares
 
 AWAIT_ANSWERS_S = 1.5
@@ -79,7 +80,7 @@ class Asking:
             tuple(offers),
             unrecalled,
         )
-        made, remotes = (await self._core.submit(command, key, backlog)).starts, self._state.remote_starts
+        made, remotes = await self._submit(command, key, backlog), self._state.remote_starts
         untaken = [start.name for start in made if start.site]
 
         def all_taken() -> bool:
@@ -92,6 +93,22 @@ class Asking:
         )
         latest = {start.name: start for start in await self._own.read([s.name for s in made if s.site])}
         return [latest.get(start.name, start) for start in made]
+
+    async def _submit(self, command: SplitStarts, key: str | None, backlog: int) -> Sequence[Start]:
+        """A restore can leave a key without some of its starts, while others of them run elsewhere."""
+        try:
+            return (await self._core.submit(command, key, backlog)).starts
+        except WeightlineError as error:
+            if error.reason.code is not Code.STARTS_EXPIRED or not self._catalog.has_lost_writes:
+                raise
+            requests = await self._catalog.read(Request, [START_KEY_PREFIX + command.key])
+            ids = [id for request in requests.values() for id in request.all_start_ids]
+            if not (command.unrecalled or await self._own.read(ids)):
+                raise
+        if command.unrecalled or not await self._own.bury_lost(dict.fromkeys(ids, command.spec.version)):
+            message = "the catalog was restored, and has yet to find all of this key's starts; retry"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, RECALLING_SHARES)
+        return await self._own.read(ids)
 
     async def with_progress(self, starts: list[Start]) -> list[Start]:
         """Progress is not committed, so it is asked of the sites whose starts are under way."""

@@ -9,30 +9,39 @@ from weightline.policy.planner.index.entities import VersionState
 from weightline.policy.planner.index.masks import Mask, members, without
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
+from weightline.policy.planner.placement.soonest import FETCH_TOLL, Choice
 from weightline.records.anywhere import Tier
 from weightline.records.limits import MAX_REPLICAS
 from weightline.records.starts import CopySource
 
 _NEAREST_FIRST = list(CopySource)
+_FETCHED = (CopySource.PEER, CopySource.ORIGIN)
 _Group = tuple[float, CopySource, Mask]
 _Replicas = tuple[float, CopySource, int]
 
 
-def outlook(index: CopyIndex, needs: Sequence[Need], now: float) -> list[Tier]:
-    """Takes each rank's need. Tiers come in the order in which they would be used, and never get sooner."""
+def outlook(index: CopyIndex, needs: Sequence[Need], first: Choice | None, now: float) -> list[Tier]:
+    """Takes each rank's need, and where the first start would go.
+
+    Tiers come in the order in which they would be used, and never get sooner.
+    """
     tiers, latest_s = Counter[tuple[float, CopySource]](), 0.0
-    for seconds, source, replicas in (
-        _of_groups(index, needs, now) if needs[1:] else _of_starts(index, needs[0], now)
-    ):
+    found = _of_groups(index, needs, now) if needs[1:] else _of_starts(index, needs[0], first, now)
+    for seconds, source, replicas in found:
         if replicas > 0:
             latest_s = max(latest_s, float(f"{seconds:.3g}"))
             tiers[latest_s, source] += replicas
-    return [Tier(replicas, source, seconds) for (seconds, source), replicas in tiers.items()]
+    harm_s = first.harm_s if first else 0.0
+    return [
+        Tier(replicas, source, seconds, harm_s + FETCH_TOLL * seconds * (source in _FETCHED))
+        for (seconds, source), replicas in tiers.items()
+    ]
 
 
-def _of_starts(index: CopyIndex, need: Need, now: float) -> Iterator[_Replicas]:
+def _of_starts(index: CopyIndex, need: Need, first: Choice | None, now: float) -> Iterator[_Replicas]:
     """Free GPUs are used before any is taken from a preemptible start."""
     fleet, groups = index.fleet, _soonest_first(index, need, now)
+    groups.sort(key=lambda group: not (first and first.host.bit & group[2]))
     for seconds, source, machines in groups:
         yield seconds, source, fleet.slots(machines, need.gpus) if need.gpus else MAX_REPLICAS
     for seconds, source, machines in groups:
@@ -86,13 +95,16 @@ def _groups(index: CopyIndex, version: VersionState, among: Mask, now: float) ->
     yield read_s, CopySource.DISK, without(unread, index.pinning)
     yield 1.5 * read_s, CopySource.DISK, unread & index.pinning
     source = CopySource.PEER if version.at_hand else CopySource.ORIGIN
+    # A copy that is too large for memory is read again after its fetch.
+    memory = index.memory_bytes(fleet.hosts[among.bit_length() - 1]) if among else 0
+    reread_s = read_s * (0 < memory < version.bytes)
     for position in members(without(among & version.incoming, version.holders)):
-        yield version.fetches[fleet.hosts[position]].remaining_s(now), source, 1 << position
+        yield version.fetches[fleet.hosts[position]].remaining_s(now) + reread_s, source, 1 << position
     if lacking := without(among, version.holders | version.incoming):
         fetch_s = index.rates.fetch_s(version) if version.at_hand else _entering_s(index, version)
         hindered = fleet.awaited | fleet.slow | fleet.slow_disks | fleet.unready(version)
-        yield fetch_s, source, without(lacking, hindered)
-        yield max(fetch_s, 1.5 * version.bytes / index.rates.link), source, lacking & hindered
+        yield fetch_s + reread_s, source, without(lacking, hindered)
+        yield max(fetch_s, 1.5 * version.bytes / index.rates.link) + reread_s, source, lacking & hindered
 
 
 def _entering_s(index: CopyIndex, version: VersionState) -> float:

@@ -13,7 +13,7 @@ from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 
 _LAST_IDLE_MACHINES = 5
 """With this many idle, or half of the scarce share, breaking one up costs a fetch."""
-_FETCH_TOLL = 0.4
+FETCH_TOLL = 0.4
 """A fetch costs this share more than its time, since it also moves bytes and evicts a copy."""
 
 
@@ -21,6 +21,7 @@ class Choice(NamedTuple):
     host: MachineEntry
     seconds: float
     why: str
+    harm_s: float = 0.0
 
 
 class Chooser(Protocol):
@@ -45,7 +46,7 @@ class SoonestReady:
         idle, fetch_s = self._fleet.idle, self._index.rates.fetch_s(version)
         best, least, begun = [], (math.inf, 0.0), version.holders | version.incoming
         for seconds, machines, why in self._groups(version, candidates, fetch_s, now):
-            cost_s = seconds + (0 if machines & begun else _FETCH_TOLL * fetch_s)
+            cost_s = seconds + (0 if machines & begun else FETCH_TOLL * fetch_s)
             for host in self._best_fits(version, gpus, machines) if machines and cost_s < least[0] else ():
                 harm_s = self._values.stranded_s(host, version, gpus, now)
                 if idle & host.bit and gpus < host.spec.gpus:
@@ -53,7 +54,7 @@ class SoonestReady:
                     harm_s += fetch_s * max(_LAST_IDLE_MACHINES / left, (reserve / left) ** 2)
                 # The harm is only a guess, so it never turns a start from a verified copy to a fetch.
                 if (cost := (cost_s + min(harm_s, fetch_s), harm_s)) < least:
-                    best, least = [Choice(host, seconds, why)], cost
+                    best, least = [Choice(host, seconds, why, min(harm_s, fetch_s))], cost
                 if harm_s <= NEGLIGIBLE_SHARE**2 * fetch_s or self._index.effort <= 0:
                     break
             if least[0] <= NEGLIGIBLE_SHARE * fetch_s:
