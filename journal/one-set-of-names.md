@@ -31,7 +31,8 @@ A purge needs no lock. A site consents once it has committed the retirement and 
 
 Rulings only grow, so they spread by comparing 64 checksums with one site every 3 s, and with each new link. A list of unheard sites at the proposer would have been lost with it, and would not cover restores or joins.
 
-The simulation found two faults, both in what a cluster had done before it had neighbours. A version that it had purged arrived as merely retired when it came from that site and not from the origin.
+The simulation found that a controller which had just restarted, and not yet loaded its catalog, took itself for a lone cluster's. It retired without asking, and called saved versions unknown. It now catches up first.
+Two more faults lay in what a cluster had done before it had neighbours. A version that it had purged arrived as merely retired when it came from that site and not from the origin.
 And a site that had just joined and reached only the origin started a retired version; reasoning showed that one first, and the simulation now plants it.
 
 ## Last copies

@@ -18,6 +18,7 @@ from weightline.records.commands import Outcome
 from weightline.records.keys import timed
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
+from weightline.records.versions import Terms
 from weightline.records.views import StopBody, VersionBody
 
 PIN = {"version": "a:1", "replicas": 1, "runtime": "pin", "gpus": 0}
@@ -87,10 +88,10 @@ async def test_a_save_that_may_yet_claim_its_name_is_not_reported_as_given_up(ht
 
 async def test_a_refusal_after_the_claim_leaves_the_outcome_unknown(monkeypatch):
     monkeypatch.setattr(saving, "_refuse_as_the_leader_would", AsyncMock())
-    api = AsyncMock()
+    api = AsyncMock(**{"state.sites": {}, "core.now": float, "core.origin.claim.return_value": None})
     api.core.origin.confirm_hold.side_effect = WeightlineError(Code.CONFLICT, "a purge took the hold")
     with pytest.raises(WeightlineError, match="a purge took") as raised:
-        await saving.save_new(api, "m:1", [], VersionBody(()), None)
+        await saving.save_new(api, "m:1", [], VersionBody(()), Terms(), None)
     assert raised.value.reason.code is Code.CATALOG_UNAVAILABLE
 
 

@@ -7,8 +7,8 @@ import asyncio
 import math
 import tempfile
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -136,19 +136,29 @@ class SharedNames:
         self.stories[name].saved_at = min(self.stories[name].saved_at, self.now())
 
     async def show(self, site: SimulatedSite, name: str) -> None:
-        began, request = self.now(), SimpleNamespace(headers={})
+        with self._known_by_now(site, [name]):
+            self._see(await site.call(lambda api: calls.get_version(api, name, SimpleNamespace(headers={}))))
+
+    @contextmanager
+    def _known_by_now(self, site: SimulatedSite, names: Iterable[str]) -> Iterator[None]:
+        is_due = all(
+            self.stories[n].saved_at < self.now() and (site.name != GUEST or self._admits(n, GUEST))
+            for n in names
+        )
         try:
-            self._see(await site.call(lambda api: calls.get_version(api, name, request)))
+            yield
         except WeightlineError as error:
-            is_due = self.stories[name].saved_at < began and site.name not in self.removed
-            if is_due and (site.name != GUEST or self._admits(name, GUEST)):
-                assert error.reason.code is not Code.UNKNOWN_VERSION, f"a saved version is unknown: {name}"
+            if is_due and site.name not in self.removed:
+                assert error.reason.code is not Code.UNKNOWN_VERSION, f"a saved version is unknown: {names}"
             raise
 
     async def start(self, site: SimulatedSite, name: str) -> None:
         began, further = self.now(), {"x": self.rng.choice(self.names)} if self.rng.random() < 0.2 else {}
         spec = StartSpec(name, 0, with_versions=further)
-        (start,) = (await site.command(commands.CreateStarts(self.rng.randbytes(8).hex(), spec, 1))).starts
+        with self._known_by_now(site, spec.versions):
+            (start,) = (
+                await site.command(commands.CreateStarts(self.rng.randbytes(8).hex(), spec, 1))
+            ).starts
         if start.state is State.REFUSED:
             raise WeightlineError.of(start.reason)
         for each in spec.versions:
@@ -281,6 +291,9 @@ class SharedNames:
                 fleet.heal()
             elif fault == "power cut":
                 await site.lose_power(rng.uniform(0.2, 6))
+                # These arrive before the controllers have loaded the catalog, and so know of no other site.
+                early = [step(site, rng.choice(self.names)) for step in (self.retire, self.start, self.start)]
+                await asyncio.gather(*(self._try(call, "early call") for call in early))
             elif fault == "restore":
                 self.restored.add(site.name)
                 site.lose_disks(rng.sample(site.controllers, 0 if site.name == GUEST else rng.randrange(3)))

@@ -9,9 +9,11 @@ SEEDS = 6
 BREAKAGES = {
     "a name has two contents": """
 from weightline.origin.store import Origin
-from weightline.sites.names import SharedNames
+from weightline.sites.names import SharedNames, _versions_in
 async def blindly(self, claim):
     return claim
+make_known = SharedNames.make_known
+SharedNames.prepare = lambda self, command: make_known(self, _versions_in(command))
 Origin.claim = SharedNames.make_known = blindly
 from tests.simulation import names
 names.SharedNames.show = names.SharedNames.publish

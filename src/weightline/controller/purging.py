@@ -25,6 +25,7 @@ async def retire(
     core: Core, name: str, force: bool, key: str | None = None, final: Final = nullcontext
 ) -> tuple[str, ...]:
     """Returns the trusted sites that have yet to hear of it. There are none unless it is forced."""
+    await core.barrier()
     core.names.refuse_in_guest("retire a version")
     await core.names.make_known([name])
     command = RetireVersion(name, force, everywhere=core.names.are_shared)
@@ -47,11 +48,11 @@ async def purge(
     core: Core, name: str, force: bool, key: str | None = None, final: Final = nullcontext
 ) -> Purged:
     core.recovery.refuse_in_drill("purge a version")
+    await core.barrier()
     core.names.refuse_in_guest("purge a version")
     await core.names.make_known([name])
     state, everywhere, consenting = core.catalog.state, core.names.are_shared, set[str]()
     if everywhere and not force:
-        await core.barrier()
         async with final():
             require_retired(_saved(core, name))
             if not (name in state.rulings and state.rulings[name].binding):

@@ -163,8 +163,8 @@ class Needed(Data, tag="needed"):
     """How many may be asked to vouch."""
     proved_by: Provers = "agent"
     """Whose read of the origin counts. For the last two, the agent goes on with Proving."""
-    is_saved: bool = False
-    """The files are just those of the version that was named."""
+    may_rely: bool = False
+    """Other sites' custodians may vouch, since the files are just those of the version that was named."""
 
 
 class Proving(Data, tag="proving"):

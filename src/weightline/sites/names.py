@@ -96,8 +96,6 @@ class SharedNames:
                 await asyncio.sleep(RETRY_S)
 
     async def prepare(self, command: commands.Command) -> None:
-        if not self.are_shared:
-            return
         if not isinstance(command, commands.SteerPods | commands.AdoptServers):
             await self.make_known(_versions_in(command))
             return
@@ -110,6 +108,8 @@ class SharedNames:
         known = self._catalog.state.versions
         if not (missing := [name for name in dict.fromkeys(map(version_of, versions)) if name not in known]):
             return
+        # Until then, this controller may not even know that it is a site's.
+        await self._catalog.barrier(WAIT_S)
         if not self.are_shared:
             return
         try:
@@ -141,8 +141,7 @@ class SharedNames:
 
     async def _import(self, name: str) -> None:
         catalog = self._catalog
-        await catalog.barrier(WAIT_S)
-        if name in catalog.state.versions or not _could_exist(name):
+        if not _could_exist(name):
             return
         if catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)

@@ -118,7 +118,7 @@ class Confirmations:
 
         if not files:
             return LookedElsewhere(version)
-        if needed.proved_by != "agent" and needed.is_saved:
+        if needed.may_rely:
             # A custodian's read counts only for a moment, so it is of no use ahead of need.
             question = Proving(0, version, by="custody" if order.ahead or counts_s() else "reading")
             if (await self._await_other_sites(question)).turn.counts_s is not None:

@@ -83,6 +83,7 @@ class Holders:
                 files = saved.files if saved else await self.needed_among(hashes, version)
             except WeightlineError:
                 return send(Vouched(asked.id, None))
+            provers = self._provers()
             others = 0 if self._is_upgraded(machine) else len(self._candidates(asked.version, [machine]))
             send(
                 Needed(
@@ -90,8 +91,8 @@ class Holders:
                     files,
                     saved if asked.hashes is None else None,
                     others,
-                    self._provers(),
-                    bool(saved),
+                    provers,
+                    bool(saved) and provers != "agent",
                 )
             )
             if version and files and others and hashes <= own:
