@@ -15,7 +15,8 @@ for a cluster that already runs, for a site behind NAT and for a guest that lies
 | A hub | It makes one site special, and adds a round trip |
 
 Both leaders dial while they have no link, so NAT needs no setting. A standby's question goes through its leader. Whoever asks sends it again on each new way, so handlers must bear repeats.
-The price is that two sites behind NAT never meet. Relaying through a third site would mend that, and was not built.
+At first two sites behind NAT never met, and so could not ask each other's consent. Now a link that is missing for 1.5 s is also tried as a tunnel through a near trusted site, and a direct one replaces that whenever it comes about.
+Forwarding only the questions would have needed further rules for summaries, beats and removals. A tunnel is a `Channel` like any other, so it needs none. What a site carries for others is not within its own bound on summaries.
 
 ## The port, and the handshake
 

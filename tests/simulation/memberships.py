@@ -61,12 +61,16 @@ class Memberships(Fleet):
         self._servers: list[str] = []
 
     @property
-    def inviters(self) -> list[str]:
+    def trusted(self) -> list[str]:
         return [name for name in self.sites if name not in self.guests]
+
+    @property
+    def inviters(self) -> list[str]:
+        return [name for name in self.trusted if name not in self.network.behind_nat]
 
     async def run(self) -> None:
         simulate_surroundings(self.rng)
-        self.network.behind_nat.update(self.rng.choice([[], ["rented"]]))
+        self.network.behind_nat.update(self.rng.choice([[], ["rented"], ["rented", "far"]]))
         home = await self.add("home", "eu")
         await self._start_server(home)
         self._backups[home] = await home.back_up()
@@ -132,7 +136,7 @@ class Memberships(Fleet):
                 cluster, await self.invite(self.rng.choice(self.inviters), name, "us", name in self.guests)
             )
         elif name != "home":
-            await self.back_up(at := self.rng.choice([each for each in self.inviters if each != name]))
+            await self.back_up(at := self.rng.choice([each for each in self.trusted if each != name]))
             self._removed_at.append((self.sites[at], name, self.sites[at].state.sites[name].tenure))
             self.cut(self.rng.choice([at, name]), origin=False)
             self._outcasts[name] = outcast = self.sites.pop(name)
@@ -275,7 +279,7 @@ class Memberships(Fleet):
             assert server and not server.stopping, f"a server was stopped; {self.story}"
         await self.until(self._unadopted)
         await self.until(self.unlinked)
-        await self._call(self.rng.choice(sorted(self.sites)), self.rng.choice(self.inviters), timeout_s=15.0)
+        await self._call(self.rng.choice(sorted(self.sites)), self.rng.choice(self.trusted), timeout_s=15.0)
         await self.until(self.unlinked)
 
     def unlinked(self) -> str | None:

@@ -7,7 +7,8 @@ import pytest
 
 from tests.support.clusters import eventually, publish
 from tests.support.confined import needs_root
-from tests.support.sites import await_state, leader_of, run_in, states_seen_by
+from tests.support.sites import await_state, leader_of, load_balancer, run_in, states_seen_by
+from weightline.lab.blueprint import Kind
 
 SITES = ({"name": "a", "region": "eu"}, {"name": "b"}, {"name": "g", "guest": True})
 
@@ -60,6 +61,27 @@ def test_a_site_that_is_cut_off_starts_what_it_holds_even_after_a_power_cut_and_
         await_state(lab, "b", "a", "reachable")
         for client, start in ((ours, here), (theirs, there)):
             assert [(each.id, each.state) for each in client.starts(state="live")] == [(start.id, "running")]
+
+
+def test_two_sites_that_only_dial_out_meet_through_a_third_behind_a_load_balancer(lab):
+    controllers = [
+        node.addresses["nodes"] for node in lab.layout.read_blueprint().in_site("a", Kind.CONTROLLER)
+    ]
+    with (
+        load_balancer(controllers) as address,
+        lab.client("a") as a,
+        lab.client("b") as b,
+        lab.client("g") as g,
+    ):
+        a.describe_site(addresses=[address])
+        for client in (b, g):
+            client.describe_site(dial_out=True)
+        eventually(
+            lambda: all([each.addresses for each in c.sites()] == [(address,), (), ()] for c in (a, b, g))
+        )
+        lab.fault("power", "site:b")
+        await_state(lab, "b", "g", "reachable")
+        eventually(lambda: [each.machines for each in b.sites()] == [1, 1, 1])
 
 
 @needs_root

@@ -1,5 +1,9 @@
 """Driving a lab of several sites. `up(sites=3, controllers=1, machines=2)` makes one, already joined."""
 
+import itertools
+import socket
+import socketserver
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -11,6 +15,7 @@ from tests.support.real_cluster import RealCluster, real_cluster
 from weightline.client import Client, State, WeightlineError
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
+from weightline.net.channel import split_address
 from weightline.records.reasons import Reason
 from weightline.records.views import StartView
 
@@ -75,3 +80,30 @@ def listed_by(cluster: RealCluster) -> dict[str, str] | None:
 def await_linked(**clusters: RealCluster) -> None:
     whole = dict.fromkeys(clusters, "reachable")
     eventually(lambda: all(listed_by(each) == whole for each in clusters.values()))
+
+
+@contextmanager
+def load_balancer(addresses: list[str]) -> Iterator[str]:
+    """Gives an address whose connections go to each of those in turn."""
+    turns = itertools.cycle(addresses)
+
+    def pour(source: socket.socket, target: socket.socket) -> None:
+        with suppress(OSError):
+            while data := source.recv(65_536):
+                target.sendall(data)
+        with suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with suppress(OSError), socket.create_connection(split_address(next(turns))) as far:
+                threading.Thread(target=pour, args=(self.request, far), daemon=True).start()
+                pour(far, self.request)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield "{}:{}".format(*server.server_address)
+        finally:
+            server.shutdown()

@@ -1,7 +1,8 @@
 """One connection from this site's leader to the leader of each other site.
 
 Both ends dial while they have none, and either connection serves both ways. So a site behind NAT needs no
-setting, and a new leader is known everywhere as soon as it has dialled.
+setting, and a new leader is known everywhere as soon as it has dialled. Two that cannot dial each other meet
+through a third.
 """
 
 import asyncio
@@ -18,7 +19,18 @@ from weightline.policy.sites.membership import are_linked
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
 from weightline.sites.home import Home
-from weightline.sites.messages import DECODER, Beat, BetweenSites, Dismissed, Hello, Members, Standby
+from weightline.sites.messages import (
+    DECODER,
+    Beat,
+    BetweenSites,
+    Carried,
+    Carry,
+    Dismissed,
+    Hello,
+    Members,
+    Standby,
+)
+from weightline.sites.tunnels import Tunnel, Tunnels
 
 BEAT_S = 1.0
 BEATS_A_SECOND = 25
@@ -27,6 +39,7 @@ SILENT_BEATS = 2
 SILENT_MARGIN_S = 3.0
 DIAL_TIMEOUT_S = 3.0
 GREETING_TIMEOUT_S = 5.0
+TUNNEL_AFTER_S = 1.5
 FIRST_PAUSE_S = 0.2
 LONGEST_PAUSE_S = 2.0
 TRIES_FOR_THE_LEADER = 12
@@ -55,6 +68,10 @@ class Link:
     round_trip_s: float = 0.0
     roll: int | None = None
 
+    @property
+    def is_tunnelled(self) -> bool:
+        return isinstance(self.channel, Tunnel)
+
 
 class Links:
     def __init__(self, home: Home) -> None:
@@ -70,6 +87,7 @@ class Links:
         """When each site may be dialled again, and the pause that led to that."""
         self._dialling: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._has_left = False
+        self._tunnels = Tunnels(home, self.open, self.accept)
 
     @property
     def beat_s(self) -> float:
@@ -99,6 +117,8 @@ class Links:
         for site in home.known.values():
             if site.name not in self.open and self._is_wanted(home.me, site):
                 self._unlinked_s.setdefault(site.name, now)
+                self._dial_if_due(home.me.name, site, now)
+            elif site.name in self.open and self.open[site.name].is_tunnelled:
                 self._dial_if_due(home.me.name, site, now)
 
     def expect_answer(self, link: Link) -> None:
@@ -166,18 +186,35 @@ class Links:
             for address in site.controllers:
                 if (site.name, address) not in self._dialling:
                     self._dialling[site.name, address] = asyncio.create_task(self._dial(own, site, address))
+            wants_tunnel = (
+                self.unlinked_s(site.name) > TUNNEL_AFTER_S and (site.name, "") not in self._dialling
+            )
+            if wants_tunnel:
+                self._dialling[site.name, ""] = asyncio.create_task(self._tunnel_to(site))
+
+    async def _tunnel_to(self, site: Site) -> None:
+        try:
+            if tunnel := self._tunnels.dial(site.name):
+                with suppress(TimeoutError):
+                    await self._greet(site, tunnel)
+        finally:
+            del self._dialling[site.name, ""]
 
     async def _dial(self, own: str, site: Site, address: str) -> None:
         """A site's only address may be that of a load balancer, which leads to any of its controllers."""
         try:
             with suppress(OSError, WeightlineError):
                 for _ in range(TRIES_FOR_THE_LEADER if site.stated and not site.controllers[1:] else 1):
-                    if not isinstance(await self._greet(own, site, address), Standby):
+                    context = self._home.trust.context_for(own, site.authority)
+                    channel = await self._home.network.dial(
+                        address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S
+                    )
+                    if not isinstance(await self._greet(site, channel), Standby):
                         break
         finally:
             del self._dialling[site.name, address]
 
-    async def _greet(self, own: str, site: Site, address: str) -> BetweenSites | None:
+    async def _greet(self, site: Site, channel: Channel[BetweenSites]) -> BetweenSites | None:
         home, answers = self._home, asyncio.Queue[BetweenSites | None]()
 
         def greeted(message: BetweenSites) -> None:
@@ -189,8 +226,6 @@ class Links:
                 self._receive(Link(site.name, site.tenure, term, channel, site.authority, True, 0.0), message)
             channel.close()
 
-        context = home.trust.context_for(own, site.authority)
-        channel = await home.network.dial(address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S)
         channel.on_message, channel.on_close = greeted, lambda: answers.put_nowait(None)
         term, sent_at = home.term, home.monotonic()
         try:
@@ -258,11 +293,14 @@ class Links:
                 link.round_trip_s = now - message.echo
             if message.urgent:
                 self._beat(link)
+        elif isinstance(message, Carry | Carried):
+            self._tunnels.receive(link, message)
         elif isinstance(message, Dismissed):
             self._has_left, message = bool(self._home.me and self._home.me.removed), Members((message.site,))
         self.on_message(link, message)
 
     def _drop(self, link: Link) -> None:
+        self._tunnels.close_those_through(link)
         if self.open.get(link.site) is link:
             del self.open[link.site]
             self._unlinked_s.setdefault(link.site, self._home.awake_s())
@@ -273,4 +311,6 @@ def _replaces(new: Link, old: Link, own: str) -> bool:
     """A later leader's link wins. If two leaders dialled each other at once, both keep the same one."""
     if new.term != old.term:
         return new.term > old.term
+    if new.is_tunnelled != old.is_tunnelled:
+        return old.is_tunnelled
     return new.dialled == old.dialled or new.dialled == (own < new.site)

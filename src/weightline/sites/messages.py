@@ -78,6 +78,21 @@ class Summary(Data, tag="site-summary"):
     parts: dict[str, bytes]
 
 
+class Carry(Data, tag="carry"):
+    """For a tunnel to a third site. No `frames` open it, and empty ones close it."""
+
+    to: str
+    id: int
+    frames: bytes | None
+
+
+class Carried(Data, tag="carried"):
+    sender: str
+    tenure: int
+    id: int
+    frames: bytes | None
+
+
 class Reach(Data, tag="site-reach"):
     """From a leader to its standbys: the round trip to each site that it hears."""
 
@@ -86,7 +101,19 @@ class Reach(Data, tag="site-reach"):
 
 
 BetweenSites = (
-    Join | Verdict | Hello | Dismissed | Standby | Beat | Roll | Members | Question | Reply | Summary
+    Join
+    | Verdict
+    | Carry
+    | Carried
+    | Hello
+    | Dismissed
+    | Standby
+    | Beat
+    | Roll
+    | Members
+    | Question
+    | Reply
+    | Summary
 )
 AboutSites = Question | Reply | Summary | Reach
 DECODER: "msgpack.Decoder[BetweenSites]" = msgpack.Decoder(BetweenSites)
