@@ -38,6 +38,22 @@ def test_the_name_goes_at_once_and_the_blocks_ahead_of_the_link(tmp_path):
     eventually(lambda: held_bytes(tmp_path) == 0)
 
 
+def test_with_no_cap_on_the_link_a_victim_is_still_freed_beside_the_fetch(tmp_path, monkeypatch):
+    threads = []
+    monkeypatch.setattr(reclaiming, "STEP_BYTES", 2 * MIB)
+    monkeypatch.setattr(reclaiming, "try_to_start", lambda _, work: threads.append(work) or True)
+    monkeypatch.setattr(reclaiming, "time", Mock(monotonic=lambda: 0.0))
+    (tmp_path / "blob").write_bytes(bytes(16 * MIB))
+    reclaimer = Reclaimer(float("inf"))
+    reclaimer.unlink(f"{tmp_path}/blob")
+    reclaimer.get_ahead()
+    assert held_bytes(tmp_path) == 14 * MIB
+    reclaimer.take(7 * MIB)
+    assert 0 < held_bytes(tmp_path) <= 9 * MIB
+    threads.pop()()
+    assert held_bytes(tmp_path) == 0 and not reclaiming.time.sleep.called
+
+
 def test_a_file_that_is_open_or_linked_elsewhere_keeps_its_bytes(tmp_path):
     for name in ("open", "linked"):
         (tmp_path / name).write_bytes(bytes(2 * MIB))

@@ -139,7 +139,7 @@ class Agent:
         self._transfers = Transfers(config, network, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
         # An import is not held to the link's rate.
-        disk = Disk(home, None if config.import_dirs else config.link_bytes_per_s)
+        disk = Disk(home, None if config.import_dirs else config.link_bytes_per_s or float("inf"))
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
         self._servers = Servers(
             config, root, LaunchSpecBuilder(config, root, config_file), watcher, tasks, self._emit

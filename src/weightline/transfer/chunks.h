@@ -13,7 +13,7 @@ typedef struct {
     uint8_t *chunk_list;
     _Atomic int64_t writers;  // How many threads are in a write, or wait to be.
     _Atomic int64_t is_withdrawn;
-    _Atomic int64_t has_small_pages;  // Asking for huge ones is of no use.
+    _Atomic int64_t refusals;  // How often in a row `chunks_take_pages` has been of no use.
     uint8_t digest[HASH_BYTES];
     pthread_mutex_t writing;  // The file takes one write at a time, and threads would spin on its own lock.
 } File;
@@ -36,5 +36,5 @@ void file_learn(File *file, const uint8_t *chunk_list);
 int64_t chunk_write(File *file, const Place *place, int64_t index, const uint8_t *from);
 int64_t chunk_read(const File *file, const Place *place, int64_t index, uint8_t *into);
 
-// Readies memory for the first of these chunks that are about to be written, and returns where it stopped.
+// Readies pages or blocks for the first of these chunks that are about to be written, and returns where it stopped.
 int64_t chunks_take_pages(File *file, const Place *place, int64_t first, int64_t end);

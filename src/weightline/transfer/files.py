@@ -42,7 +42,7 @@ class NativeFile(Shared):
     """chunks.h's `File`."""
 
     _fields_ = [
-        *fields("bytes chunk_bytes held chunk_list writers is_withdrawn has_small_pages"),
+        *fields("bytes chunk_bytes held chunk_list writers is_withdrawn refusals"),
         ("digest", ctypes.c_ubyte * HASH_BYTES),
     ]
     whole = "File"

@@ -48,8 +48,8 @@ _FULL = (errno.ENOSPC, errno.EDQUOT)
 class Disk:
     """Performs the state machine's jobs. The fake disk of the tests is held to the same contract."""
 
-    def __init__(self, directory: Directory, fill_bytes_per_s: int | None = None) -> None:
-        """`fill_bytes_per_s` is the most that fetches can write, if that is known."""
+    def __init__(self, directory: Directory, fill_bytes_per_s: float | None = None) -> None:
+        """`fill_bytes_per_s` is the most that fetches can write, unless files are also filled otherwise."""
         self.directory = directory
         self.root = directory.root
         self.delays = Delays()

@@ -1,8 +1,8 @@
 """Gives back the space of deleted files just ahead of the fetch that needs it, instead of all before it.
 
-Freeing a large file takes the kernel a while, and the fetch would wait for that. No fetch fills space faster
-than a capped link, so a head start and a higher rate normally keep ahead of it. A write that would overtake
-the freeing waits for it, which keeps the blocks in use within the disk's cap too.
+Freeing a large file takes the kernel a while, and the fetch would wait for that. So only a short head start
+comes first, and a thread frees the rest faster than the link fills it. A write that would overtake the
+freeing waits for it, which keeps the blocks in use within the disk's cap too.
 """
 
 import os
@@ -19,14 +19,18 @@ HEAD_START_S = 1.0
 SPEED_OVER_LINK = 1.5
 STEP_S = 0.25
 MIN_BYTES = 1024 * 1024
+STEP_BYTES = 64 * 1024 * 1024
+"""The most that is freed while anybody waits who needs less."""
+LOOK_S = 0.002
 
 
 class Reclaimer:
     """Deletes files. Their names go at once, and their blocks at a rate that stays ahead of the link."""
 
-    def __init__(self, link_bytes_per_s: int | None) -> None:
-        """With no cap on the link, files are freed as they are deleted."""
+    def __init__(self, link_bytes_per_s: float | None) -> None:
+        """The rate is infinite if the link has no cap. With none at all, files are freed as they go."""
         self._link_bytes_per_s = link_bytes_per_s or 0
+        self._head_bytes = min(self._link_bytes_per_s * HEAD_START_S, STEP_BYTES)
         self._deleted: deque[Lease] = deque()
         self._lock = threading.Lock()
         self._running = False
@@ -54,10 +58,16 @@ class Reclaimer:
 
     def take(self, count: int) -> None:
         """Call it before a fetch writes so many bytes. A negative count gives back what it did not write."""
-        if self.busy and self._gain(-count) < 0 < count:
-            with self._lock:
-                if (lacking := -self._gain(0)) > 0:
-                    self._free(lacking + self._link_bytes_per_s * HEAD_START_S)
+        if self.busy:
+            self._gain(-count)
+        while count > 0 and self.busy and self._gain(0) < 0:
+            # If the thread has the lock, it may soon have freed enough.
+            if self._lock.acquire(timeout=LOOK_S):
+                try:
+                    if (lacking := -self._gain(0)) > 0:
+                        self._free(lacking + self._head_bytes)
+                finally:
+                    self._lock.release()
 
     def get_ahead(self) -> None:
         """Frees enough blocks for a fetch to begin, and the rest on a thread.
@@ -66,7 +76,7 @@ class Reclaimer:
         """
         with self._lock:
             began = time.monotonic()
-            is_left = self._free(self._link_bytes_per_s * HEAD_START_S)
+            is_left = self._free(self._head_bytes)
             if time.monotonic() - began > HEAD_START_S - STEP_S:
                 self._free(sys.maxsize)  # At that pace the fetch would overtake it.
             elif is_left and not self._running:
@@ -80,15 +90,17 @@ class Reclaimer:
             self._free(sys.maxsize)
 
     def _keep_ahead(self) -> None:
-        freed_at = time.monotonic()
+        began, freed_bytes = time.monotonic(), self._head_bytes
         while True:
-            time.sleep(STEP_S)
-            elapsed_s = time.monotonic() - freed_at
-            freed_at += elapsed_s
+            due_s = HEAD_START_S + SPEED_OVER_LINK * (time.monotonic() - began)
+            amount = min(self._link_bytes_per_s * due_s - freed_bytes, STEP_BYTES) // MIN_BYTES * MIN_BYTES
             with self._lock:
-                self._running = self._free(self._link_bytes_per_s * SPEED_OVER_LINK * elapsed_s)
+                self._running = self._free(amount)
                 if not self._running:
                     return
+            freed_bytes += amount
+            if amount < STEP_BYTES:
+                time.sleep(STEP_S)
 
     def _gain(self, count: int) -> float:
         with self._counting:
