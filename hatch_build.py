@@ -14,8 +14,11 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 COMPILE = "cc -target native-linux-gnu -mcpu=baseline -O3 -Wall -Wextra -shared -fPIC -pthread -s"
 COMPILE_ZIG = "build-obj -target native-linux-gnu -OReleaseFast -fPIC -fstrip -mcpu"
-WITH_AES = {"x86_64": "baseline+aes+avx2", "aarch64": "baseline+aes"}
-"""`pump_can_seal` looks for these instructions before the cipher is used."""
+WITH_AES = {
+    "x86_64": ["baseline+aes+avx2", "baseline+aes+avx2+vaes", "baseline+aes+avx2+vaes+avx512f"],
+    "aarch64": ["baseline+aes"],
+}
+"""`pump_can_seal` looks for these instructions before a cipher is used."""
 
 
 class CompileNative(BuildHookInterface):
@@ -26,13 +29,15 @@ class CompileNative(BuildHookInterface):
         self._scratch = tempfile.TemporaryDirectory()
         built = Path(self._scratch.name, f"_weightline_native_{checksum:08x}.so")
         caches = dict.fromkeys(("ZIG_GLOBAL_CACHE_DIR", "ZIG_LOCAL_CACHE_DIR"), self._scratch.name)
-        cipher, processor = built.with_name("cipher.o"), WITH_AES.get(platform.machine(), "baseline")
-        hashes = built.with_name("hashes.o")
+        ciphers = [("cipher", each) for each in WITH_AES.get(platform.machine(), ["baseline"])]
+        objects = {
+            built.with_name(f"{name}{number}.o"): [processor, folder / f"{name}.zig"]
+            for number, (name, processor) in enumerate([*ciphers, ("hashes", "baseline")])
+        }
         units = [path for path in sources if path.suffix == ".c"]
         for arguments in (
-            [*COMPILE_ZIG.split(), processor, f"-femit-bin={cipher}", folder / "cipher.zig"],
-            [*COMPILE_ZIG.split(), "baseline", f"-femit-bin={hashes}", folder / "hashes.zig"],
-            [*COMPILE.split(), "-o", built, cipher, hashes, *units],
+            *([*COMPILE_ZIG.split(), *source, f"-femit-bin={path}"] for path, source in objects.items()),
+            [*COMPILE.split(), "-o", built, *objects, *units],
         ):
             subprocess.run([sys.executable, "-m", "ziglang", *arguments], env=os.environ | caches, check=True)
         build_data["force_include"][str(built)] = built.name

@@ -23,7 +23,7 @@ enum { CHILDREN = 2 };
 int64_t pump_can_seal(void);
 void hash_any_size(const uint8_t *bytes, size_t size, uint8_t *hash);
 
-static long size, step, chunks, tag_bytes;
+static long size, step, chunks, tag_bytes, lanes;
 static uint8_t *plain, *chunk_list;
 static Link uncapped_link;
 static Cap uncapped;
@@ -55,7 +55,7 @@ static Machine *new_machine(void) {
     it->file = (File){size, step, (_Atomic uint8_t *)calloc(chunks + 1, 1) + 1, malloc(chunks * HASH_BYTES)};
     hash_any_size(chunk_list, chunks * HASH_BYTES, it->file.digest);
     it->place.descriptor = memfd_create("file", 0);
-    it->flow = (Flow){.socket = ends[0], .tag_bytes = tag_bytes, .key = {7}}, it->far_end = ends[1];
+    it->flow = (Flow){.socket = ends[0], .tag_bytes = tag_bytes, .lanes = lanes, .key = {7}}, it->far_end = ends[1];
     it->crew = (Crew){&it->exchange, &uncapped_link, &uncapped, .instructions = below(codec_fastest() + 1)};
     it->intake = (Intake){&it->crew, &it->flow};
     it->jobs[0] = (Job){&it->file, it->place, CHUNK_LIST, 1}, it->jobs[1] = (Job){&it->file, it->place, 0, chunks};
@@ -98,7 +98,7 @@ static Sender *new_sender(Machine *from, int socket) {
     Sender *it = calloc(1, sizeof *it);
     long capacity = HEADER_BYTES + (step > chunks * HASH_BYTES ? step : chunks * HASH_BYTES) + tag_bytes;
     it->from = from;
-    it->flow = (Flow){.socket = socket, .tag_bytes = tag_bytes, .bytes = malloc(capacity), .capacity = capacity, .key = {7}};
+    it->flow = (Flow){.socket = socket, .tag_bytes = tag_bytes, .bytes = malloc(capacity), .capacity = capacity, .lanes = lanes, .key = {7}};
     it->outlet = (Outlet){&from->exchange, &uncapped_link, &uncapped, &it->flow, .instructions = below(codec_fastest() + 1),
                           .accepted = below(4) ? 3 : 1, .names_encodings = below(2), .scratch = malloc(step), .quiet_s = 0.002};
     outlet_open(&it->outlet), outlet_follow(&it->outlet, from->file.digest);
@@ -139,7 +139,7 @@ int main(int count, char **words) {
         srandom(atoi(words[1]) * 1000003 + round);
         step = below(2) ? 1 + below(20000) : 1 << (below(50) ? 14 + below(3) : 17 + below(5));
         size = 1 + below(step < 1 << 16 ? 14 * step : 2 * step), chunks = (size + step - 1) / step;
-        tag_bytes = below(2) * pump_can_seal() * TAG_BYTES;
+        lanes = least(1 << below(3), pump_can_seal()), tag_bytes = below(2) * (lanes > 0) * TAG_BYTES;
         long room = size + chunks * HASH_BYTES + (chunks + 1) * (HEADER_BYTES + tag_bytes);
         uint8_t *wire = malloc(room + 1);
         plain = malloc(size), chunk_list = malloc(chunks * HASH_BYTES);

@@ -21,7 +21,7 @@ from weightline.transfer.files import ArrivingFile, StoredFile
 from weightline.transfer.frames import ENCODINGS, HEADER, Frame, Kind
 from weightline.transfer.intake import Crew, Halt, Intake, Job, Outcome
 from weightline.transfer.link import Direction
-from weightline.transfer.native import Instructions, fastest
+from weightline.transfer.native import Instructions, fastest, library
 from weightline.transfer.outlet import Outlet
 from weightline.transfer.pump import Flow
 from weightline.transfer.served import ServedFiles
@@ -221,11 +221,22 @@ def test_a_chunk_that_could_not_be_written_is_neither_held_nor_blamed_on_its_sou
     assert (job.stored, job.outcome, ends.file.holds(0)) == (0, Outcome.UNDER_WAY, False)
 
 
-def test_frames_are_sealed_as_libsodium_seals_them(flows) -> None:
-    """Its `crypto_aead_aegis128l_encrypt` gave these, with the header as associated data, for nonces 0, 1."""
+SEALED = {
+    1: "01000000073f000000dd5850ba87b2e031b436c2ea1b898f7ccbe41986bf00522723e3391a81e294121b66638753c229"
+    "01000000073f000000396d751bb723bc6e57b296497ca383f42d9dad335251c6b6c0c3b12e7bd2c93b30a283ba5a4805",
+    2: "01000000073f000000678730d3c0c5d9dfba06bc8a4a9c336b5a34acc72cd03474b7a560f9bf0f45637a6b06f9fef954"
+    "01000000073f00000005ae684766f67edc380638517adeb3eb552050fe506d2336046257f8f0b23a2b57c34a4e885726",
+    4: "01000000073f0000005f80aae98f00e8603a0b636a57db41b3a7ff94d8d52675076490aba0607958affdfe91d362d625"
+    "01000000073f0000003e6d71f82164dd361149ba3f3f818289c7fef0c3b5feceff7919cdb29ea6fb37c649f7b7e5980e",
+}
+
+
+@pytest.mark.parametrize("lanes", SEALED)
+def test_frames_are_sealed_as_libaegis_seals_them(flows, lanes) -> None:
+    """It gave these, with the header as associated data, for nonces 0 and 1. libsodium has the first."""
+    if lanes > library().pump_can_seal():
+        pytest.skip("this processor lacks the instructions")
+    flows[0].seal_with(bytes(range(16)), lanes)
     for _ in range(2):
         flows[0].queue(Frame(Kind.PIECE, b"weights", 0.5))
-    assert flows[0].buffer[: flows[0].end].hex() == (
-        "01000000073f000000dd5850ba87b2e031b436c2ea1b898f7ccbe41986bf00522723e3391a81e294121b66638753c229"
-        "01000000073f000000396d751bb723bc6e57b296497ca383f42d9dad335251c6b6c0c3b12e7bd2c93b30a283ba5a4805"
-    )
+    assert flows[0].buffer[: flows[0].end].hex() == SEALED[lanes]

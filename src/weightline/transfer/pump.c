@@ -23,14 +23,29 @@ enum {
     VALVE_MS = 50,
 };
 
-void cipher_seal(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, const uint8_t *body, size_t body_bytes);
-bool cipher_open(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, size_t body_bytes);
+typedef void Seal(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, const uint8_t *body, size_t body_bytes);
+typedef bool Open(const uint8_t *key, uint64_t number, uint8_t *frame, size_t header_bytes, size_t body_bytes);
+Seal cipher_seal_1, cipher_seal_2, cipher_seal_4;
+Open cipher_open_1, cipher_open_2, cipher_open_4;
 
-// Whether this processor has the instructions that hatch_build.py compiles cipher.zig for.
+static const struct {
+    Seal *seal;
+    Open *open;
+} CIPHERS[] = {
+    [1] = {cipher_seal_1, cipher_open_1},
+#ifdef __x86_64__
+    [2] = {cipher_seal_2, cipher_open_2},
+    [4] = {cipher_seal_4, cipher_open_4},
+#endif
+};
+
+// The most lanes of a cipher that this processor can run, or 0. hatch_build.py says which instructions each needs.
 int64_t pump_can_seal(void) {
 #if defined(__x86_64__)
     unsigned a, b, c, d;
-    return codec_fastest() >= CODEC_AVX2 && __get_cpuid(1, &a, &b, &c, &d) && c & bit_AES;
+    if (codec_fastest() < CODEC_AVX2 || !__get_cpuid(1, &a, &b, &c, &d) || !(c & bit_AES)) return 0;
+    if (!__get_cpuid_count(7, 0, &a, &b, &c, &d) || !(c & bit_VAES)) return 1;
+    return codec_fastest() == CODEC_AVX512 ? 4 : 2;
 #elif defined(__aarch64__)
     return !!(getauxval(AT_HWCAP) & HWCAP_AES);
 #else
@@ -116,7 +131,7 @@ int64_t pump_receive(Flow *flow, int64_t wait_ms, int64_t expected_bytes) {
     if (held_up) return held_up == -ETIMEDOUT ? 0 : (flow->error = held_up);
     flow->error = flow->move ? flow->move(wait_ms) : receive_bytes(flow, wait_ms, expected_bytes);
     if (flow->error || flow->done < frame_end(flow)) return flow->error;
-    if (flow->tag_bytes && !cipher_open(flow->key, flow->frames++, flow->bytes, HEADER_BYTES, pump_body_bytes(flow)))
+    if (flow->tag_bytes && !CIPHERS[flow->lanes].open(flow->key, flow->frames++, flow->bytes, HEADER_BYTES, pump_body_bytes(flow)))
         return flow->error = -EBADMSG;
     flow->end = flow->done;
     return 0;
@@ -127,7 +142,7 @@ int64_t pump_queue(Flow *flow, int64_t kind, const uint8_t *body, int64_t body_b
     frame[0] = kind;
     write_word(frame + 1, body_bytes);
     write_word(frame + 5, (Time){.seconds = starved_s}.word);
-    if (flow->tag_bytes) cipher_seal(flow->key, flow->frames++, frame, HEADER_BYTES, body, body_bytes);
+    if (flow->tag_bytes) CIPHERS[flow->lanes].seal(flow->key, flow->frames++, frame, HEADER_BYTES, body, body_bytes);
     else if (body != frame + HEADER_BYTES) memcpy(frame + HEADER_BYTES, body, body_bytes);
     return flow->end += HEADER_BYTES + body_bytes + flow->tag_bytes;
 }

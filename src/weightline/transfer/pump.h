@@ -23,6 +23,7 @@ typedef struct Flow {
     int64_t error;        // Every later call returns it too.
     const volatile uint8_t *valve;  // If set, nothing moves while it has any of the bits in `shut`.
     int64_t shut;
+    int64_t lanes;  // Of the cipher.
     uint8_t key[KEY_BYTES];
 } Flow;
 

@@ -12,7 +12,7 @@ from weightline.common.chunks import Buffer
 from weightline.transfer.frames import HEADER, KEY_BYTES, TAG_BYTES, Frame, ProtocolError
 from weightline.transfer.native import Room, library, pointer, view_of
 
-_INTEGERS = "socket move tag_bytes start capacity end done total_bytes frames error valve shut"
+_INTEGERS = "socket move tag_bytes start capacity end done total_bytes frames error valve shut lanes"
 _Move = ctypes.CFUNCTYPE(ctypes.c_int64, ctypes.c_int64)
 _LEAD_BYTES = 64 - HEADER.size
 """Left unused, so that a frame's body begins on a cache line."""
@@ -47,8 +47,8 @@ class Flow(ctypes.Structure):
         """Nothing moves while the first byte of `flags` has any of those bits."""
         self._flags, self.valve, self.shut = flags, pointer(flags), bits
 
-    def seal_with(self, key: bytes) -> None:
-        self.key[:], self.tag_bytes = key, TAG_BYTES
+    def seal_with(self, key: bytes, lanes: int = 1) -> None:
+        self.key[:], self.tag_bytes, self.lanes = key, TAG_BYTES, lanes
 
     def move_with(self, move: Callable[["Flow", float], None]) -> None:
         """Has `move` carry the bytes in place of the socket calls (`receive_bytes` and `send_bytes` in

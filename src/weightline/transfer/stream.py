@@ -82,9 +82,9 @@ class Stream:
             self._session = session
         if self.peer.role != Role.AGENT:
             raise PermissionError(f"{self.peer.name} is not an agent")
-        if session.protocol == tls.SEALED:
+        if session.protocol in tls.SEALED:
             for flow, key in zip((self.outflow, self.inflow), session.keys(), strict=True):
-                flow.seal_with(key)
+                flow.seal_with(key, tls.SEALED[session.protocol])
         elif not session.protocol:
             self.inflow.move_with(session.receive)
             self.outflow.move_with(session.send)

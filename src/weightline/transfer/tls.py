@@ -23,7 +23,8 @@ from weightline.transfer.frames import HEADER, KEY_BYTES
 from weightline.transfer.native import library
 from weightline.transfer.pump import Flow
 
-SEALED = b"weightline-sealed/2"
+SEALED = {b"weightline-sealed-x4/2": 4, b"weightline-sealed-x2/2": 2, b"weightline-sealed/2": 1}
+"""With the lanes of their ciphers, fastest first."""
 PLAIN = b"weightline-plain/2"
 """Protocol names for ALPN. The handshake covers the choice, so nobody between the agents can change it."""
 CIPHER = b"TLS_AES_128_GCM_SHA256"
@@ -41,7 +42,9 @@ def load_context(credentials: Credentials, encrypt: bool, strangers: bool = Fals
     With `strangers`, the handshake shows only that the other end has its certificate's key. Who signed that
     is left to `check_authority`, since it depends on the site for which the other end speaks.
     """
-    protocols = [PLAIN] * (not encrypt) + [SEALED] * library().pump_can_seal()
+    protocols = [PLAIN] * (not encrypt) + [
+        name for name in SEALED if SEALED[name] <= library().pump_can_seal()
+    ]
     with _as_os_errors():
         context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_3_VERSION)
