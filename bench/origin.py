@@ -18,11 +18,10 @@ import shutil
 import subprocess
 import sys
 import time
-from collections import deque
 from contextlib import ExitStack, suppress
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
-from types import SimpleNamespace
+from tempfile import TemporaryDirectory
 from urllib.parse import urlsplit
 
 import msgspec
@@ -34,7 +33,6 @@ from tests.support.origin import StandInOrigin, configure_origin, origin_process
 from tests.support.seaweed import s3_server
 from weightline.client import Client, ClusterFile, State
 from weightline.common import config
-from weightline.common.chunks import HASH_BYTES
 from weightline.common.config import OriginAccess, OriginConfig
 from weightline.lab.scratch import scratch_folder
 from weightline.net.network import HOST_NETWORK
@@ -43,11 +41,11 @@ from weightline.net.pki.identity import Role
 from weightline.origin.layout import data_key
 from weightline.origin.store import Origin
 from weightline.records.manifests import Manifest
+from weightline.records.plans import FetchPlan
 from weightline.records.units import parse_bytes
-from weightline.transfer.origin_reader import OriginReader, start_origin_client
-from weightline.transfer.origin_source import OriginSource
-from weightline.transfer.requests import MAX_WINDOW_PIECES, MIN_WINDOW_CHUNKS, REFILL_AT
-from weightline.transfer.stripes import Piece, cut, file_order
+from weightline.transfer.files import ArrivingFile, Place
+from weightline.transfer.origin_reader import start_origin_client
+from weightline.transfer.service import Transfers
 
 FILES = 8
 STRIPES = 8
@@ -142,44 +140,33 @@ def cpu_of(processes: list[psutil.Process]) -> float:
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
-def read_stripe(reader: OriginReader, manifest: Manifest, stripe: int, passes: int) -> None:
-    """Drives a source as a stripe's fetcher does, but writes nothing."""
-    bounds, unasked, chunk_lists = cut(manifest, STRIPES), deque(), {}
-    for digest in file_order(manifest, stripe, STRIPES):
-        entry = manifest.distinct_files()[digest]
-        file, chunk_lists[digest] = (
-            SimpleNamespace(entry=entry),
-            reader.submit(reader.origin.chunk_list(entry)),
-        )
-        for chunk in range(*bounds[digest][stripe : stripe + 2]):
-            size = min(entry.chunk_bytes, entry.bytes - chunk * entry.chunk_bytes)
-            unasked.append(Piece(0, stripe, file, chunk, size))
-    unasked *= passes
-    source, asked, chunk_bytes = OriginSource(reader), deque(), unasked[0].size
-    while unasked or asked:
-        window = source.window_bytes(0.0)
-        pieces = min(max(round(window / chunk_bytes), MIN_WINDOW_CHUNKS), MAX_WINDOW_PIECES)
-        if len(asked) <= REFILL_AT * pieces:
-            new = [unasked.popleft() for _ in range(min(pieces - len(asked), len(unasked)))]
-            source.ask(new, window, True)
-            asked += new
-        for answer in source.receive(asked, 2**22).answers:
-            piece = asked.popleft()
-            at = piece.chunk * HASH_BYTES
-            assert chunk_lists[piece.file.entry.digest].result().startswith(blake3(answer).digest(), at)
-    source.close()
-
-
 def read_by_us(
     access: OriginAccess, manifest: Manifest, stripes: range, passes: int, wait_for_others
 ) -> None:
+    """A real fetch of as many files, whose chunks are checked and then written to nowhere."""
     start_origin_client()
-    reader = OriginReader(Origin(access, HOST_NETWORK))
-    asyncio.run(reader.start())
-    gc.freeze()
-    with ThreadPool(len(stripes)) as threads:
+    manifest = msgspec.structs.replace(manifest, files=tuple(manifest.files[number] for number in stripes))
+    ArrivingFile.place = lambda _: Place(os.devnull)
+
+    async def read(folder: Path) -> None:
+        issued = Authority.create(folder / "authority").issue(folder / "credentials", Role.AGENT, "m")
+        names = {"name": "m", "rack": "r", "host": "127.0.0.1", "peer_address": "127.0.0.1:1"}
+        places = {"dir": str(folder), "credentials": str(issued.folder), "origin": access}
+        settings = config.AgentConfig(
+            **names, **places, controllers=("127.0.0.1:1",), gpus=1, disk_bytes=1 << 50
+        )
+        transfers = Transfers(settings, HOST_NETWORK)
+        await transfers.context.origin_reader.start()
+        targets = {file.digest: folder / file.digest for file in manifest.files}
+        gc.freeze()
         wait_for_others()
-        threads.map(lambda stripe: read_stripe(reader, manifest, stripe, passes), stripes)
+        for _ in range(passes):
+            fetch = transfers.fetch(manifest, targets, FetchPlan(stripes=len(stripes)), True)
+            await fetch.wait()
+            await fetch.close()
+
+    with TemporaryDirectory() as folder:
+        asyncio.run(read(Path(folder)))
 
 
 def read_by_crt(

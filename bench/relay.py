@@ -10,13 +10,13 @@ The relay has --cores of its own. It checks every chunk and writes it over its f
     bare               eight threads of recv_into, BLAKE3, pwrite and sendfile: no protocol, no encryption
     ssl-processes      the bare loop on the `ssl` module, in eight processes
     libtorrent         unencrypted; its sink has to store what it gets. libtorrent-pread maps no files
+    mooncake, nixl     eight engines read into mappings of the files, with BLAKE3 added. Compare --leaf
     reread             no relaying: the agent hashes the files as it does before a pin
     read               eight processes only read them, which is memory's rate
 """
 
 import argparse
 import asyncio
-import ctypes
 import io
 import mmap
 import multiprocessing
@@ -38,6 +38,8 @@ from typing import BinaryIO
 import psutil
 import uvloop
 from blake3 import blake3
+from memory import touch_free_memory
+from rivals.engines import Mooncake, Nixl
 from torrent_node import add_torrent, connect, make_torrent, open_session
 
 from weightline.agent.store.rereading import Pass
@@ -87,7 +89,7 @@ class Model:
 
     def __init__(self, options: argparse.Namespace, folder: Path, file_bytes: int, chunk_bytes: int) -> None:
         self.cores, self.stripes = options.cores, options.stripes
-        self.fresh, self.busy = options.fresh, options.busy
+        self.fresh, self.busy, self.leaf = options.fresh, options.busy, options.leaf
         self.folder, self.chunk_bytes, self.chunks = folder, chunk_bytes, file_bytes // chunk_bytes
         self.credentials = Credentials(folder / "credentials")
         self.chunk_lists = self._hash("source")
@@ -122,14 +124,6 @@ def write_files(folder: Path, file_bytes: int, block: Callable[[], bytes]) -> No
 
     folder.mkdir(parents=True, exist_ok=True)
     in_threads(write, FILES)
-
-
-def touch_and_free(size: int) -> None:
-    """A virtual machine may give free memory back, and the next touch would time its hypervisor."""
-    with mmap.mmap(-1, size, mmap.MAP_PRIVATE) as memory:
-        memory.madvise(mmap.MADV_HUGEPAGE)
-        start, each = ctypes.addressof(ctypes.c_char.from_buffer(memory)), size // LANES
-        in_threads(lambda lane: ctypes.memset(start + lane * each, 1, each), LANES)
 
 
 def block_of(values: str) -> bytes:
@@ -178,7 +172,7 @@ class Run:
 
     def begin(self) -> None:
         if self._barrier.wait() == 0:
-            touch_and_free(self.model.manifest.bytes * self.model.fresh + SPARE_BYTES)
+            touch_free_memory(self.model.manifest.bytes * self.model.fresh + SPARE_BYTES)
         self._barrier.wait()
         self._began, self._cpu_before = time.monotonic(), self._cpu_s()
 
@@ -277,7 +271,8 @@ class AgentRun(Run):
                 unanswered -= kind == Kind.PIECE
 
         self.begin()
-        in_threads(drain, count)
+        if not self.model.leaf:
+            in_threads(drain, count)
         self.end()
 
     async def _start(self, name: str) -> Transfers:
@@ -392,6 +387,47 @@ class BareRun(Run):
             view = view[count:]
 
 
+class EngineRun(BareRun):
+    READ_CHUNKS = 8
+
+    def __init__(self, model: Model, engine: type[Mooncake | Nixl]) -> None:
+        super().__init__(model)
+        self._engine, self._descriptions = engine, forking.SimpleQueue()
+
+    def source(self) -> None:
+        lanes = self._open("source")
+        self._descriptions.put([engine.description for engine, _ in lanes])
+        self.sink()
+
+    def relay(self) -> None:
+        def pull(lane: int) -> None:
+            (engine, memory), (name, chunks), step = lanes[lane], self._share(lane), self.model.chunk_bytes
+            for number, chunk in enumerate(chunks):
+                if not number % self.READ_CHUNKS:
+                    engine.read(number * step, self.READ_CHUNKS * step)
+                found = blake3(memoryview(memory)[number * step :][:step]).digest()
+                if not self.model.chunk_lists[name].startswith(found, chunk * HASH_BYTES):
+                    raise SystemExit("wrong bytes")
+
+        lanes = self._open("relay")
+        for (engine, _), description in zip(lanes, self._descriptions.get(), strict=True):
+            engine.meet(description)
+        self._in_lanes(pull, report=True)
+
+    def sink(self) -> None:
+        self.begin()
+        self.end()
+
+    def _open(self, machine: str) -> list[tuple[Mooncake | Nixl, mmap.mmap]]:
+        lanes, step = [], self.model.chunk_bytes
+        for name, chunks in map(self._share, range(LANES)):
+            with open(self.model.path(machine, name), "r+b") as file:
+                flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
+                memory = mmap.mmap(file.fileno(), len(chunks) * step, flags, offset=chunks[0] * step)
+            lanes.append((self._engine(memory), memory))
+        return lanes
+
+
 class TorrentRun(Run):
     """With no caps libtorrent does best with large pieces and its usual long request queue."""
 
@@ -476,6 +512,8 @@ WAYS = {
     "ssl-processes": partial(BareRun, encrypt=True),
     "libtorrent": TorrentRun,
     "libtorrent-pread": partial(TorrentRun, storage="pread"),
+    "mooncake": partial(EngineRun, engine=Mooncake),
+    "nixl": partial(EngineRun, engine=Nixl),
     "reread": ReadRun,
     "read": partial(ReadRun, hashing=False),
 }
@@ -491,6 +529,9 @@ def main() -> None:
     parser.add_argument("--fresh", action="store_true", help="the relay's files are new, as in a cold start")
     parser.add_argument(
         "--busy", type=float, default=0, help="the share of the time that its event loop computes"
+    )
+    parser.add_argument(
+        "--leaf", action="store_true", help="an agent forwards nothing, like mooncake and nixl"
     )
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))
     options = parser.parse_args()
