@@ -52,7 +52,7 @@ class WorkRow(View, array_like=True):
     total_bytes: int
     bytes_per_s: int
     sources: tuple[str, ...]
-    part: int | None
+    part: int | None = None
 
 
 class MachineRow(View, array_like=True):
