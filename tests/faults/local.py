@@ -148,10 +148,10 @@ class Local:
         caller = load.caller
 
         async def copies_are_whole() -> bool:
-            manifests = {one["version"]: one["files"] for one in await caller.list_all("/v1/versions?")}
+            versions = {one["version"]: one for one in await caller.list_all("/v1/versions?")}
             for copy in await caller.list_all("/v1/copies?"):
                 found = hash_folder(Path(copy["path"]))
-                if found != {file["path"]: file["sha256"] for file in manifests[copy["version"]]}:
+                if found != _files_of(versions[copy["version"]], copy.get("part")):
                     caller.recorder.note("broken_copy", copy=copy, found=found)
                     return False
             return True
@@ -165,6 +165,12 @@ class Local:
         async with expecting(caller.recorder, "the catalog's copies are on disk, whole"):
             await until(is_verified)
             await until(copies_are_whole)
+
+
+def _files_of(version: dict, part: int | None) -> dict[str, str]:
+    """A part lacks exactly those that only other ranks have."""
+    others = set() if part is None else set().union(*version["parts"]) - set(version["parts"][part])
+    return {file["path"]: file["sha256"] for file in version["files"] if file["path"] not in others}
 
 
 def _scale_down(**variables: str) -> None:
