@@ -95,6 +95,9 @@ def servers(run: Run) -> Iterator[Violation]:
 
 
 def wholeness(run: Run) -> Iterator[Violation]:
+    for entry in run.of["forgotten"]:
+        if not any(each["began"] < entry["at"] and entry["since"] < each["at"] for each in run.of["loss"]):
+            yield "start_forgotten", f"{entry['start']}, with no restore"
     broken_at: dict[str, float] = {}
     freed_at: dict[tuple[str, int], float] = {}
     for _, at, start in sorted(run.views, key=lambda view: view[1]):

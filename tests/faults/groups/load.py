@@ -12,6 +12,7 @@ from tests.faults.models import Model
 from tests.faults.record import Entry
 
 RUNTIME = "member"
+LOOK_UP_EVERY_S = 5
 
 
 class GroupLoad(Load):
@@ -46,10 +47,21 @@ class GroupLoad(Load):
             ids = [start["id"] for start in starts if start["state"] != "refused"]
             self._settled += [body] * bool(starts)
             self.held.update(ids)
-            await self.wait_until_served(ids, patience_s=rng.choices([0.05, 0.5, 120], [1, 1, 8])[0])
+            await self._wait_unless_forgotten(ids, patience_s=rng.choices([0.05, 0.5, 120], [1, 1, 8])[0])
             await asyncio.sleep(rng.choice([0.3, 1, 4]))
             await self.caller.insist("POST", "/v1/stops", {"ids": ids})
             self.held.difference_update(ids)
+
+    async def _wait_unless_forgotten(self, ids: list[str], patience_s: float) -> None:
+        """A restore drops the starts that were made after its backup, and no event says so."""
+        since, deadline = time.time(), time.monotonic() + patience_s
+        while ids and (left_s := deadline - time.monotonic()) > 0:
+            await self.wait_until_served(ids, min(left_s, LOOK_UP_EVERY_S))
+            ids = [start for start in ids if self.states.get(start, "queued") in ("queued", "placed")]
+            for start in list(ids) if self.may_have_strays else ():
+                if (await self.caller.insist("GET", f"/v1/starts/{start}"))["status"] == 404:
+                    self.caller.recorder.note("forgotten", start=start, since=since)
+                    ids.remove(start)
 
     async def _deploy(self, name: str, rng: Random) -> None:
         body = {"runtime": RUNTIME, "drain_s": 0.5}
