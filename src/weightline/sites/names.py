@@ -203,7 +203,8 @@ class SharedNames:
             if (claim := await self._origin.sure_claim_of(name)) is None:
                 return Finding(is_free=True)
             # One round trip will do, since that site cannot have purged it without a ruling.
-            if self._sites.is_reachable(claim.site) and name not in self._catalog.state.rulings:
+            would_know = self._hearsay.is_caught_up and self._sites.is_reachable(claim.site)
+            if would_know and name not in self._catalog.state.rulings:
                 return Finding(claim)
             purged = await self._origin.is_purged(name)
             # A cluster outside the fleet purges without asking, so it must be able to see this one first.

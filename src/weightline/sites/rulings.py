@@ -60,13 +60,17 @@ class Hearsay:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._linked.wait(), EVERY_S)
 
+    @property
+    def is_caught_up(self) -> bool:
+        return self._caught_up_in == self._home.catalog.generation
+
     async def catch_up(self) -> bool:
         """Call it before an import. Says whether this controller has compared rulings since any restore."""
-        if self._caught_up_in != self._home.catalog.generation and (peers := self._peers()):
+        if not self.is_caught_up and (peers := self._peers()):
             if self._first is None or self._first.done():
                 self._first = asyncio.create_task(self._compare(peers[0]))
             await asyncio.wait([self._first], timeout=FIRST_WAIT_S)
-        return self._caught_up_in == self._home.catalog.generation
+        return self.is_caught_up
 
     def _peers(self) -> list[str]:
         sites = self._sites
