@@ -280,11 +280,15 @@ def test_a_version_in_parts_brings_its_size_and_each_rank_keeps_to_its_own_part(
     fleet.run(15)
     (old,) = serving(fleet)
     assert old.spec.version == "p:2" and not any(asked.values())
-    fleet.submit(commands.DeclareDead((old.machines[1],)))
     fleet.silence(old.machines[1])
+    fleet.run(1)
+    (spare,) = fleet.catalog.machines.keys() - old.machines
+    assert {copy: machines for copy, machines in asked.items() if machines} == {"p:2~1": [spare]}
+    fleet.submit(commands.DeclareDead((old.machines[1],)))
     fleet.run(3)
     (new,) = serving(fleet)
     assert [a == b for a, b in zip(old.machines, new.machines, strict=True)] == [True, False, True]
+    assert not any(asked.values())
     change(fleet, version="a:1")
     assert chat(fleet).spec.machines is None
     change(fleet, version="p:1", machines=1)

@@ -16,6 +16,9 @@ VACATED_REMEMBERED = 1_000
 class BrokenGroups:
     def __init__(self, context: Context) -> None:
         self._cache, self._liveness = context.cache, context.liveness
+        self._planner = context.planner
+        self._spares: dict[str, str] = {}
+        """For each silent member, the machine that is to take its rank."""
         self._since: dict[str, tuple[float, StartSpec]] = {}
         self.vacated: list[dict[int, str]] = []
         """The machines of those that have ended and are yet to be replaced, by rank and newest first."""
@@ -40,6 +43,24 @@ class BrokenGroups:
                 roster.doom(cache, silent[0], State.FAILED, Reason(Code.MACHINE_SILENT, message))
                 census.stop(start, census.absent)
         self._since = {s.name: self._since.get(s.name, (cache.working_s, s.spec)) for s in census.broken}
+
+    def warm_spares(self, census: Census, to_warm: dict[str, list[str]]) -> None:
+        """Has another machine fetch a silent member's copies, while the decision to replace it waits."""
+        state, is_silent, before = self._cache.state, self._liveness.is_silent, self._spares
+        self._spares = {}
+        groups = [start for start in (*census.current, *census.absent, *census.broken) if start.group]
+        for start in () if self._liveness.suspects_itself else groups:
+            for member in state.bookings(start) if start.placed_at and start.reason else ():
+                if is_silent(member.machine or "") and (
+                    spare := before.get(member.name) or self._spare_for(member)
+                ):
+                    self._spares[member.name] = spare
+                    for copy in member.spec.versions:
+                        to_warm.setdefault(copy, []).append(spare)
+
+    def _spare_for(self, member: Start) -> str | None:
+        spot = self._planner.place_again(member, self._cache.now, [*self._spares.values()], ())
+        return None if isinstance(spot, Reason) else spot.machine
 
     def awaited(self, spec: StartSpec) -> int:
         """How many replicas of this release should wait for survivors to leave their GPUs."""

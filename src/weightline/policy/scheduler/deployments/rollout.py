@@ -280,10 +280,12 @@ class Rollout:
             admitted, refusal = context.starts.admit(
                 spec, min(count, most), name, [*avoid, *never], self.broken.vacated
             )
+            # A group that is rebuilt around its survivors shows no demand for further copies.
+            added = len(admitted) - len(self.broken.vacated)
             del self.broken.vacated[: len(admitted)]
             self.unfinished |= len(admitted) == most < count
-            if admitted:
-                context.planner.requested(spec, len(admitted), self._cache.now)
+            if added > 0:
+                context.planner.requested(spec, added, self._cache.now)
             group += admitted
             if (count := count - len(admitted)) <= 0 or self.unfinished:
                 break
@@ -369,6 +371,8 @@ class Rollout:
         replicas = [start for start in census.serving_old if not census.is_drained(start)]
         most = (0 if plan.is_retry else max(0, census.missing)) if plan.is_partial else None
         self.to_warm = self._outgoing.to_warm(replicas[:most])
+        if isinstance(self._outgoing, OutgoingGroups):
+            self.broken.warm_spares(census, self.to_warm)
 
     # Concluding
 
