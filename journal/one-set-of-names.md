@@ -35,6 +35,9 @@ The simulation found that a controller which had just restarted, and not yet loa
 Two more faults lay in what a cluster had done before it had neighbours. A version that it had purged arrived as merely retired when it came from that site and not from the origin.
 And a site that had just joined and reached only the origin started a retired version; reasoning showed that one first, and the simulation now plants it.
 
+One of its checks was wrong. It wanted all sites to agree on a version even after a removed site had purged that by force, which deletes the files but is no ruling. Obeying it would have had the fleet delete its last copies
+on an outsider's word. For such a name the check now demands that every ruling is obeyed.
+
 ## Last copies
 
 In a site of two machines nearly every victim is a last copy. `hundred-sites --sites 12 --machines 24` has a floor of 16 s. Each row is one run, on four cores of a busy host.

@@ -60,6 +60,8 @@ class Story:
         """By site: from when it must refuse starts."""
         self.may_be = Counter[str]()
         """The calls to retire, purge or force that have not been refused."""
+        self.forced_out_by: set[str] = set()
+        """The sites that were asked to purge it by force."""
 
 
 class SharedNames:
@@ -191,6 +193,7 @@ class SharedNames:
     async def delete(self, site: SimulatedSite, name: str) -> None:
         """One site retires and purges a version just while another imports and starts it."""
         other = self.rng.choice(list(self.fleet.sites.values()))
+        name = next((s.spec.version for s in other.state.starts.values() if self.rng.random() < 0.3), name)
         starting = asyncio.create_task(self._try(self.start(other, name), "start"))
         try:
             await self.retire(site, name, forcing=0)
@@ -218,6 +221,8 @@ class SharedNames:
     ) -> Any:
         query = calls.ForceQuery(self.rng.random() < forcing)
         self.stories[name].may_be.update(asked := [what] + ["forced"] * query.force)
+        if what == "purged" and query.force:
+            self.stories[name].forced_out_by.add(site.name)
         try:
             return await site.call(lambda api: call(api, name, query, None))
         except WeightlineError as error:
@@ -356,9 +361,23 @@ class SharedNames:
             return "a consent stays for ever"
         if any(state.starts or state.deployments for state in states):
             return "a start does not stop"
-        for name in self.stories:
-            if len({(v.retired, v.purged) for state in states if (v := state.versions.get(name))}) > 1:
-                return f"a site never hears of a ruling: {name}"
+        for name, story in self.stories.items():
+            fates = {(v.retired, v.purged) for state in states if (v := state.versions.get(name))}
+            if story.forced_out_by & self.removed and layout.purged_key(name) in self.store.objects:
+                # A removed site has deleted the files. Later imports see that, but it binds nobody.
+                rulings = filter(None, (state.rulings.get(name) for state in states))
+                is_wrong = any(r.binding > fate[0] or r.purged > fate[1] for r in rulings for fate in fates)
+            else:
+                is_wrong = len(fates) > 1
+            if is_wrong:
+                shown = {
+                    site: (
+                        each.state.rulings.get(name),
+                        (v := each.state.versions.get(name)) and (v.retired, v.purged),
+                    )
+                    for site, each in self.fleet.sites.items()
+                }
+                return f"a site never hears of a ruling: {name}, {shown}, without {self.removed}"
         return None
 
     async def _lose_a_claim(self) -> None:

@@ -4,7 +4,7 @@ import pytest
 
 from tests.simulation.running import run
 
-SEEDS = 6
+SEEDS = 10
 
 BREAKAGES = {
     "a name has two contents": """
@@ -66,5 +66,9 @@ def test_the_sites_keep_one_set_of_names_through_every_fault():
 
 @pytest.mark.parametrize("invariant", BREAKAGES)
 def test_the_simulation_of_names_notices(invariant):
-    _, failures = run("--names", "--seeds", 2, before=BREAKAGES[invariant])
-    assert f"AssertionError: {invariant}" in failures
+    # Any change to the traffic between sites gives each seed another story.
+    runs = (
+        run("--names", "--first", first, "--seeds", 2, before=BREAKAGES[invariant])
+        for first in range(0, 16, 2)
+    )
+    assert any(f"AssertionError: {invariant}" in failures for _, failures in runs)
