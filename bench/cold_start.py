@@ -24,6 +24,7 @@ from pathlib import Path
 
 import psutil
 from blake3 import blake3
+from memory import touch_free_memory
 
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
@@ -184,6 +185,8 @@ def measure(folder: Path, options: argparse.Namespace) -> dict[str, float]:
             rounds = neighbours.rounds()
             time.sleep(2)
             alone = (neighbours.rounds() - rounds) / 2
+        if options.touch:
+            touch_free_memory(options.size * options.replicas)
         watcher.submit(watch_memory, agents, peak)
         rounds, cpu = neighbours.rounds(), [sum(agent.cpu_times()[:2]) for agent in agents]
         try:
@@ -219,6 +222,9 @@ def main() -> None:
     parser.add_argument("--until", choices=["pin", "read", "listed"], default="pin", help="listed is synced")
     parser.add_argument("--neighbours", type=int, default=0, help="busy processes beside the agents")
     parser.add_argument("--no-verify", dest="verify", action="store_false", help="skips the final re-read")
+    parser.add_argument(
+        "--touch", action="store_true", help="touches free memory first, as the bare copy does"
+    )
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))
     options = parser.parse_args()
     with scratch_folder(options.dir) as folder:

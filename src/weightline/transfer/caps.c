@@ -19,6 +19,8 @@ static struct timespec timespec_of(double time_s) { return (struct timespec){tim
 
 double now_s(void) { return read_clock(CLOCK_MONOTONIC); }
 
+double thread_s(void) { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
 void sleep_until(double time_s) {
     struct timespec until = timespec_of(time_s);
     while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, NULL) == EINTR) continue;
@@ -56,5 +58,5 @@ double link_reserve(Link *link, int64_t wire_bytes, int64_t plain_bytes, int64_t
 
 double cores_reserve(const Cap *cores, double *paid_s) {
     double before_s = *paid_s;
-    return cap_reserve(cores, (*paid_s = read_clock(CLOCK_THREAD_CPUTIME_ID)) - before_s);
+    return cap_reserve(cores, (*paid_s = thread_s()) - before_s);
 }

@@ -29,6 +29,7 @@ double link_reserve(Link *link, int64_t wire_bytes, int64_t plain_bytes, int64_t
 double cores_reserve(const Cap *cores, double *paid_s);
 
 double now_s(void);
+double thread_s(void);  // This thread's processor time.
 void sleep_until(double time_s);
 void condition_init(pthread_cond_t *condition);
 // Returns false once the time has come.

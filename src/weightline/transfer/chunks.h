@@ -5,7 +5,7 @@
 #pragma once
 #include "caps.h"
 
-enum { HASH_BYTES = 32, CHUNK_LIST = -1 };
+enum { HASH_BYTES = 32, CHUNK_LIST = -1, HUGE_BYTES = 2 << 20 };
 
 typedef struct {
     int64_t bytes, chunk_bytes;
@@ -13,7 +13,7 @@ typedef struct {
     uint8_t *chunk_list;
     _Atomic int64_t writers;  // How many threads are in a write, or wait to be.
     _Atomic int64_t is_withdrawn;
-    _Atomic int64_t refusals;  // How often in a row `chunks_take_pages` has been of no use.
+    _Atomic int64_t refusals;  // How often in a row `pages_take` has been of no use.
     uint8_t digest[HASH_BYTES];
     pthread_mutex_t writing;  // The file takes one write at a time, and threads would spin on its own lock.
 } File;
@@ -24,6 +24,7 @@ typedef struct {
     const char *path;
 } Place;
 
+static inline int64_t offset_of(const File *file, int64_t index) { return least(index * file->chunk_bytes, file->bytes); }
 int64_t piece_bytes(const File *file, int64_t index);
 static inline bool file_holds(const File *file, int64_t index) { return !file->held || file->held[index]; }
 
@@ -35,6 +36,3 @@ void file_learn(File *file, const uint8_t *chunk_list);
 
 int64_t chunk_write(File *file, const Place *place, int64_t index, const uint8_t *from);
 int64_t chunk_read(const File *file, const Place *place, int64_t index, uint8_t *into);
-
-// Readies pages or blocks for the first of these chunks that are about to be written, and returns where it stopped.
-int64_t chunks_take_pages(File *file, const Place *place, int64_t first, int64_t end);

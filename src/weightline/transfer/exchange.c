@@ -11,7 +11,6 @@ enum {
     MOST_SPARES = 16,
     MARGIN_BYTES = 64 << 10,
     SMALL_BYTES = 512 << 10,
-    HUGE_BYTES = 2 << 20,
 };
 
 // A mapping holds the Buffer itself, and then its room with a margin on both sides. A large room is in huge pages.

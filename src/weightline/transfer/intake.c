@@ -124,7 +124,7 @@ static void pay(Intake *intake, int64_t wire_bytes, int64_t plain_bytes, Counts 
 
 int64_t intake_write(Intake *intake) {
     Job *job = intake->job;
-    return chunk_write(job->file, &job->place, job->first + job->stored, intake->plain);
+    return pages_write(&intake->pages, job->file, &job->place, job->first + job->stored, intake->plain);
 }
 
 // Returns the piece's outcome, which is UNDER_WAY if the intake was stopped.
@@ -174,7 +174,7 @@ static void do_job(Intake *intake) {
         Body body;
         if (index >= taken_until && job->count > 1) {
             mark_at_work(intake->crew, +1);
-            taken_until = chunks_take_pages(job->file, &job->place, index, job->first + job->count);
+            taken_until = pages_take(&intake->pages, job->file, &job->place, index, job->first + job->count);
             mark_at_work(intake->crew, -1);
         }
         if (!intake->flow) body = (Body){job->arrived + used_bytes, least(size, job->arrived_bytes - used_bytes), PLAIN};

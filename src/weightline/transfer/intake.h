@@ -3,6 +3,7 @@
 
 #pragma once
 #include "exchange.h"
+#include "pages.h"
 #include "pump.h"
 
 enum { UNDER_WAY, STORED, LACKING, WRONG };
@@ -67,6 +68,7 @@ typedef struct {
     Buffer *buffer, *scratch;
     const uint8_t *plain;
     Sampler sampler;
+    Pages pages;
     double paid_s, sampled_s, delayed_s;
 } Intake;
 
