@@ -196,3 +196,28 @@ def test_starts_share_one_fetch_which_resumes_after_a_crash():
     scene.settle()
     assert {scene.phase(start) for start in starts} == {Phase.PINNED}
     assert scene.agent.fetched == ["a", "b"]
+
+
+def test_a_start_that_preempts_is_pinned_beside_the_loser_and_launched_on_its_gpus_across_a_restart():
+    scene = Scene()
+    loser, winner = scene.run(manifest_of("batch:1", c=MB), gpus=(1,)), scene.queue(MODEL)
+    scene.change(winner, awaited_gpus=(1,))
+    scene.settle()
+    assert (scene.phase(loser), scene.phase(winner)) == (Phase.READY, Phase.PINNED)
+    scene.stop(loser)
+    scene.change(winner, gpus=(1,), awaited_gpus=())
+    scene.starts[winner] = replace(scene.starts[winner], state=State.PLACED, incarnation=scene.incarnation)
+    scene.crash()
+    scene.settle()
+    assert scene.agent.servers[winner].start.gpus == (1,)
+
+
+def test_a_running_server_is_reported_as_preemptible_only_while_its_orders_say_so():
+    scene = Scene()
+    start = scene.run(MODEL, gpus=tuple(range(SPEC.gpus)))
+    for preemptible in True, False:
+        scene.change(start, spec=replace(scene.starts[start].spec, preemptible=preemptible))
+        scene.wait(1)
+        assert scene.holding(start).spec.preemptible == preemptible
+        # A machine keeps room ready for as long as a start could come.
+        assert scene.agent.state.store.leases.expects_starts == preemptible

@@ -240,3 +240,15 @@ def test_a_deployments_priority_changes_without_a_restart_and_outlasts_a_rollbac
     assert {start.name for start in fleet.serving("batch")} == replicas
     fleet.stop(*winners)
     assert fleet.catalog.deployments["batch"].previous_release == StartSpec("a:1", 1, priority=-1)
+
+
+def test_a_leader_that_has_missed_commits_times_a_drain_anew_since_the_loser_may_have_served_meanwhile():
+    fleet, (loser,) = full_fleet()
+    fleet.ask("a:1", priority=1)
+    fleet.run(DRAIN_S - 1)
+    fleet.scheduler.follow(fleet.catalog, fleet.now)
+    fleet.scheduler.lead(fleet.epoch + 2, fleet.now)
+    fleet.run(DRAIN_S - TICK_S)
+    assert fleet.latest(loser).state is State.RUNNING
+    fleet.run(2)
+    assert was_preempted(fleet, loser)

@@ -29,7 +29,7 @@ from weightline.lab.workloads.model import (
 )
 from weightline.lab.workloads.summary import floor_s
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import ENDED_STATES, State
+from weightline.records.starts import ENDED_STATES, PREEMPTED, State
 from weightline.records.views import StartView
 
 T = TypeVar("T")
@@ -300,6 +300,8 @@ class Player:
             runtime=RUNTIME if self._has_runtime else "checksum",
             params={"digest": self._versions.digests.get(event.version, "")} if self._has_runtime else None,
             key=os.urandom(16).hex(),
+            priority=event.priority,
+            preemptible=event.preemptible,
             anywhere=event.anywhere,
         )
         asked_s = self.now_s()
@@ -331,7 +333,8 @@ class Player:
                     replica.until_s = min(replica.until_s, now_s + replica.event.hold_s)
                     self._held[site, start.id] = replica
             ended = self._held.pop((site, start.id), None) if start.state in ENDED_STATES else None
-            if ended and now_s < ended.until_s and not self._over.is_set():
+            gave_way = start.reason is not None and start.reason.cause == PREEMPTED
+            if ended and now_s < ended.until_s and not (gave_way or self._over.is_set()):
                 again = PlayedReplica(ended.event, now_s, site, until_s=ended.until_s, replaces=True)
                 self._calls.append(self._submit(partial(self._ask_for, [again])))
 

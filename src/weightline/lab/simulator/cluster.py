@@ -32,7 +32,7 @@ from weightline.records.parts import part_manifests
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Meeting, Phase, Presence, Report
 from weightline.records.sites import Site
-from weightline.records.starts import EndedStart, Start, StartSpec, State
+from weightline.records.starts import PREEMPTED, EndedStart, Start, StartSpec, State
 from weightline.records.versions import Terms
 
 LAUNCH_S = 0.04
@@ -88,6 +88,10 @@ def _manifest(name: str, model: Model) -> Manifest:
         for file in model.files
     )
     return Manifest(MANIFEST_FORMAT, name, tuple(sorted(files, key=lambda file: file.path)))
+
+
+def _gives_way(start: Start) -> bool:
+    return start.reason is not None and start.reason.cause == PREEMPTED
 
 
 class SimulatedCluster:
@@ -189,7 +193,8 @@ class SimulatedCluster:
     def admit(self, event: StartEvent, estimates_s: list[float | None], at_s: float, until_s: float) -> int:
         """Asks for a replica for each estimate, and returns how many were queued."""
         self.learn(event.version)
-        starts = self._submit(commands.CreateStarts("", StartSpec(event.version), len(estimates_s))).starts
+        spec = StartSpec(event.version, priority=event.priority, preemptible=event.preemptible)
+        starts = self._submit(commands.CreateStarts("", spec, len(estimates_s))).starts
         queued = [start for start in starts if start.state is State.QUEUED]
         for start, estimate_s in zip(queued, estimates_s, strict=False):
             self._replicas[start.name] = SimulatedReplica(event, start, at_s, until_s, estimate_s=estimate_s)
@@ -285,16 +290,23 @@ class SimulatedCluster:
             if start.machine:
                 self._arrive(replica, self._by_name[start.machine])
         elif start.state is State.PLACED and replica.phase is Phase.PINNED:
+            self._check_gpus(start)
             replica.phase = Phase.STARTING
             self._clock.at(max(self._clock.now, replica.loaded_at) + LAUNCH_S, self._ready, replica)
         elif start.state is State.STOPPING:
             self._release(replica, Phase.EXITED)
 
+    def _check_gpus(self, start: Start) -> None:
+        others = (
+            other for other in self.state.starts_on[start.machine or ""].values() if other.name != start.name
+        )
+        taken = {gpu for other in others for gpu in other.gpus}
+        own = start.booked_gpus if start.state is State.QUEUED else start.gpus
+        self.violations += len(own) != start.spec.gpus or not taken.isdisjoint(start.gpus)
+
     def _arrive(self, replica: SimulatedReplica, machine: SimulatedMachine) -> None:
         start, version = replica.start, replica.start.spec.copy
-        others = (other for other in self.state.starts_on[machine.name].values() if other.name != start.name)
-        taken = {gpu for other in others for gpu in other.gpus}
-        self.violations += len(start.gpus) != start.spec.gpus or not taken.isdisjoint(start.gpus)
+        self._check_gpus(start)
         replica.machine, replica.phase, replica.reason = machine, Phase.WAITING, None
         self._replicas_on[machine.name][start.name] = replica
         machine.awaited[version] += 1
@@ -374,7 +386,7 @@ class SimulatedCluster:
         if not replica.ready:
             self.unready -= 1
             self.samples.append(Sample(event.version, replica.at_s, None, fetched=fetched, label=event.label))
-        elif self._clock.now < replica.until_s:
+        elif self._clock.now < replica.until_s and not _gives_way(replica.start):
             self.on_lost(event, replica.until_s)
 
     def _copies_changed(self, machine: SimulatedMachine) -> None:

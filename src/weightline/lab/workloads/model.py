@@ -16,6 +16,7 @@ from weightline.records.parts import Parts, in_order
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import MAX_MEMBERS
 from weightline.records.units import format_bytes
+from weightline.records.views import Priority
 
 Seconds = Annotated[float, Meta(ge=0)]
 Target = Annotated[
@@ -130,6 +131,9 @@ class StartEvent(_Event, tag="start"):
     hold_s: Seconds
     """How long a replica runs once it was first ready. One that is lost sooner is asked for again."""
     anywhere: bool = False
+    priority: Priority = 0
+    preemptible: bool = False
+    """A replica that is preempted is not asked for again."""
 
 
 class UpdateEvent(_Event, tag="update"):

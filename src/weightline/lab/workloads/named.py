@@ -3,6 +3,7 @@
 from dataclasses import replace
 from random import Random
 
+from weightline.lab.workloads.busy import GroupsAmidTraffic, PreemptingBurst
 from weightline.lab.workloads.cold import ColdBurst
 from weightline.lab.workloads.groups import GroupBurst
 from weightline.lab.workloads.mixed import MixedTraffic
@@ -12,6 +13,12 @@ from weightline.records.reasons import Code, WeightlineError
 
 _AT_ONCE = (0.0, 1.0)
 _READS = MixedTraffic("", disk_bytes_per_s=5e9, page_cache_bytes_per_s=20e9)
+_GROUPS = GroupsAmidTraffic(
+    "mixed-65-reads at 90%, of which groups of 1 to 18 machines are a quarter",
+    disk_bytes_per_s=_READS.disk_bytes_per_s,
+    page_cache_bytes_per_s=_READS.page_cache_bytes_per_s,
+    load=0.9,
+)
 _LAB = MixedTraffic(
     "mixed traffic for a local cluster: 64 machines, about 4 minutes",
     machines=64,
@@ -78,6 +85,7 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
     "three-bursts": ColdBurst(
         "three bursts of 100 at once, and other versions' steady starts", bursts=3, steady_per_s=2
     ),
+    "preempting-burst": PreemptingBurst("the standard burst, onto a fleet that is full of preemptible work"),
     "narrow-racks": ColdBurst("the standard burst with rack uplinks 4 links wide", uplink_links=4),
     "thousand": ColdBurst(
         "1,000 replicas of 50 MB",
@@ -163,6 +171,8 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
     ),
     "small-disks": MixedTraffic("mixed-65 with disks that hold about three models", disk_bytes=160 * 10**9),
     "no-history": MixedTraffic("mixed-65 with disks that begin full of unused versions", history="unused"),
+    "groups-90": _GROUPS,
+    "no-groups-90": replace(_GROUPS, about="the same load with no groups", groups_share=0.0),
     "overloaded": MixedTraffic("more starts than the GPUs can hold", load=1.05),
     "sites-burst": SitesBurst("a cold burst in 8 uneven sites, 5 to 340 ms apart, on 40 machines"),
     "sites-bf16": SitesBurst("the same, of BF16 weights", values="bf16"),

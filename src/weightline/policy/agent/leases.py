@@ -32,7 +32,8 @@ class Leases:
     def obey(self, orders: Orders, now: float) -> None:
         self._heard_at, self.are_committed = now, orders.custody is not None
         self.versions = frozenset(lease.version for lease in orders.leases)
-        machine, busy_gpus = orders.machine, sum(len(start.gpus) for start in orders.starts)
+        machine, staying = orders.machine, (start for start in orders.starts if not start.spec.preemptible)
+        busy_gpus = sum(len(start.booked_gpus) for start in staying)
         self.expects_starts = machine.duty is Duty.ACTIVE and busy_gpus < max(1, machine.spec.gpus)
         if (custody := orders.custody or _NONE) != self.orders:
             self.orders = custody

@@ -70,6 +70,11 @@ class Preemptions:
         while self._uncommitted:
             self._draining_since[self._uncommitted.popitem()[0]] = self._cache.working_s
 
+    def follow(self) -> None:
+        """In commits that this scheduler has missed, a loser may have served again for a while."""
+        self._uncommitted |= dict.fromkeys(self._draining_since)
+        self._draining_since.clear()
+
     def review(self, machine: str) -> None:
         if machine in self._involved:
             self._due[machine] = None

@@ -146,6 +146,7 @@ class Scheduler:
         self._guide = None
         self.planner.follow()
         self._custodies.follow()
+        self._preemptions.follow()
         self._cache.reset_to(committed)
 
     def continue_drains_of(self, earlier: "Scheduler") -> None:
