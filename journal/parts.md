@@ -29,7 +29,7 @@ The same mechanism gathers a whole copy from the parts' holders: it joins every 
 
 ## Measurements
 
-`weightline workload parts-burst --seed 1`, or smaller forms of it. Each live row is one run, on four cores of a host whose load was 40 to 130.
+`weightline workload parts-burst --seed 1`, or smaller forms of it. Each live figure is one run, on four cores of a host whose load was 40 to 130.
 
 | Case | p99 over one part's floor | Origin copies |
 |---|---|---|
@@ -40,14 +40,15 @@ The same mechanism gathers a whole copy from the parts' holders: it joins every 
 | Live: 6 of 4, nearly empty disks, beside another run | 1.48 | 1.01 |
 | Live: 6 of 4, full disks, alone and beside another run | 1.71, 1.72 | 1.12, 1.03 |
 | The same with next to nothing in common, beside another run | 1.73, 2.12 | 1.03, 1.12 |
-| Live: 6 of 16, full disks. Its 104 agents saturate the cores | 2.69; a second was given up | 1.11 |
+| Live: 6 of 16, full disks. Its 104 agents saturate the cores | 2.69, one given up, 2.29, 2.46 | 1.11, 1.02, 1.03 |
 
 ## Wrong guesses and open questions
 
 - The first guess for the slow runs was that two transfers on one link look like stragglers. Runs with no share were as slow.
 - With 26 machines, half waited 4 s for custody to leave their victims, and then formed a later tier. That showed a bug: in a share's trees, a machine's room was judged
-  by the share's size, so it stood high in them while it could fetch nothing. Of the live rows, only "2 of 16" and the run that was given up came after that fix.
-- In the run that was given up, some reads of the origin gave nothing for about 30 s, which is the limit after which an unanswered read counts as lost. The cause was not found.
+  by the share's size, so it stood high in them while it could fetch nothing. Of the live rows, only "2 of 16" and the last three of "6 of 16" came after that fix.
+- With 16 parts, 34 machines read the origin at once, and some got nothing for about 30 s. Up to 717 connections were waiting for the own origin to accept them. It starts
+  one thread at a time, which is probably slow on saturated cores. That is not fixed, and the case has yet to be timed on quiet cores.
 - TensorRT-LLM checkpoints with context parallelism are not divided, since their settings do not say which process loads which file.
 
 ## Two changes to the fault suite
