@@ -1,10 +1,9 @@
 """A burst among sites, live: each site's wait over its own floor, and the copies that crossed.
 
-    python -m bench.sites sites-burst --seed 1 [--empty] [--rival alone|torrent|torrent-one]
+    python -m bench.sites sites-burst --seed 1 [--empty] [--rival alone|torrent]
 
 `alone` takes the gateways away, so that each site pulls from the origin for itself. `torrent` runs libtorrent
-on every machine of the burst, over the same links. `torrent-one` runs it on one machine of each site, which
-spares it the fan-out inside. The last line is the worst site's figure.
+on every machine of the burst, over the same links. The last line is the worst site's figure.
 """
 
 import argparse
@@ -75,15 +74,15 @@ def main() -> None:
     parser.add_argument("--empty", action="store_true", help="begin with empty disks instead of full ones")
     parser.add_argument("--gateways", type=int, nargs="+", help="how many each site has, in turn")
     parser.add_argument("--hold", type=float, help="seconds for which each replica runs")
-    parser.add_argument("--rival", choices=("alone", "torrent", "torrent-one"))
+    parser.add_argument("--rival", choices=("alone", "torrent"))
     parser.add_argument("--keep-in", type=Path, help="a folder in which to keep the run, with its logs")
     options = parser.parse_args()
     workload = generate(options.workload, options.seed, options.machines, sites=options.sites)
     workload = adapted(workload, options)
-    if options.rival in ("torrent", "torrent-one"):
+    if options.rival == "torrent":
         from bench.rivals.torrent_sites import swarm
 
-        show(workload, *swarm(workload, options.rival == "torrent-one", options.seed))
+        show(workload, *swarm(workload, options.seed))
     else:
         show(workload, *play(workload, options.keep_in))
 

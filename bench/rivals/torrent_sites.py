@@ -1,13 +1,14 @@
 """A workload's burst by libtorrent, across the links of a lab that has no machines of its own.
 
 A seed takes the origin's address and rate. Each node knows every other one of its site, and the site as a
-whole opens as many connections to the outside as it takes to fill its link three times over. Nothing is
+whole has as many connections to the outside as it takes to fill its link three times over. Nothing is
 evicted, synced or launched, and faults are not played.
 """
 
 import math
 import time
 from collections import defaultdict
+from itertools import combinations
 from pathlib import Path
 from random import Random
 
@@ -16,7 +17,7 @@ from weightline.lab.blueprint import Kind, options_of_fleet
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder
 from weightline.lab.wan.calls import Via, ask
-from weightline.lab.workloads.fleet import ORIGIN
+from weightline.lab.workloads.fleet import ORIGIN, Fleet
 from weightline.lab.workloads.model import StartEvent, Workload
 from weightline.lab.workloads.summary import Traffic
 from weightline.net.channel import split_address
@@ -26,10 +27,10 @@ FIRST_PORT = 31_000
 GIVE_UP_S = 400.0
 
 
-def swarm(workload: Workload, one_each: bool, seed: int) -> tuple[dict[str, float], dict[str, Traffic]]:
+def swarm(workload: Workload, seed: int) -> tuple[dict[str, float], dict[str, Traffic]]:
     """When each site's last copy was whole, and each place's traffic."""
     fleet, rng = workload.fleet, Random(seed)
-    counts = {e.site: 1 if one_each else e.replicas for e in workload.events if isinstance(e, StartEvent)}
+    counts = {e.site: e.replicas for e in workload.events if isinstance(e, StartEvent)}
     with scratch_folder(Path("/dev/shm")) as folder:
         lab = LocalCluster(folder)
         blueprint = lab.up(**options_of_fleet(fleet), machines=0)
@@ -49,22 +50,9 @@ def swarm(workload: Workload, one_each: bool, seed: int) -> tuple[dict[str, floa
             place = model.parent if is_seed else folder / f"node-{len(sessions)}"
             handles[address] = torrent_node.add_torrent(sessions[-1], torrent, place, seed=is_seed)
 
-        def way(site: str, address: str) -> str:
-            """Each gets a port of its own, since libtorrent makes one connection to an address."""
-            return ask(blueprint.carrier_of(site), Via(site, address, f"torrent {rng.random()}"), str)
-
-        peers = {
-            node: [other for other in nodes if nodes[other] == nodes[node] and other < node] for node in nodes
-        }
-        for site in counts:
-            inside, outside = [n for n in nodes if nodes[n] == site], [n for n in nodes if nodes[n] != site]
-            # The other sites open as many to this one.
-            for index in range(math.ceil(1.5 * blueprint.options.wan_of(site) / fleet.flow_bytes_per_s)):
-                peers[inside[index % len(inside)]].append(way(site, rng.choice(outside)))
-        for node in rng.choices(
-            [*nodes], k=math.ceil(1.5 * fleet.origin_bytes_per_s / fleet.flow_bytes_per_s)
-        ):
-            peers[node].append(way(nodes[node], origin))
+        peers = defaultdict[str, list[str]](list)
+        for node, other in _pairs(workload.fleet, nodes, origin, rng):
+            peers[node].append(ask(blueprint.carrier_of(nodes[node]), Via(nodes[node], other), str))
         time.sleep(1)
         began_at, waits, pending = time.monotonic(), dict.fromkeys(counts, math.inf), {*nodes}
         for node, addresses in peers.items():
@@ -80,3 +68,17 @@ def swarm(workload: Workload, one_each: bool, seed: int) -> tuple[dict[str, floa
             traffic[each.receiver].received_bytes += each.bytes
         sessions.clear()
         return waits, traffic
+
+
+def _pairs(fleet: Fleet, nodes: dict[str, str], origin: str, rng: Random) -> list[tuple[str, str]]:
+    """Who dials whom. libtorrent keeps only one connection between two nodes."""
+
+    def some(pairs: list[tuple[str, str]], bytes_per_s: float) -> list[tuple[str, str]]:
+        return rng.sample(pairs, min(math.ceil(1.5 * bytes_per_s / fleet.flow_bytes_per_s), len(pairs)))
+
+    every = list(combinations(nodes, 2))
+    chosen = [(a, b) for a, b in every if nodes[a] == nodes[b]]
+    for site in fleet.sites:
+        leaving = [(a, b) for a, b in every if (nodes[a] == site.name) != (nodes[b] == site.name)]
+        chosen += some(leaving, site.wan_bytes_per_s)
+    return [*dict.fromkeys(chosen), *some([(node, origin) for node in nodes], fleet.origin_bytes_per_s)]
