@@ -38,6 +38,8 @@ class Crossing(Data):
     """How many connections to begin with."""
     calling: bool = False
     """The machine dials in order to send, since its site has no gateway."""
+    bytes_per_s: int = 0
+    """This stripe's share of the site's link, if that is known. More connections would bring no more."""
 
 
 class Peer(Data):

@@ -50,11 +50,13 @@ Even the smallest windows of all stripes then arrive within two seconds, so none
 AHEAD_S = (0.25, 2.0)
 AHEAD_ANSWERS = 6
 """A stripe reads ahead by the time of so many answers, within AHEAD_S. That leaves time to ask twice."""
-AHEAD_RANGES = 2.5
 RANGE_S = 0.3
-"""Where each connection is capped, a range takes at most this long on one, and so many ranges' time is ahead.
+"""A range takes at most this long on one connection, or too few would be used where each is capped."""
+SLOW_RANGE_S, AHEAD_RANGES, EVEN_RANGES = 0.25, 1.5, 8
+"""If no range is quicker than this, a stripe reads ahead by so many ranges' time, and so many ranges more.
 
-Longer ranges would use too few connections, and reach the machines below in bursts.
+The second part is the same for all stripes, so they share a link evenly. A longer window would reach the
+machines below in bursts.
 """
 LEAST_SPAN_S = 0.05
 PEAK_S = 1.0
@@ -110,9 +112,9 @@ class OriginSource:
         self._arrived_bytes = self._reported_bytes = 0
         """What the reader's thread has read so far, and how much of that has been reported."""
         self._first_bytes_at = math.inf
-        self._peak_bytes_per_s = self._peak_at = 0.0
-        self._ranges = deque[tuple[float, float]](maxlen=32)
-        """How long each of the last ranges took, and the rate of its body."""
+        self._peak_bytes_per_s = self._peak_at = self._last_bytes_per_s = 0.0
+        self._body_rates = deque[float](maxlen=32)
+        self._quickest_range_s = self._range_bytes = 0.0
         self._connection_bytes_per_s = math.inf
         self._ahead_bytes = 0.0
         """What the link carries in the time that it reads ahead, whether or not there is room for it."""
@@ -136,8 +138,11 @@ class OriginSource:
         if time.monotonic() < self._waited_at + PEAK_S:
             self._bytes_per_s = max(self._bytes_per_s, reader.arriving_bytes_per_s / reader.source_count)
         answers_s = AHEAD_ANSWERS * reader.origin.bucket.answer_s
-        ranges_s = AHEAD_RANGES * min((took_s for took_s, _ in tuple(self._ranges)), default=0.0)
-        self._ahead_bytes = self._bytes_per_s * min(max(answers_s, ranges_s, AHEAD_S[0]), AHEAD_S[1])
+        self._ahead_bytes = self._bytes_per_s * min(max(answers_s, AHEAD_S[0]), AHEAD_S[1])
+        if (range_s := self._quickest_range_s) and range_s > SLOW_RANGE_S:
+            # Such ranges end in batches, which inflate the peaks.
+            in_flight_bytes = self._last_bytes_per_s * range_s
+            self._ahead_bytes = AHEAD_RANGES * in_flight_bytes + EVEN_RANGES * self._range_bytes
         return min(self._ahead_bytes, reader.share_bytes)
 
     def expect(self, bytes_per_s: float) -> None:
@@ -194,6 +199,7 @@ class OriginSource:
         now = time.monotonic()
         span_s = max(now - max(read.sent_at, self._first_bytes_at), LEAST_SPAN_S)
         bytes_per_s = (self._received_bytes - read.received_before) / span_s
+        self._last_bytes_per_s = bytes_per_s * span_s / max(now - read.sent_at, span_s)
         if bytes_per_s > self._peak_bytes_per_s or now > self._peak_at + PEAK_S:
             self._peak_bytes_per_s, self._peak_at = bytes_per_s, now
 
@@ -305,7 +311,9 @@ class OriginSource:
         self._reader.note_arrival(length, heads[0])
         if length >= file.chunk_bytes:
             now = time.monotonic()
-            self._ranges.append((now - asked_at, length / max(now - heads[0], 1e-6)))
+            if now - asked_at < (self._quickest_range_s or math.inf):
+                self._quickest_range_s, self._range_bytes = now - asked_at, length
+            self._body_rates.append(length / max(now - heads[0], 1e-6))
             # Not the best, since a head that is noticed late makes its body look fast.
-            self._connection_bytes_per_s = median_high(rate for _, rate in self._ranges)
+            self._connection_bytes_per_s = median_high(self._body_rates)
         return buffers

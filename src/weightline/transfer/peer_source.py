@@ -18,6 +18,8 @@ from weightline.transfer.wire import ChunkRequest, Complaint, frame_of
 WINDOW_S = 0.05
 MAX_WINDOW_BYTES = 192 * 1024 * 1024
 RUNS_IN_WINDOW = 4
+FAR_CHUNKS = 10
+"""For the queues at sites' links. It is the same for all stripes, so they share those evenly."""
 ROUND_TRIPS_IN_WINDOW = 3
 """On a long path. With more than one, a rate that the window limits soon rises."""
 
@@ -50,7 +52,13 @@ class PeerSource:
         self._run_bytes = self._context.inbound.run_bytes(bytes_per_s)
         least_run_bytes = max(self._run_bytes, (self._width - 1) * self._chunk_bytes)
         near_bytes = min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * least_run_bytes), MAX_WINDOW_BYTES)
-        return near_bytes + bytes_per_s * ROUND_TRIPS_IN_WINDOW * self._connections[0].stream.round_trip_s
+        if round_trip_s := self._connections[0].stream.round_trip_s:
+            return (
+                near_bytes
+                + bytes_per_s * ROUND_TRIPS_IN_WINDOW * round_trip_s
+                + FAR_CHUNKS * self._chunk_bytes
+            )
+        return near_bytes
 
     def expect(self, bytes_per_s: float) -> None:
         if bytes_per_s:

@@ -236,7 +236,7 @@ class Streams:
         self, connection: socket.socket, crossing: Crossing, timeout_s: float, version: str | None
     ) -> Stream:
         context, began_at = self._for_strangers(), time.monotonic()
-        bond = Bond.dialled(connection, crossing.lanes if version else 1)
+        bond = Bond.dialled(connection, crossing.lanes if version else 1, crossing.bytes_per_s)
         stream = self._open(bond.end, context, timeout_s, client=True)
         stream.bond = bond
         stream.round_trip_s = time.monotonic() - began_at + FURTHER_SITE_S * bool(site_of(crossing.machine))

@@ -222,7 +222,7 @@ class Entrances:
 
     def _peers(self, entrance: _Entrance, outlets: tuple[Outlet, ...]) -> tuple[Peer, ...]:
         return tuple(
-            gateway_at(outlet, site, self.own, entrance.need.total_bytes)
+            gateway_at(outlet, site, self.own, entrance.need.total_bytes, entrance.need.bytes_per_s)
             for outlet in dict.fromkeys(outlets)
             if (site := self._feeder(outlet.site, entrance.version))
         )
@@ -253,10 +253,22 @@ class Entrances:
         return tuple(outlets)
 
 
-def gateway_at(outlet: Outlet, site: Site, home: Site, version_bytes: int, calling: bool = False) -> Peer:
+def gateway_at(
+    outlet: Outlet, site: Site, home: Site, version_bytes: int, bytes_per_s: int = 0, calling: bool = False
+) -> Peer:
     """As a machine of `home` dials it, for one stripe of a version."""
-    lanes = max(min(LANES, version_bytes // LEAST_BYTES_A_LANE) // stripes_among_sites(version_bytes), 1)
-    crossing = Crossing(site.name, outlet.gateway, site.authority, home.name, outlet.machine, lanes, calling)
+    stripes = stripes_among_sites(version_bytes)
+    lanes = max(min(LANES, version_bytes // LEAST_BYTES_A_LANE) // stripes, 1)
+    crossing = Crossing(
+        site.name,
+        outlet.gateway,
+        site.authority,
+        home.name,
+        outlet.machine,
+        lanes,
+        calling,
+        bytes_per_s // stripes,
+    )
     return Peer(f"{site.name}/{outlet.gateway}", f"{site.name}/", outlet.address, crossing)
 
 

@@ -14,7 +14,7 @@ from weightline.records.plans import StripeState
 
 SLOW_PACE = 0.7
 """A link is slow if it carries less than this share of what was planned for it."""
-PATIENCE_S = 1.0
+PATIENCE_S = 2.0
 """The time that a slow link may cost before the plan gives way."""
 STEP = 1.3
 """Measured rates are rounded to its powers, so that noise does not tell like sites apart."""

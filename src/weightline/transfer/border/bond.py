@@ -35,6 +35,7 @@ UNSENT_BYTES = 128 * 1024
 """A lane with more than this waiting is passed over, so a slow one gets less."""
 LANE_WAIT_S = 10.0
 MEASURE_S = 1.5
+NEARLY = 0.85
 WORTH_WIDENING = 1.3
 """The lanes are doubled again for as long as that raises the rate so many times."""
 
@@ -53,7 +54,7 @@ class Bond:
         self._workers = self._moved_bytes = 0
 
     @classmethod
-    def dialled(cls, first: socket.socket, lanes: int) -> "Bond":
+    def dialled(cls, first: socket.socket, lanes: int, enough_bytes_per_s: float) -> "Bond":
         """Begins on a connection that it takes over, and opens the others meanwhile. Raises OSError."""
         with ExitStack() as failing:
             failing.enter_context(first)
@@ -62,7 +63,7 @@ class Bond:
             bond = cls()
             failing.pop_all()
         bond.add(0, first)
-        bond.start(partial(bond._widen, first.family, address, token, lanes))
+        bond.start(partial(bond._widen, first.family, address, token, lanes, enough_bytes_per_s or math.inf))
         return bond
 
     def add(self, number: int, lane: socket.socket) -> None:
@@ -160,7 +161,7 @@ class Bond:
                 self._moved_bytes += count
                 self.on_bytes(count, 0)
 
-    def _widen(self, family: int, address: tuple[str, int], token: bytes, wanted: int) -> None:
+    def _widen(self, family: int, address: tuple[str, int], token: bytes, wanted: int, enough: float) -> None:
         opened, rate_before = 1, 0.0
         while True:
             self._open(family, address, token, range(opened, wanted))
@@ -170,7 +171,8 @@ class Bond:
                 moved_before = self._moved_bytes
                 if self._ended.wait(MEASURE_S):
                     return
-            if (rate := (self._moved_bytes - moved_before) / MEASURE_S) > WORTH_WIDENING * rate_before:
+            rate = (self._moved_bytes - moved_before) / MEASURE_S
+            if WORTH_WIDENING * rate_before < rate < NEARLY * enough:
                 wanted, rate_before = min(2 * opened, MAX_LANES), rate
 
     def _open(self, family: int, address: tuple[str, int], token: bytes, numbers: range) -> None:
