@@ -4,8 +4,6 @@ A version is cut into a few stripes. Each flows down a tree of its own, so every
 as it receives.
 """
 
-from msgspec.structs import replace
-
 from weightline.records.base import Data
 from weightline.records.manifests import Share
 
@@ -64,6 +62,8 @@ class Route(Data):
     """How long to go without any of them before turning to the origin."""
     last_resort: tuple[Peer, ...] = ()
     """Holders that are too slow to plan on, for when the origin fails."""
+    site_bytes_per_s: int = 0
+    """The site's link to the origin, if it is configured and narrower than a machine's."""
 
 
 class FetchPlan(Data):
@@ -103,10 +103,6 @@ class StripeState(Data, array_like=True):
     origin_fails: bool = False
     lacks_processor: bool = False
     """Its receiver is mostly computing, waiting for a core, or keeping to its share of them."""
-
-    def as_seen_inside(self) -> "StripeState":
-        """To the trees inside a site, every source outside it is the origin."""
-        return replace(self, source=None, origin_fails=False) if self.source and "/" in self.source else self
 
     @property
     def is_stranded(self) -> bool:

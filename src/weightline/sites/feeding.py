@@ -100,7 +100,8 @@ class Feeding:
             asked_at, versions = self._asked.get(planner, (-math.inf, set()))
             if now >= asked_at + REPORT_EVERY_S or needs.keys() - versions:
                 self._asking[planner] = tasks.create_task(self._ask(planner, needs))
-                self._asked[planner] = now, set(needs)
+                # The answer to a new need may be only an interim one, so the next question follows at once.
+                self._asked[planner] = -math.inf if needs.keys() - versions else now, set(needs)
                 if not needs:
                     del self._asked[planner]
 
@@ -136,8 +137,9 @@ class Feeding:
     async def _plan_for(self, sender: Site, needs: Needs) -> Feeds:
         if len(needs) > MOST_NEEDS:
             return {}
-        self._desk.hear(sender, needs, self._home.awake_s())
         self._at_desk.set()
+        if interim := self._desk.hear(sender, needs, self._home.awake_s()):
+            return self._desk.feeds(sender.name, needs) | interim
         lacking = sum(need.lacking_bytes > 0 for need in needs.values())
         with suppress(TimeoutError):
             async with asyncio.timeout(TAKING_OVER_S), self._planned:

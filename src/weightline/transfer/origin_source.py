@@ -143,6 +143,10 @@ class OriginSource:
             # Such ranges end in batches, which inflate the peaks.
             in_flight_bytes = self._last_bytes_per_s * range_s
             self._ahead_bytes = AHEAD_RANGES * in_flight_bytes + EVEN_RANGES * self._range_bytes
+        if self._paced_bytes_per_s < math.inf:
+            return min(
+                max(self._ahead_bytes, self._paced_bytes_per_s * min(answers_s, PEAK_S)), reader.share_bytes
+            )
         return min(self._ahead_bytes, reader.share_bytes)
 
     def expect(self, bytes_per_s: float) -> None:
@@ -287,7 +291,11 @@ class OriginSource:
                 part.cancel()
 
     async def _await_room_for_part(self) -> None:
-        ahead_s = max(PACED_AHEAD_S, PACED_AHEAD_ANSWERS * self._reader.origin.bucket.quickest_answer_s)
+        ahead_s = max(
+            PACED_AHEAD_S,
+            2 * self._quickest_range_s,
+            PACED_AHEAD_ANSWERS * self._reader.origin.bucket.quickest_answer_s,
+        )
         while len(self._parts_out) >= ahead_s / PART_S:
             await asyncio.wait(self._parts_out, return_when=asyncio.FIRST_COMPLETED)
 

@@ -92,6 +92,8 @@ class PeerSource:
             connection.attend(tally)
         tally.starved_s /= len(connections)
         tally.busy_s /= len(connections)
+        if (stream := connections[0].stream).round_trip_s:
+            stream.bond.starved_s += tally.starved_s
         for connection in connections[self._width :]:
             if not connection.unanswered_pieces():
                 self._drop(connection)

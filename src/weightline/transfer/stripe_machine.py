@@ -12,7 +12,7 @@ from weightline.transfer.lag import Lag
 from weightline.transfer.meter import Meter
 from weightline.transfer.requests import Requests
 from weightline.transfer.routing import ORIGIN, Choice, Fault, Router, SourceId
-from weightline.transfer.share import LinkShare
+from weightline.transfer.share import FAST_BYTES_PER_S, LinkShare
 from weightline.transfer.stripes import Stripes
 from weightline.transfer.width import Width
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
@@ -201,6 +201,11 @@ class StripeMachine:
             share = around.share_bytes_per_s if around.capped else math.inf
             if self._width.review(around.stripes, share, now):
                 self._actions.append(events.Widen(self._width.connections))
+        # Ranges that are asked for together all end late, and the sites below never make that time up.
+        even = self.router.route.site_bytes_per_s / max(sum(map(bool, self._stripes.lacking_bytes)), 1)
+        if self.reading == ORIGIN and 0 < even < FAST_BYTES_PER_S:
+            self._actions.append(events.Pace(even))
+            return
         # An agent that caps itself keeps the network's queues short anyway.
         if self.reading is None or around.capped:
             return

@@ -19,7 +19,7 @@ from weightline.policy.fanout.routes import routes_for
 from weightline.policy.fanout.straggler_tracker import StragglerTracker
 from weightline.policy.fanout.trees import build_trees
 from weightline.records.manifests import Manifest
-from weightline.records.plans import FetchPlan, Peer, Route
+from weightline.records.plans import FetchPlan, Peer, Route, StripeState, site_of
 
 REVIEW_EVERY_S = 0.2
 SETTLE_S = 1.0
@@ -52,6 +52,8 @@ class Burst:
         self._bytes = sum(file.bytes for file in files)
         self._chunk_bytes = max((file.chunk_bytes for file in files), default=1)
         self.stripes = stripes
+        self.is_fed_from_afar = False
+        """Its "origin" may then be other sites, which set the pace, and which take seconds to dial."""
         self.members: dict[str, Member] = {}
         self.stragglers = StragglerTracker(stripes, self._chunk_bytes)
         self.unrouted: list[Member] = []
@@ -88,12 +90,13 @@ class Burst:
             if name not in self.members and name not in receivers:
                 self._make_holder(self._add(peer))
                 self._holder_came = True
+        level = self._level_with_entrance() if self.is_fed_from_afar else None
         for name, receiver in receivers.items():
             member = self.members.get(name) or self._add(receiver.peer)
             member.urgent = receiver.urgent
             detail = receiver.work and receiver.work.detail
-            if detail and "/" in "".join(detail.sources):
-                detail = replace(detail, stripes=tuple(each.as_seen_inside() for each in detail.stripes))
+            if detail and level and len(detail.stripes) == self.stripes:
+                detail = replace(detail, stripes=tuple(map(_as_seen_inside, detail.stripes, level)))
             if detail and detail.stripes != member.stripes and len(detail.stripes) == self.stripes:
                 member.stripes, member.reported_at = detail.stripes, now
                 member.lacking = [float(stripe.lacking_bytes) for stripe in detail.stripes]
@@ -163,6 +166,11 @@ class Burst:
                 and sum(member.lacking) <= ahead + 2 * self._tier_bytes
             }
         )
+
+    def _level_with_entrance(self) -> list[float]:
+        """By stripe, the most that a machine may lack and still keep up with what enters the site."""
+        slack = self._tier_bytes / self.stripes
+        return [min((m.lacking[s] for m in self._receivers), default=0) + slack for s in range(self.stripes)]
 
     def _add(self, peer: Peer) -> Member:
         member = Member(peer, [self._bytes / self.stripes] * self.stripes, [None] * self.stripes)
@@ -269,7 +277,8 @@ class Burst:
         most = max(self._tier_bytes / 4, MERGED_SHARE * self._bytes)
         for _, members in sorted(tiers.items(), reverse=True):
             progress = self._bytes - min(sum(member.lacking) for member in members)
-            if len(members) >= 2 * (joining + len(merged)) or progress > most:
+            stays = self.is_fed_from_afar and any(None in member.parents for member in members)
+            if stays or len(members) >= 2 * (joining + len(merged)) or progress > most:
                 break
             merged += members
         return merged
@@ -335,3 +344,10 @@ class Burst:
                 free[member] = self.stripes - sum(child.tier < tier for child, _ in member.children)
                 idle[member] = free[member] - (self._load_elsewhere(member.peer.name) if member.holder else 0)
         return +idle if (+idle).total() >= self.stripes else +free
+
+
+def _as_seen_inside(feed: StripeState, level_bytes: float) -> StripeState:
+    """Every source outside the site is the origin, and no machine is to blame for its pace."""
+    if site_of(feed.source):
+        return replace(feed, source=None, starved=1.0, origin_fails=False)
+    return replace(feed, starved=1.0) if feed.source and feed.lacking_bytes <= level_bytes else feed

@@ -73,15 +73,15 @@ class Fanout:
         receivers: Mapping[str, Receiver],
         holders: Mapping[str, Peer],
         now: float,
-        stripes: int | None = None,
+        from_afar: int | None = None,
     ) -> Iterator[dict[str, FetchPlan] | None]:
         """Does the work of `plan` in steps.
 
-        It yields None after each part of a large fan-out, and then the plans. `stripes` fixes the number
-        for a new one.
+        It yields None after each part of a large fan-out, and then the plans. A version that comes from
+        other sites has its number of stripes in `from_afar`.
         """
         burst = self._bursts.get(version.name)
-        stripes = stripes or self._stripes_of(version, burst, receivers)
+        stripes = from_afar or self._stripes_of(version, burst, receivers)
         if burst is None:
             load_elsewhere = partial(self._load_apart_from, version.name)
             burst = self._bursts[version.name] = Burst(
@@ -90,6 +90,7 @@ class Fanout:
         self._urgent[version.name] = urgent = {name for name, each in receivers.items() if each.urgent}
         spares = receivers.keys() - urgent
         paused = {name for others in (self._urgent.values() if spares else ()) for name in spares & others}
+        burst.is_fed_from_afar = from_afar is not None
         burst.observe(receivers, holders, paused, now)
         at_once = FEEDS_A_STEP // burst.stripes
         if len(receivers) > at_once:

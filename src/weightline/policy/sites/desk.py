@@ -10,13 +10,13 @@ from hashlib import blake2b
 
 from msgspec.structs import replace
 
-from weightline.policy.sites.trees import SiteTrees, stripes_among_sites
+from weightline.policy.sites.trees import SAME_SPEED, SiteTrees, stripes_among_sites
 from weightline.records.crossings import Feed, Need, Offer
 from weightline.records.sites import Site
 
 REPLAN_S = 0.25
 QUIET_S, MOST_GATHERING_S = 0.15, 0.6
-"""Newcomers are placed together, once no other has come for QUIET_S. Meanwhile each uses its own plan."""
+"""Newcomers are placed together, once no other has come for QUIET_S."""
 TAKING_OVER_S = 1.5
 """The time in which all the sites of a burst that is under way find their new planner."""
 GONE_AFTER_S = 3.0
@@ -35,6 +35,7 @@ class _Burst:
     heard_at: dict[str, float] = field(default_factory=dict)
     """Of the sites that lack something."""
     finished_at: dict[str, float] = field(default_factory=dict)
+    fastest_bytes_per_s: float = 0.0
     plan_at: float = -math.inf
     gathering_since: float | None = None
 
@@ -49,8 +50,12 @@ class Desk:
     def is_busy(self) -> bool:
         return bool(self._bursts)
 
-    def hear(self, site: Site, needs: Mapping[str, Need], now: float) -> None:
-        """`needs` is all that the site wants of this planner."""
+    def hear(self, site: Site, needs: Mapping[str, Need], now: float) -> dict[str, tuple[Feed, ...]]:
+        """`needs` is all that the site wants of this planner. It returns feeds for the meantime.
+
+        Of the newcomers, only the fastest so far begins at the origin.
+        """
+        interim: dict[str, tuple[Feed, ...]] = {}
         for (version, _), burst in self._bursts.items():
             if version not in needs and burst.heard_at.pop(site.name, None) is not None:
                 burst.trees.leave(site.name)
@@ -67,10 +72,19 @@ class Desk:
             else:
                 if site.name not in burst.heard_at and not site.guest:
                     _gather(burst, need, now)
+                    is_first = SAME_SPEED * need.bytes_per_s > burst.fastest_bytes_per_s
+                    burst.fastest_bytes_per_s = max(burst.fastest_bytes_per_s, need.bytes_per_s)
+                    if (
+                        burst.heard_at
+                        and not burst.trees.holders
+                        and not any(each.source or each.measured_s for each in need.stripes)
+                    ):
+                        interim[version] = (Feed(origin_after_s=0.0 if is_first else GONE_AFTER_S),)
                 burst.heard_at[site.name] = now
             burst.trees.hear(
                 site.name, replace(need, offer=as_recorded(need.offer, site), guest=site.guest), now
             )
+        return interim
 
     def plan(self, now: float) -> None:
         """Call it often."""

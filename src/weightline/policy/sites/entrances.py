@@ -28,6 +28,8 @@ LANES = 32
 """The connections with which a site begins a fetch. Each stripe adds more while that makes it faster."""
 LEAST_BYTES_A_LANE = 64 * 1024
 OFFERED_GATEWAYS = 8
+PAUSE_SHARE, LONGEST_PAUSE_S, FASTEST_BYTES_PER_S = 0.02, 0.5, 12.5e9
+"""A fetch gives its planner this share of its own time to answer, or all sites would rush the origin."""
 DETOURS = 2
 LOOK_AROUND_S = 2.0
 FINISHED_S = 3.0
@@ -132,7 +134,10 @@ class Entrances:
         """`tops` has the first machine of each stripe's tree, and `spare` the slots that are left over."""
         entrance, size = self._entrances.get(version.name), version.manifest.bytes
         count = stripes_among_sites(size)
-        stripes = [StripeState(0) if is_held else _entering(tops, s, count, size) for s in range(count)]
+        before = entrance.need.stripes if entrance else (StripeState(math.ceil(size / count)),) * count
+        stripes = [
+            StripeState(0) if is_held else _entering(tops, s, count) or before[s] for s in range(count)
+        ]
         outlets = self._outlets(entrance.need.offer.outlets if entrance else (), spare, count)
         # What a burst shows counts from the next one on, since its planner measures for itself.
         wan = entrance.wan_bytes_per_s if entrance else self._wan_bytes_per_s or self._best_seen_bytes_per_s
@@ -178,7 +183,9 @@ class Entrances:
         trees.plan(self.neighbours.holders(version), now)
         feeds = trees.feeds.get(self.own.name, (Feed(),))
         if need.total_bytes > TINY_BYTES or need.guest:
-            return feeds
+            fetch_s = need.total_bytes / (need.bytes_per_s or FASTEST_BYTES_PER_S)
+            pause_s = min(PAUSE_SHARE * fetch_s, LONGEST_PAUSE_S)
+            return tuple(feed if feed.sources else replace(feed, origin_after_s=pause_s) for feed in feeds)
         # Connections to the origin stay open, so it answers sooner than a gateway would.
         return tuple(Feed(last_resort=feed.sources + feed.last_resort) for feed in feeds)
 
@@ -187,7 +194,12 @@ class Entrances:
         detours = (outlet_for(offer, self.own.name, stripe) for offer in entrance.detours)
         peers = self._peers(entrance, feed.sources)
         last_resort = inner.last_resort + self._peers(entrance, (*feed.last_resort, *detours))
-        return Route(peers, feed.origin_after_s if peers else 0.0, last_resort)
+        return Route(
+            peers,
+            feed.origin_after_s if peers or not feed.sources else 0.0,
+            last_resort,
+            int(self._wan_bytes_per_s) if self._wan_bytes_per_s < self._link_bytes_per_s else 0,
+        )
 
     def _detours(self, version: Version) -> tuple[Offer, ...]:
         """The last resorts that no plan knows of, each through a gateway that need not have the version.
@@ -272,9 +284,10 @@ def gateway_at(
     return Peer(f"{site.name}/{outlet.gateway}", f"{site.name}/", outlet.address, crossing)
 
 
-def _entering(tops: list[Receiver | None], stripe: int, count: int, size: int) -> StripeState:
+def _entering(tops: list[Receiver | None], stripe: int, count: int) -> StripeState | None:
+    """None if its top has yet to begin, or has just finished."""
     top = tops[stripe % len(tops)]
     feeds = top.work.detail.stripes if top and top.work and top.work.detail else ()
     if len(feeds) == count:
         return replace(feeds[stripe], source=site_of(feeds[stripe].source))
-    return StripeState(math.ceil((sum(feed.lacking_bytes for feed in feeds) if feeds else size) / count))
+    return StripeState(math.ceil(sum(feed.lacking_bytes for feed in feeds) / count)) if feeds else None

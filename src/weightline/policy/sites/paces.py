@@ -18,6 +18,8 @@ PATIENCE_S = 2.0
 """The time that a slow link may cost before the plan gives way."""
 STEP = 1.3
 """Measured rates are rounded to its powers, so that noise does not tell like sites apart."""
+UNDERSTATED = 2.5
+"""Rates are measured in bursts, so only so many times what a site has said shows that it is faster."""
 _FULL = 1000
 
 
@@ -80,7 +82,7 @@ class Paces:
 
     def _believed(self, site: str, said: int) -> float:
         seen = self._seen.get(site, 0.0)
-        return (said if seen < STEP * said else seen) or self._best
+        return (said if seen < UNDERSTATED * said else seen) or self._best
 
     def _measure(self, settled: Sequence[Member]) -> None:
         measured = Counter[Link]()

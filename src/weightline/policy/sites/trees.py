@@ -6,9 +6,10 @@ what those cannot. Regions take the place of racks. Sites that feed nobody are l
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Mapping
 from itertools import count
+from statistics import median_high
 
 from weightline.policy.fanout.members import Edge, Member, Tier
 from weightline.policy.fanout.repair import Repair
@@ -167,15 +168,26 @@ class SiteTrees:
         return [member for member in level if self._speed(member) < SAME_SPEED * fastest]
 
     def _reorder(self, receivers: list[Member], slow_senders: set[str], now: float) -> None:
-        """Builds the trees again from the first tier in which a site holds up a faster one."""
-        tiers = [
-            child.tier if parent.holder else min(parent.tier, child.tier)
+        """Puts sites that hold up faster ones behind those.
+
+        One of the slower half is moved alone. Otherwise the trees are built again from its tier on.
+        """
+        held_up = [
+            (parent, child)
             for child in receivers
             for stripe, parent in enumerate(child.parents)
             if parent and (parent.peer.name in slow_senders or self._holds_up(parent, child, stripe))
         ]
-        if tiers:
-            self._reordered_at, first = now, min(tiers)
+        if not held_up:
+            return
+        self._reordered_at, slow = now, [*dict(held_up)]
+        usual = median_high(self._paces.relaying(member.peer.name) for member in receivers)
+        if all(not member.holder and self._paces.relaying(member.peer.name) < usual for member in slow):
+            for member in slow:
+                self._repair.take_out(member)
+            self._build(slow, now)
+        else:
+            first = min(member.tier for edge in held_up for member in edge if not member.holder)
             self._build([member for member in receivers if member.tier >= first], now)
 
     def _holds_up(self, parent: Member, child: Member, stripe: int) -> bool:
@@ -206,9 +218,17 @@ class SiteTrees:
 
     def _build(self, members: list[Member], now: float) -> None:
         self._repair.unplace(members)
-        for group in self._groups(members):
-            tier = Tier(0, next(self._orders))
+        groups = deque(self._groups(members))
+        while groups:
+            group, tier = groups.popleft(), Tier(0, next(self._orders))
             free = self._free_slots(max(map(self._speed, group)), now > self._origin_doubted_until)
+            has_rates = all(self._needs[member.peer.name].bytes_per_s for member in group)
+            if free.total() < self._stripes and len(group) > 1 and has_rates:
+                # Several readers of a narrow origin would starve each other, so the earliest reads alone.
+                # But behind one slow site, nobody's rate would show.
+                first = next(self._members[site] for site in self._needs if self._members[site] in group)
+                groups.appendleft([member for member in group if member is not first])
+                group = [first]
             build_trees(group, free, self._stripes, self._stripes * len(self._members))
             for member in group:
                 member.tier = tier

@@ -35,7 +35,7 @@ UNSENT_BYTES = 128 * 1024
 """A lane with more than this waiting is passed over, so a slow one gets less."""
 LANE_WAIT_S = 10.0
 MEASURE_S = 1.5
-NEARLY = 0.85
+NEARLY, STARVED = 0.85, 0.2
 WORTH_WIDENING = 1.3
 """The lanes are doubled again for as long as that raises the rate so many times."""
 
@@ -45,6 +45,8 @@ class Bond:
 
     def __init__(self) -> None:
         self.on_bytes: Callable[[int, int], None] = lambda received, sent: None
+        self.starved_s = 0.0
+        """The time for which the sender has had nothing to send. More lanes would not cure that."""
         self.end, self._inner = socket.socketpair()
         for each in (self.end, self._inner):
             each.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 * SEGMENT_BYTES[1])
@@ -168,11 +170,11 @@ class Bond:
             opened = wanted
             # The first span is left out, since new connections take that long to reach their pace.
             for _ in range(2):
-                moved_before = self._moved_bytes
+                moved_before, self.starved_s = self._moved_bytes, 0.0
                 if self._ended.wait(MEASURE_S):
                     return
             rate = (self._moved_bytes - moved_before) / MEASURE_S
-            if WORTH_WIDENING * rate_before < rate < NEARLY * enough:
+            if WORTH_WIDENING * rate_before < rate < NEARLY * enough and self.starved_s < STARVED * MEASURE_S:
                 wanted, rate_before = min(2 * opened, MAX_LANES), rate
 
     def _open(self, family: int, address: tuple[str, int], token: bytes, numbers: range) -> None:
