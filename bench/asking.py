@@ -4,6 +4,7 @@ import argparse
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from random import Random
 from statistics import fmean, median
@@ -27,9 +28,9 @@ def timed(what: str, call: Callable[[], object], repeats: int = 15) -> None:
     print(f"{what}: median {1000 * median(seconds):.0f} ms, longest {1000 * max(seconds):.0f} ms", flush=True)
 
 
-def publish(client: Client, folder: Path, version: str, size: int, rng: Random) -> None:
-    folder.mkdir(exist_ok=True)
-    (folder / "weights.bin").write_bytes(rng.randbytes(size))
+def publish(client: Client, folder: Path, version: str, size: int) -> None:
+    (folder := folder / version).mkdir(parents=True)
+    (folder / "weights.bin").write_bytes(Random(version).randbytes(size))
     client.publish(version, folder, warm=0)
 
 
@@ -39,7 +40,7 @@ def stop(client: Client, starts: list[StartView]) -> None:
 
 
 def calls(client: Client, folder: Path, many: int) -> None:
-    publish(client, folder, "small:1", 100_000, Random(0))
+    publish(client, folder, "small:1", 100_000)
     far = client.at("s1")
     timed("status", client.status)
     timed("status of another site", far.status)
@@ -71,8 +72,9 @@ def calls(client: Client, folder: Path, many: int) -> None:
 def traffic(client: Client, folder: Path, options: argparse.Namespace) -> None:
     """Four callers each replace one replica after another, with Zipf's popularity."""
     rng, versions = Random(options.seed), [f"model-{rank}:1" for rank in range(1, 61)]
-    for version in versions:
-        publish(client, folder, version, int(4e6 * 8 ** rng.random()), rng)
+    sizes = [int(2e6 * 8 ** rng.random()) for _ in versions]
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(partial(publish, client, folder), versions, sizes))
     each_holds = int(BUSY_SHARE * options.sites * MACHINES * GPUS / 4)
 
     def keep_replacing(caller: int) -> list[tuple[float, float | None]]:
@@ -89,6 +91,8 @@ def traffic(client: Client, folder: Path, options: argparse.Namespace) -> None:
             began = time.monotonic()
             [start] = trackers[asked.site].wait(asked.start(version, anywhere=anywhere))
             results.append((time.monotonic() - began, estimate.ready_in_s if start.running_at else None))
+            if options.verbose:
+                print(version, estimate, start.site, start.source, f"{results[-1][0]:.3f}")
             held.append((asked, start))
         return results[len(results) // 3 :]
 
@@ -108,12 +112,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("what", choices=["calls", "anywhere", "roomiest"])
     parser.add_argument("--sites", type=int, default=4)
-    parser.add_argument("--starts", type=int, default=360)
+    parser.add_argument("--starts", type=int, default=280)
     parser.add_argument("--seed", type=int, default=41)
+    parser.add_argument("--verbose", action="store_true", help="print each estimate and its outcome")
     options = parser.parse_args()
     with scratch_folder(Path("/dev/shm")) as folder:
         lab = LocalCluster(folder)
-        rates = {"link_bytes_per_s": 25_000_000, "wan_bytes_per_s": 8_000_000, "disk_bytes": 150_000_000}
+        rates = {"link_bytes_per_s": 25_000_000, "wan_bytes_per_s": 8_000_000, "disk_bytes": 100_000_000}
         lab.up(sites=options.sites, controllers=1, machines=MACHINES, gpus=GPUS, round_trip_s=0.08, **rates)
         with lab.client() as client:
             if options.what == "calls":

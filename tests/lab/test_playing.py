@@ -42,6 +42,15 @@ def test_a_full_disk_gives_up_its_least_recently_used_copy(play):
         assert result["disk_read_bytes"] >= 2 * MB
 
 
+def test_anywhere_goes_to_the_site_that_has_the_copy(play):
+    events = [start(5, "a:1", site="far", anywhere=True, label="roaming")]
+    result = play(two_sites(), [A], events, preload=[{"machine": 1, "versions": ["a:1"]}])
+    assert (result["starts"], result["failed"], result["refused"], result["violations"]) == (1, 0, 0, 0)
+    if not play.is_live:
+        # On a loaded host, the other site's offer may come too late.
+        assert result["labels"]["roaming"]["wait_p99_s"] < 1 and not result["sites"]["far"]["received_bytes"]
+
+
 def test_each_site_pulls_its_own_copy_through_its_own_link(play):
     events = [
         event(0, "publish", "b:1", site="far"),

@@ -12,6 +12,7 @@ from tests.support.sites import MIXED, await_state, leader_of
 from weightline.client import Client, Code, State, WeightlineError
 from weightline.client.catalog import CatalogClient
 from weightline.lab.cluster import LocalCluster
+from weightline.policy.scheduler.scheduler import STOP_SLICE
 
 TRUSTED = ("paris", "oslo", "ohio")
 
@@ -117,6 +118,17 @@ def test_anywhere_goes_to_the_copy_and_keeps_to_the_places_allowed(lab, paris) -
     ):
         assert problem in weightline("start", "chat:1", *words, cluster=lab).stderr
     assert "ohio" in weightline("estimate", "chat:1", "--anywhere", "--region", "us", cluster=lab).stdout
+
+
+def test_groups_and_thousands_of_starts_run_elsewhere_and_stop_in_one_call(lab, paris) -> None:
+    [group] = paris.wait(paris.start("chat:1", machines=2, anywhere=True, regions="ohio"), PATIENCE_S)
+    assert (group.state, sorted(each.machine for each in group.members)) == (State.RUNNING, ["m4", "m5"])
+    assert [
+        each.replicas for each in paris.estimate("chat:1", 3, machines=2, anywhere=True, regions="us")
+    ] == [1, 2]
+    paris.start("chat:1", STOP_SLICE + 50, gpus=0, runtime="pin", anywhere=True, regions="oslo")
+    eventually(lambda: Http(lab)("POST", "/v1/stops", {"version": "chat:1"}).status == 200)
+    assert not list(paris.starts(state="queued,placed,running"))
 
 
 def test_all_merges_in_order_and_names_a_site_that_is_cut_off(lab, paris) -> None:

@@ -35,7 +35,7 @@ _COMMANDS = {
 """Heading, module and commands. A command is the function, or App, of that name in the module."""
 
 
-def _convert_exactly(kind: Any, tokens: Sequence[Token]) -> object:
+def convert_exactly(kind: Any, tokens: Sequence[Token]) -> object:
     """cyclopts would round a fraction that is given for a count, and take `nan` for a number."""
     value = convert(kind, tokens)
     if type(value) is int and re.search(r"\.|[eE]-", tokens[0].value) and Decimal(tokens[0].value) != value:
@@ -49,7 +49,7 @@ def build_app(load_all: bool) -> App:
     app = App(
         name="weightline",
         help="Keeps model weights on each machine's disk and starts servers only on a pinned, verified copy.",
-        default_parameter=Parameter(negative_iterable=(), converter=_convert_exactly),
+        default_parameter=Parameter(negative_iterable=(), converter=convert_exactly),
         result_action="return_value",
         # After a command, `--version` names a model version.
         version_flags=(),

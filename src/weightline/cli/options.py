@@ -26,12 +26,6 @@ OwnClusterOption = Annotated[
 ]
 ClusterOption = Annotated[Destination | None, Parameter(name="*", validator=_not_empty, converter=None)]
 """`--cluster` and `--site`."""
-AnywhereOption = Annotated[
-    bool, Parameter(negative=(), help="In whichever sites they will be ready soonest.")
-]
-RegionOption = Annotated[
-    list[str] | None, Parameter(name="--region", help="With --anywhere: only this region or site. Repeats.")
-]
 JsonOption = Annotated[bool, Parameter(name="--json", negative=(), help="Print JSON.")]
 ParamOption = Annotated[
     list[str] | None, Parameter(name="--param", help="NAME=VALUE for one of the runtime's params. Repeats.")
@@ -61,10 +55,6 @@ def parse_pairs(option: str, words: Iterable[str] | None) -> dict[str, str]:
 def split_commas(words: Iterable[str] | None) -> list[str]:
     """`a=1,b=2` or `a=1,b-` as two words, as kubectl takes labels. Any other comma is part of a value."""
     return [part for word in words or () for part in re.split(r",\s*(?=[\w./-]+=|[\w./-]+-(?:,|$))", word)]
-
-
-def split_names(words: Iterable[str] | None) -> list[str]:
-    return [name.strip() for word in words or () for name in word.split(",")]
 
 
 def own_file(destination: Destination | None) -> str | None:

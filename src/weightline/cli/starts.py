@@ -6,29 +6,19 @@ from collections import Counter
 from collections.abc import Iterable
 from functools import cache
 from itertools import islice
-from typing import Annotated
-
-from cyclopts import Parameter
 
 from weightline.cli.options import (
-    AnywhereOption,
     ClusterOption,
     Flag,
     JsonOption,
-    LabelOption,
-    ParamOption,
-    RegionOption,
-    WithOption,
-    parse_pairs,
-    split_commas,
-    split_names,
 )
 from weightline.cli.output import format_counts, format_seconds, print_columns, print_json, printable
+from weightline.cli.start_options import ONE_REPLICA, Wanted
 from weightline.client import Client
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
 from weightline.records.units import format_bytes, parse_bytes
-from weightline.records.views import MemberView, Page, ProgressView, Same, StartView
+from weightline.records.views import MemberView, Page, ProgressView, StartView
 
 SHOWN_ENDED = 100
 
@@ -37,19 +27,7 @@ def start(
     version: str,
     /,
     *,
-    replicas: Annotated[int, Parameter(name=["--replicas", "-n"])] = 1,
-    gpus: int | None = None,
-    runtime: str | None = None,
-    param: ParamOption = None,
-    label: LabelOption = None,
-    with_: WithOption = None,
-    machine: str | None = None,
-    machines: int | None = None,
-    same: Same | None = None,
-    priority: int = 0,
-    preemptible: Flag = False,
-    anywhere: AnywhereOption = False,
-    region: RegionOption = None,
+    wanted: Wanted = ONE_REPLICA,
     key: str | None = None,
     no_wait: Flag = False,
     cluster: ClusterOption = None,
@@ -59,36 +37,11 @@ def start(
 
     Args:
         version: NAME:TAG.
-        replicas: How many.
-        gpus: GPUs on each machine of a replica. Default: the version's.
-        runtime: A runtime from the agents' configuration. Default: each machine's.
-        machine: Only this machine.
-        machines: How many machines each replica spans. Default: the version's.
-        same: What all machines of one replica must share.
-        priority: A higher number goes first, and may stop preemptible starts of a lower one.
-        preemptible: Give way to any start of a higher priority.
         key: For a day, the same key returns the same starts.
         no_wait: Return as soon as the starts are queued.
     """
     client = Client.from_file(cluster)
-    params, labels = parse_pairs("--param", param), parse_pairs("--label", split_commas(label))
-    made = client.start(
-        version,
-        replicas,
-        gpus=gpus,
-        runtime=runtime,
-        params=params,
-        labels=labels,
-        key=key,
-        with_versions=parse_pairs("--with", split_commas(with_)),
-        machine=machine,
-        machines=machines,
-        same=same,
-        priority=priority,
-        preemptible=preemptible,
-        anywhere=anywhere,
-        regions=split_names(region),
-    )
+    made = client.start(version, wanted.replicas, key=key, **wanted.options)
     try:
         if not no_wait and sys.stderr.isatty() and not json:
             from weightline.cli.progress import wait_with_progress

@@ -21,12 +21,17 @@ async def estimate_starts(api: Api, body: StartsBody) -> Page[Estimate]:
     await api.catch_up()
     await api.core.await_fleet("")
     sites = await api.anywhere.offers.eligible(spec, body.regions)
+    began = api.core.monotonic()
     offers = await api.anywhere.offers.gather(spec, body.replicas, sites if body.anywhere else [api.own.name])
+    # A start would spend as long on the same questions.
+    asking_s = api.core.monotonic() - began
     items: dict[tuple[str, CopySource], Estimate] = {}
     for pick in split(offers, body.replicas):
         earlier = items.pop(key := (pick.offer.site, pick.source), None)
         replicas = pick.replicas + (earlier.replicas if earlier else 0)
-        items[key] = Estimate(pick.offer.site or None, replicas, pick.source, round(pick.ready_in_s, 3))
+        items[key] = Estimate(
+            pick.offer.site or None, replicas, pick.source, round(asking_s + pick.ready_in_s, 3)
+        )
     left = body.replicas - sum(item.replicas for item in items.values())
     refused = Estimate(None if body.anywhere else api.render.site, left, None, None, shortage(offers))
     return Page([*items.values(), *[refused] * bool(left)])

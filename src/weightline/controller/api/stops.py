@@ -76,7 +76,8 @@ async def _stop_newest(api: Api, version: str, key: str | None) -> tuple[dict[st
         return newest, []
     await api.live_indexed.wait()
     terms = [("version", version)]
-    older = api.starts.find(LIVE_STATES, terms, min(newest), len(api.state.starts), reverse=True)
+    most = len(api.state.starts) + len(api.state.remote_starts)
+    older = api.starts.find(LIVE_STATES, terms, min(newest), most, reverse=True)
     # Ids begin with the time of day, which may have been set back since the call was first made.
     since = await api.core.catalog.created_since(Start, ONCE_KEY_PREFIX + key) if key and older else ()
     return newest, [id for id in reversed(older) if id not in since]

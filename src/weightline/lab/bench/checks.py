@@ -20,7 +20,8 @@ _ON_GPUS = (State.PLACED, State.RUNNING, State.STOPPING)
 class Checks:
     """Takes a run's events, lists and disk sizes, and collects the promises that they break."""
 
-    def __init__(self) -> None:
+    def __init__(self, site: str = "") -> None:
+        self._site = site
         self.violations: dict[tuple[str, str], str] = {}
         """By kind and subject, so that one lasting violation counts once."""
         self._latest: dict[str, StartView] = {}
@@ -41,7 +42,8 @@ class Checks:
             self._live.pop(start.id, None)
         else:
             self._live[start.id] = start
-        if start.state in (State.PLACED, State.RUNNING):
+        # Another site's starts are heard of in any order, and that site's own checks cover its GPUs.
+        if start.state in (State.PLACED, State.RUNNING) and self._site in ("", start.site or self._site):
             for gpu in start.gpus:
                 other = self._live.get(self._gpus.get((start.machine, gpu), ""))
                 if other and other.id != start.id and other.state in _ON_GPUS:
@@ -114,7 +116,9 @@ class Checks:
             if replica.settled and replica.ready_s is not None:
                 took_s = replica.ready_s - copyable_from_s[replica.event.version]
                 least_s = own_bytes[replica.event.version] / workload.fleet.path_bytes_per_s(
-                    replica.event.site
+                    replica.settled.site
+                    if replica.event.anywhere and workload.fleet.sites
+                    else replica.event.site
                 )
                 if took_s < least_s - _LIMITER_SLACK_S:
                     self._add("beat_the_floor", replica.settled.id, f"{took_s:.3f} s, not {least_s:.3f} s")

@@ -115,7 +115,7 @@ class _Run:
         self._versions = versions
         self._say = say
         agents = cluster.nodes(Kind.AGENT) if cluster else []
-        self._checks = {site: Checks() for site in clients}
+        self._checks = {site: Checks(site) for site in clients}
         self._meters = {
             site: Meters(client, ClusterFile.load(cluster_files[site]), of_origin=not index)
             for index, (site, client) in enumerate(clients.items())
@@ -195,7 +195,10 @@ class _Run:
 
     def _read_crossings(self) -> Crossings:
         self._note_versions()
-        started = {(replica.site, replica.event.version) for replica in self._player.replicas}
+        started = {
+            ((replica.settled and replica.settled.site) or replica.site, replica.event.version)
+            for replica in self._player.replicas
+        }
         return self._crossings.read(started) if self._crossings else Counter()
 
     def _do_fault(self, alike: list[FaultEvent], over: threading.Event) -> list[str]:

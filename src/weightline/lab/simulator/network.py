@@ -40,6 +40,11 @@ class Flow:
     """Rises whenever the time of its end changes; negative once it has ended."""
 
     @property
+    def weight(self) -> float:
+        """Beside a fetch, a proof keeps only one of its sixteen ranges in flight."""
+        return 1 / 16 if self.is_proof else 1.0
+
+    @property
     def stream(self) -> str:
         """Flows of one stream feed each other."""
         return f"{self.version} for {self.machine}" if self.is_proof else self.version
@@ -167,8 +172,8 @@ class Network:
         return self._clock.now >= self._flowing_at[stream]
 
     @property
-    def proofs_demand(self) -> float:
-        return (len(self.entering) - len(self.copies)) * self._fleet.link_bytes_per_s
+    def proofs(self) -> int:
+        return len(self.entering) - len(self.copies)
 
     def demand(self, stream: str) -> float:
         """The best rate at which any of its receivers could take it in."""
@@ -287,7 +292,9 @@ class Network:
         if flow.machine in self._offline:
             return 0.0
         # The link's sharers, and one copy into each rack.
-        rate = self.links[flow.machine] / len(self._on_machine[flow.machine])
+        rate = (
+            self.links[flow.machine] * flow.weight / sum([f.weight for f in self._on_machine[flow.machine]])
+        )
         if uplink := self._fleet.rack_bytes_per_s:
             rate = min(rate, uplink / max(1, len(self._entering_rack[flow.machine % self._fleet.racks])))
         return rate

@@ -26,6 +26,10 @@ _GATHER_S = 0.1
 """From a start until its site has told the planner, beside the round trip."""
 _NOTICE_LOSS_S = 2.0
 _LEAST_STEP_S = 0.01
+_WHOLE_SHARE = 0.999
+_LISTED_WITHIN_S = 2.0
+"""A copy that has arrived goes on feeding others while its catalog has yet to list it."""
+_LEAST_CONNECTIONS = 16
 _PROOFS = ""
 _FEW_PROOFS = 50
 _PROOFS_TOLERANCE = 0.03
@@ -46,7 +50,7 @@ class _Stripe:
 
 @dataclass(slots=True, eq=False)
 class _Entry:
-    """One copy that enters one site, or all of that site's proofs, which give way to copies as one stripe."""
+    """One copy that enters one site, or all of that site's proofs."""
 
     site: str
     version: str
@@ -82,13 +86,14 @@ class Wan(Origin):
         self._crossed: defaultdict[tuple[str, str, str | None], float] = defaultdict(float)
         self._settled_at = self._planned_at = 0.0
         self._step_at = math.inf
+        self._arrived_at: dict[tuple[str, str], float] = {}
         self._told: dict[tuple[str, str], float] = {}
         """The rates that the sites' flows have."""
 
     def review(self, *changed: Network) -> None:
         """Among thousands of proofs, the end of one hardly changes the others' rates."""
         is_urgent = any((each.site, name) not in self._entries for each in changed for name in _streams(each))
-        proofs = sum(len(each.entering) - len(each.copies) for each in self.networks)
+        proofs = sum(each.proofs for each in self.networks)
         self._step_in(0.0 if is_urgent else proofs // _FEW_PROOFS * _LEAST_STEP_S)
 
     def _step_in(self, delay_s: float) -> None:
@@ -99,7 +104,7 @@ class Wan(Origin):
     def rate_into(self, network: Network, stream: str) -> float:
         if stream in network.copies:
             return entry.rate if (entry := self._entries.get((network.site, stream))) else 0.0
-        pool, proofs = self._entries.get((network.site, _PROOFS)), len(network.entering) - len(network.copies)
+        pool, proofs = self._entries.get((network.site, _PROOFS)), network.proofs
         return pool.rate / proofs if pool and network.is_connected(stream) else 0.0
 
     def has_lost(self, version: str) -> bool:
@@ -120,6 +125,9 @@ class Wan(Origin):
         self._settle()
         wanted = [(network.site, stream) for network in self.networks for stream in _streams(network)]
         self._entries = {key: self._entries.get(key) or self._enter(*key) for key in wanted}
+        for key in [key for key in before if key not in self._entries]:
+            if all(stripe.done > _WHOLE_SHARE * before[key].stripe_bytes for stripe in before[key].stripes):
+                self._arrived_at[key] = now
         begun = any(self._planned_at < entry.planned_at <= now for entry in self._entries.values())
         if begun or before.keys() - self._entries.keys() or now >= self._planned_at + _REPORT_S:
             self._plan()
@@ -144,7 +152,7 @@ class Wan(Origin):
         before, self._told = self._told, {}
         for (site, stream), entry in self._entries.items():
             network, old = self._by_site[site], before.get((site, stream), -1.0)
-            rate = entry.rate / (len(network.entering) - len(network.copies) if entry.is_proof else 1)
+            rate = entry.rate / (network.proofs if entry.is_proof else 1)
             if self.gone or not math.isclose(rate, old, rel_tol=_PROOFS_TOLERANCE * entry.is_proof):
                 old = rate
                 network.rerate_origin(() if entry.is_proof else [stream])
@@ -186,7 +194,7 @@ class Wan(Origin):
                 SiteTrees(len(next(iter(entries.values())).stripes)),
                 set(),
             )
-            holders = [n.site for n in self.networks if n.has_source(version) and not n.is_cut]
+            holders = [n.site for n in self.networks if self._holds(n, version) and not n.is_cut]
             for site in sorted({*heard, *trees.holders} - entries.keys()):
                 if site in holders:
                     trees.hear(site, Need(0, (), self._offers[site]), now)
@@ -213,11 +221,15 @@ class Wan(Origin):
         intake = min(offer.bytes_per_s, site.link_bytes_per_s or self._fleet.link_bytes_per_s)
         return Need(round(entry.stripe_bytes * len(stripes)), stripes, offer, round(intake))
 
+    def _holds(self, network: Network, version: str) -> bool:
+        arrived_at = self._arrived_at.get((network.site, version), -math.inf)
+        return self._clock.now < arrived_at + _LISTED_WITHIN_S or network.has_source(version)
+
     def _can_send(self, site: str, version: str) -> bool:
         if site == ORIGIN:
             return self.is_up and version_of(version) not in self.gone
         network = self._by_site[site]
-        return not network.is_cut and (network.has_source(version) or network.demand(version) > 0)
+        return not network.is_cut and (self._holds(network, version) or network.demand(version) > 0)
 
     def _connect(self, stripe: _Stripe) -> bool:
         """Follows its feed as a receiver does. Returns whether bytes can come."""
@@ -244,30 +256,33 @@ class Wan(Origin):
         return source is not None and now >= stripe.flows_at
 
     def _share_links(self, flowing: list[_Stripe]) -> None:
-        users: defaultdict[Hashable, dict[_Stripe, None]] = defaultdict(dict)
+        """A full link is shared by connections. There a proof keeps one, and a copy as many as it needs."""
+        users: defaultdict[Hashable, dict[_Stripe, float]] = defaultdict(dict)
         room: dict[Hashable, float] = {}
         links_of: dict[_Stripe, dict[Hashable, float]] = {}
-        demands: dict[_Entry, float] = {
-            entry: self._by_site[site].proofs_demand if entry.is_proof else self._by_site[site].demand(stream)
-            for (site, stream), entry in self._entries.items()
-        }
         for stripe in flowing:
             entry, sender = stripe.entry, self._offers.get(stripe.source or "")
+            network = self._by_site[entry.site]
+            if entry.is_proof:
+                demand, connections = network.proofs * self._fleet.link_bytes_per_s, float(network.proofs)
+            else:
+                demand = room.get(entry) or network.demand(entry.version)
+                connections = max(_LEAST_CONNECTIONS, demand / (self._fleet.flow_bytes_per_s or math.inf))
             links_of[stripe] = links = {
                 (stripe.source, "out"): sender.bytes_per_s if sender else self._fleet.origin_bytes_per_s,
                 (entry.site, "in"): self._sites[entry.site].wan_bytes_per_s or math.inf,
-                entry: demands[entry],
+                entry: demand,
             }
             room |= links
             for link in links:
-                users[link][stripe] = None
+                users[link][stripe] = connections / len(entry.stripes)
         while users:
-            narrowest = min(users, key=lambda link: room[link] / len(users[link]))
-            rate = max(0.0, room[narrowest]) / len(users[narrowest])
-            for stripe in list(users[narrowest]):
-                stripe.rate = rate
+            rates = {link: max(0.0, room[link]) / sum(sharers.values()) for link, sharers in users.items()}
+            narrowest = min(rates, key=rates.__getitem__)
+            for stripe, connections in list(users[narrowest].items()):
+                stripe.rate = rates[narrowest] * connections
                 for link in links_of[stripe]:
-                    room[link] -= rate
+                    room[link] -= stripe.rate
                     del users[link][stripe]
                     if not users[link]:
                         del users[link]
@@ -299,7 +314,7 @@ class Wan(Origin):
 
 
 def _streams(network: Network) -> list[str]:
-    return [*network.copies, *[_PROOFS] * (len(network.entering) > len(network.copies))]
+    return [*network.copies, *[_PROOFS] * bool(network.proofs)]
 
 
 def _offer_of(site: Site, link_bytes_per_s: float) -> Offer:

@@ -243,8 +243,7 @@ class Anywhere:
             machine=view.machine,
             reason=view.reason,
             source=view.source,
-            placed_at=view.placed_at,
-            running_at=view.running_at,
+            running_at=remote.start.running_at or (self._cache.now if view.running_at else None),
             shown=msgpack.encode(view),
         )
         if view.state in ENDED_STATES:

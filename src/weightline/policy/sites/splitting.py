@@ -15,6 +15,8 @@ from weightline.records.sites import Site
 from weightline.records.starts import CopySource, StartSpec
 from weightline.records.versions import Terms
 
+ROUND_TRIPS_TO_ENTER = 5
+"""Before the first bytes of a copy come from another site."""
 ASKED_HOLDERS = 16
 ASKED_OTHERS = 8
 SPARE_ROOM = 2
@@ -78,12 +80,14 @@ def split(offers: Sequence[Offer], replicas: int) -> list[Pick]:
     timed = [offer.startup_s for offer in offers if offer.is_timed]
     # A site that has never run the version must not seem quicker for that.
     usual_s = median(timed) if timed else max((offer.startup_s for offer in offers), default=0.0)
-    places = [
-        Pick(offer, tier.source, tier.replicas, tier.pinned_in_s + beside_s, tier.harm_s)
-        for offer in offers
-        for beside_s in [offer.round_trip_s + (offer.startup_s if offer.is_timed else usual_s)]
-        for tier in offer.tiers
-    ]
+    trips = [offer.round_trip_s for offer in offers if offer.round_trip_s]
+    connecting_s = ROUND_TRIPS_TO_ENTER * median(trips) if trips else 0.0
+    places = []
+    for offer in offers:
+        beside_s = offer.round_trip_s + (offer.startup_s if offer.is_timed else usual_s)
+        for tier in offer.tiers:
+            ready_in_s = beside_s + tier.pinned_in_s + connecting_s * (tier.source is CopySource.ORIGIN)
+            places.append(Pick(offer, tier.source, tier.replicas, ready_in_s, tier.harm_s))
     picks = []
     for place in sorted(places, key=lambda each: (each.ready_in_s + each.harm_s, -each.offer.free_gpus)):
         if (count := min(replicas, place.replicas)) > 0:

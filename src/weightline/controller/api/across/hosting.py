@@ -21,6 +21,8 @@ from weightline.sites import shares
 from weightline.sites.shares import MOST_STARTS, News
 
 WATCH_S = 2.0
+LINGER_S = 0.2
+"""Lesser news waits so long for `running`, which would otherwise wait a round trip for the next question."""
 ABANDONED_S = 30.0
 RECALLED_AT_ONCE = 200
 RECALLED_BYTES = 2 << 20
@@ -35,6 +37,7 @@ class _Session:
     count: int = 0
     changed: dict[str, tuple[int, Start]] = field(default_factory=dict)
     grown: asyncio.Event = field(default_factory=asyncio.Event)
+    settled: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Hosting:
@@ -65,6 +68,8 @@ class Hosting:
                 session.changed.pop(start.name, None)
                 session.changed[start.name] = session.count, start
                 session.grown.set()
+                if start.state not in (State.QUEUED, State.PLACED):
+                    session.settled.set()
 
     async def _offer(self, sender: Site, spec: StartSpec) -> Offer:
         return await self._own.offer(spec)
@@ -118,9 +123,12 @@ class Hosting:
             for id in list(takewhile(lambda id: changed[id][0] <= watch.after, changed)):
                 del changed[id]
             session.grown.clear()
+            if not changed:
+                session.settled.clear()
             with suppress(TimeoutError):
-                async with asyncio.timeout(0 if changed else WATCH_S):
-                    await session.grown.wait()
+                if not changed:
+                    await asyncio.wait_for(session.grown.wait(), WATCH_S)
+                await asyncio.wait_for(session.settled.wait(), LINGER_S)
             if not changed:
                 # A mirror that is cut off has no news either.
                 await self._core.barrier()
