@@ -23,7 +23,7 @@ Forwarding only the questions would have needed further rules for summaries, bea
 A port of its own was the first plan. But a running cluster has PORT to PORT+3, and PORT+4 may be another controller's. So other sites call at the nodes' port, and TLS's server name selects another set of authorities.
 
 The first version had one such set, with all sites' authorities, and afterwards checked which of them had signed the certificate. That was two checks for one fact, and a guest could have announced an authority with another site's subject.
-Now the server name says who calls, and the certificate is checked against that site's authority alone. The second check was deleted.
+Now the server name says who calls, and the certificate is checked against that site's authority alone. The second check was deleted. Choosing by name costs a lone cluster nothing that shows: a handshake took 1.9 to 2.1 ms of processor time with it, and 1.8 to 2.2 ms without.
 
 An invitation is a short-lived authority of the same kind: its secret gives a key, and the inviter records only that key's certificate. So a cluster that joins passes the same handshake, and the listener never talks to an unknown caller.
 

@@ -69,6 +69,7 @@ def test_a_disk_that_the_kubelet_also_uses_is_filled_less(tmp_path: Path) -> Non
 def test_a_node_that_has_a_rack_starts_without_the_api_server(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("lightkube.Client", Mock(side_effect=OSError("away")))
     assert node.rack_of("n", "zone", saved="r1") == "r1"
+    assert node.gateway_of("n", "weightline/gateway", saved="gw:7420") == "gw:7420"
     with pytest.raises(WeightlineError, match="cannot read Node n: away"):
         node.rack_of("n", "zone", saved=None)
 

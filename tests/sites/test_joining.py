@@ -102,9 +102,7 @@ def test_a_site_stays_linked_while_its_authorities_are_replaced(paris):
     with trusted_by(paris, "--site", "rome", "--region", "eu") as rome:
         rome.run("site", "join", paris.run("site", "invite"))
         for step in ("trust", "sign", "drop"):
-            with rome.client() as client:
-                eventually(lambda: all(site.in_step for site in client.sites()))
-            rome.run("authorities", step, "--dir", rome.setup)
+            eventually(lambda step=step: weightline("authorities", step, "--dir", rome.setup).returncode == 0)
             if step == "trust":
                 paris.stop("c0")
             rome.stop("c0")

@@ -47,13 +47,11 @@ class Sites:
         self._named = asyncio.Event()
         self._on_linked: list[Callable[[str], None]] = []
 
-        self.named = self._roster.take_name
+        self.take_name = self._roster.take_name
         self.ask = self._calls.ask
         self.serve = self._calls.serve
         self.publish = summaries.publish
-        self.refresh = summaries.refresh
         self.summary = summaries.summary
-        self.on_summary = summaries.on_summary
         self.holds = self._holdings.holds
 
         links.on_stranger = joining.answer

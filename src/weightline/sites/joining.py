@@ -56,7 +56,8 @@ class Joining:
         name, region = terms.name or "", terms.region or ""
         membership.check_free(home.known, Site(name, region))
         if terms.guest and not name:
-            raise WeightlineError(Code.BAD_REQUEST, "a guest's invitation fixes its name, so give one")
+            message = "a guest's invitation fixes its name; write `weightline site invite NAME --guest`"
+            raise WeightlineError(Code.BAD_REQUEST, message)
         if not me.controllers:
             message = (
                 f"{me.name} only dials out, so nobody could answer its invitation; invite from another site"

@@ -106,10 +106,8 @@ class Links:
             if link.arriving != (arriving := link.channel.arriving_bytes):
                 link.arriving, link.heard_s = arriving, now
             awaited_s = now - link.asked_s if link.asked_s >= link.heard_s else 0.0
-            if (
-                max(now - link.heard_s - SILENT_BEATS * beat_s, awaited_s - SILENT_BEATS * BEAT_S)
-                > SILENT_MARGIN_S
-            ):
+            overdue_s = max(now - link.heard_s - SILENT_BEATS * beat_s, awaited_s - SILENT_BEATS * BEAT_S)
+            if overdue_s > SILENT_MARGIN_S:
                 self._unlinked_s[link.site] = link.heard_s
                 link.channel.close()
             elif now - link.beat_s >= (BEAT_S if link.arriving or awaited_s > BEAT_S else beat_s):
@@ -186,10 +184,7 @@ class Links:
             for address in site.controllers:
                 if (site.name, address) not in self._dialling:
                     self._dialling[site.name, address] = asyncio.create_task(self._dial(own, site, address))
-            wants_tunnel = (
-                self.unlinked_s(site.name) > TUNNEL_AFTER_S and (site.name, "") not in self._dialling
-            )
-            if wants_tunnel:
+            if self.unlinked_s(site.name) > TUNNEL_AFTER_S and (site.name, "") not in self._dialling:
                 self._dialling[site.name, ""] = asyncio.create_task(self._tunnel_to(site))
 
     async def _tunnel_to(self, site: Site) -> None:
@@ -245,15 +240,12 @@ class Links:
         dialled: bool,
         round_trip_s: float = 0.0,
     ) -> None:
+        """Makes it a link, if both ends belong. `proven` is the record that the handshake was checked by."""
         home, said = self._home, hello.site
         site, me = home.known.get(proven.name), home.me
         link = Link(proven.name, said.tenure, hello.term, channel, proven.authority, dialled, home.awake_s())
-        if not (
-            self._follow_term()
-            and me
-            and site
-            and (site.name, site.authority) == (said.name, proven.authority)
-        ):
+        is_proven = site and (site.name, site.authority) == (said.name, proven.authority)
+        if not (self._follow_term() and me and site and is_proven):
             return channel.close()
         if said.fleet == me.fleet and (site.tenure, site.removed) > (said.tenure, False):
             channel.send(Dismissed(site))
@@ -271,6 +263,7 @@ class Links:
         self._attempts.pop(site.name, None)
         self._unlinked_s.pop(site.name, None)
         if rival:
+            link.roll = rival.roll
             rival.channel.close()
         else:
             log.info("linked to site %s", site.name)

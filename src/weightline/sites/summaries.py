@@ -58,7 +58,6 @@ class Summaries:
         self._home = home
         self._links = links
         self._sources: dict[str, tuple[Topic[Any], Callable[[], Any]]] = {}
-        self._listeners: dict[str, list[Callable[[str], None]]] = {}
         self._own: dict[str, bytes] = {}
         self._parts: dict[str, dict[str, bytes]] = {}
         self._decoded: dict[str, dict[str, Any]] = {}
@@ -69,15 +68,6 @@ class Summaries:
     def publish(self, topic: Topic[T], read: Callable[[], T]) -> None:
         """The leader calls `read` every second."""
         self._sources[topic.name] = topic, read
-
-    def refresh(self, topic: Topic[T]) -> None:
-        """Sends a change now, ahead of other parts and as far as the links' shares allow."""
-        if self._home.me and self._home.leads:
-            self.set_parts({topic.name: msgpack.encode(self._sources[topic.name][1]())})
-            for outbox in self._outboxes.values():
-                if topic.name in outbox.parts:
-                    outbox.parts = {topic.name: None} | outbox.parts
-                    self._flush(outbox)
 
     def summary(self, site: str, topic: Topic[T]) -> T | None:
         """The last that this controller has heard, even if the site is now out of reach."""
@@ -90,10 +80,6 @@ class Summaries:
             except DecodeError:
                 decoded[topic.name] = None
         return cast(T | None, decoded[topic.name])
-
-    def on_summary(self, topic: Topic[T], listener: Callable[[str], None]) -> None:
-        """The listener is told which site's part has changed. That may be this site's own."""
-        self._listeners.setdefault(topic.name, []).append(listener)
 
     def part(self, site: str, name: str) -> bytes | None:
         return parts.get(name) if (parts := self._parts.get(site)) else None
@@ -149,8 +135,6 @@ class Summaries:
             self._home.tell_standbys(summary)
         for name in summary.parts:
             self._decoded.get(site, {}).pop(name, None)
-        for listener in [each for name in summary.parts for each in self._listeners.get(name, ())]:
-            listener(site)
 
     def forget(self, site: str) -> None:
         self._parts.pop(site, None)
@@ -168,10 +152,7 @@ class Summaries:
         now, rate = self._home.monotonic(), BYTES_PER_S / max(1, len(self._home.known) - 1)
         outbox.allowance = min(outbox.allowance + (now - outbox.filled_at) * rate, BURST_S * rate)
         outbox.filled_at, sending = now, dict[str, bytes]()
-        # Shards leave half of the burst, so that a part that is refreshed can go at once.
-        while outbox.allowance > (0 if outbox.parts else BURST_S * rate / 2) and (
-            outbox.parts or outbox.shards
-        ):
+        while outbox.allowance > 0 and (outbox.parts or outbox.shards):
             is_shard = bool(outbox.shards) and (not outbox.parts or outbox.lead_bytes > rate)
             queue = outbox.shards if is_shard else outbox.parts
             del queue[name := next(iter(queue))]

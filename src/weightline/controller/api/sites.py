@@ -23,7 +23,7 @@ async def list_sites(api: Api, query: PageQuery) -> Page[SiteView]:
     """List the fleet's sites by name, as this one sees them. A cluster that has no name lists none."""
     after = query.after
     await api.catch_up()
-    await api.core.sites.named()
+    await api.core.sites.take_name()
     sites = (site for site in site_views(api.core.sites, await api.capacity()) if site.name > after)
     return await api.pacer.page(sites, query.limit, lambda site: site.name)
 
@@ -80,7 +80,7 @@ async def _prepare(api: Api, action: str) -> None:
     api.core.recovery.refuse_in_drill(action)
     await api.require_upgrade("sites")
     await api.catch_up()
-    await api.core.sites.named()
+    await api.core.sites.take_name()
 
 
 async def _own_view(api: Api) -> SiteView:
