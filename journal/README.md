@@ -22,7 +22,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [custody](custody.md) | Leases, and evicting with no read in front of a start | |
 | [parts](parts.md) | A part as a derived version, and trees for the files that ranks share | |
 | [one-set-of-names](one-set-of-names.md) | Importing versions, consent to retiring, and last copies among sites | |
-| [holding-back](holding-back.md) | Letting a machine empty for a large replica | |
+| [holding-back](holding-back.md) | Letting a machine empty for a large replica | Its whole machines, by one-queue |
+| [one-queue](one-queue.md) | Reserving GPUs in turn, booking groups whole, and preemption | |
 | [rolls-without-verdicts](rolls-without-verdicts.md) | Retries in place of trials, canaries, and claims that count GPUs | |
 | [deployment-state-machine](deployment-state-machine.md) | Counts, rolls and rollbacks | Its halts and claims, and every bug about trials, by rolls-without-verdicts |
 | [placement-and-warming](placement-and-warming.md) | The first planner | By warm-copies, except its last three sections |
