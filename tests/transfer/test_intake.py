@@ -65,9 +65,9 @@ class Ends:
         """Returns once the job has an outcome or the intake has halted."""
         self.file.learn(self.chunk_list)
         job, self.starved_s = self.job(), 0.0
-        if not isinstance(source, Flow):
-            job.fill(memoryview(source))
         self.start(source if isinstance(source, Flow) else None, job)
+        if not isinstance(source, Flow):
+            self.intake.fill(job, memoryview(source))
         while not (job.outcome or self.intake.halt):
             self.starved_s += self.crew.wait(0, 0, 1).starved_s
         self.starved_s += self.crew.wait(0, 0, 0).starved_s
@@ -166,16 +166,27 @@ def test_a_frame_that_was_changed_in_a_run_fails_every_later_call(ends_of, flows
 
 def test_chunks_that_come_before_their_list_wait_for_a_right_one(ends_of) -> None:
     ends = ends_of(data := Random(5).randbytes(2 * CHUNK))
-    chunks, *lists = ends.job(), *(ends.job(CHUNK_LIST) for _ in range(3))
-    for job, body in zip(
-        (chunks, *lists), (data, bytes(64), ends.chunk_list[:-1], ends.chunk_list), strict=True
-    ):
-        job.fill(memoryview(body))
-    ends.start(None, chunks, *lists[:2])
+    *lists, chunks = *(ends.job(CHUNK_LIST) for _ in range(3)), ends.job()
+    ends.start(None, *lists, chunks)
+    for job, body in ((chunks, data), (lists[0], bytes(64)), (lists[1], ends.chunk_list[:-1])):
+        ends.intake.fill(job, memoryview(body), may_overtake=True)
     eventually(lambda: lists[0].outcome == lists[1].outcome == Outcome.WRONG)
     assert not (chunks.outcome or ends.file.holds(CHUNK_LIST) or ends.target.read_bytes())
-    ends.intake.add(lists[2])
+    ends.intake.fill(lists[2], memoryview(ends.chunk_list))
     eventually(lambda: chunks.outcome == Outcome.STORED)
+    assert ends.target.read_bytes() == data
+
+
+def test_a_range_passes_a_late_one_only_if_it_may(ends_of) -> None:
+    ends = ends_of(data := Random(5).randbytes(3 * CHUNK))
+    ends.file.learn(ends.chunk_list)
+    ends.start(None, *(jobs := [Job([piece]) for piece in ends.job().pieces]))
+    for chunk in (1, 2):
+        ends.intake.fill(jobs[chunk], memoryview(data)[chunk * CHUNK :], may_overtake=chunk == 2)
+    eventually(lambda: jobs[2].outcome == Outcome.STORED)
+    assert not jobs[1].outcome
+    ends.intake.fill(jobs[0], memoryview(data))
+    eventually(lambda: jobs[1].outcome == Outcome.STORED)
     assert ends.target.read_bytes() == data
 
 
@@ -186,9 +197,9 @@ def test_huge_pages_are_taken_without_harm_to_what_a_tmpfs_holds(ends_of) -> Non
         ends.file.prepare()
         ends.file.learn(ends.chunk_list)
         jobs = [Job(ends.job().pieces[first:end]) for first, end in ((13, 14), (39, 46), (0, 13), (14, 39))]
-        for job in jobs:
-            job.fill(memoryview(data)[job.first * step :])
         ends.start(None, *jobs)
+        for job in jobs:
+            ends.intake.fill(job, memoryview(data)[job.first * step :])
         eventually(lambda: all(job.outcome == Outcome.STORED for job in jobs))
         assert os.pread(ends.file.handle.fileno(), len(data) + 1, 0) == data
 

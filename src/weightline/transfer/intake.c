@@ -140,7 +140,10 @@ static int store(Intake *intake, int64_t index, Body body, Counts *counts) {
     else if ((intake->error = intake_write(intake)) && !halt(intake, UNWRITTEN)) return UNDER_WAY;
     counts->disk_s = now_s() - began;
     Buffer *frame = frame_for_followers(intake, index, body);
-    pay(intake, body.size, counts->plain_bytes = size, counts);
+    counts->plain_bytes = size;
+    // A list does not queue behind other stripes' chunks, which would cost every hop a chunk's time.
+    if (index == CHUNK_LIST) link_reserve(crew->link, size, size, crew->other_end);
+    else pay(intake, body.size, size, counts);
     file->held[index] = true;
     counts->forwarded = exchange_announce(crew->exchange, file->digest, index, frame) && index != CHUNK_LIST;
     return STORED;
@@ -186,14 +189,14 @@ static void do_job(Intake *intake) {
     }
 }
 
-// Takes off the first job whose hashes are known. A connection's answers come in order, so its jobs keep theirs.
+// Takes off the first job that can be done now.
 static Job *take_job(Intake *intake) {
     for (Job **place = &intake->jobs, *job; (job = *place); place = &job->next) {
-        if (job->first == CHUNK_LIST || file_holds(job->file, CHUNK_LIST)) {
+        bool has_hashes = job->first == CHUNK_LIST || file_holds(job->file, CHUNK_LIST);
+        if (has_hashes && (intake->flow || job->arrived) && (job == intake->jobs || job->may_overtake)) {
             if (!(*place = job->next)) intake->jobs_end = place;
             return job;
         }
-        if (intake->flow) break;
     }
     return NULL;
 }
@@ -225,8 +228,15 @@ int64_t intake_start(Intake *intake) {
 
 void intake_add(Intake *intake, Job *job) {
     lock(intake->crew);
-    if (!intake->is_stopped) *intake->jobs_end = job, intake->jobs_end = &job->next;
+    *intake->jobs_end = job, intake->jobs_end = &job->next;
     if (!intake->job) pthread_cond_broadcast(&intake->crew->work);
+    unlock(intake->crew);
+}
+
+void intake_fill(Intake *intake, Job *job, const uint8_t *arrived, int64_t arrived_bytes, int64_t may_overtake) {
+    lock(intake->crew);
+    job->arrived = arrived, job->arrived_bytes = arrived_bytes, job->may_overtake = may_overtake;
+    pthread_cond_broadcast(&intake->crew->work);
     unlock(intake->crew);
 }
 

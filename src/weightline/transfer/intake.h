@@ -16,6 +16,7 @@ typedef struct Job {
     int64_t may_lack;        // The peer may answer that it does not have this one piece.
     const uint8_t *arrived;  // The pieces' bytes, for an intake that has no connection.
     int64_t arrived_bytes;
+    int64_t may_overtake;  // It need not wait for earlier jobs whose bytes have not arrived.
     _Atomic int64_t stored, wire_bytes;
     _Atomic int64_t outcome;  // LACKING and WRONG are about the piece after those that were stored.
     struct Job *next;
@@ -80,8 +81,9 @@ void crew_wait(Crew *crew, int64_t bytes, double soon_s, double longest_s);
 void crew_wake(Crew *crew);
 
 int64_t intake_start(Intake *intake);
-// From any thread, also after the intake has stopped.
 void intake_add(Intake *intake, Job *job);
+// Gives a job its bytes. From any thread, also after the intake has stopped.
+void intake_fill(Intake *intake, Job *job, const uint8_t *arrived, int64_t arrived_bytes, int64_t may_overtake);
 int64_t intake_write(Intake *intake);
 void intake_resume(Intake *intake);
 // Shut the connection down first. Nothing is written once this has returned.

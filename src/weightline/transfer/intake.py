@@ -32,7 +32,7 @@ class Job(Shared):
     _fields_ = [
         *fields("file"),
         ("place", Place),
-        *fields("first count may_lack arrived arrived_bytes stored wire_bytes outcome next"),
+        *fields("first count may_lack arrived arrived_bytes may_overtake stored wire_bytes outcome next"),
     ]
     stored: int
     wire_bytes: int
@@ -43,6 +43,7 @@ class Job(Shared):
         self._place = first.file.place()
         super().__init__(first.file.native.address, self._place, first.chunk, len(pieces), may_lack)
         self.pieces = pieces
+        self.data: memoryview | None = None
         self.held = self.reported = self.reported_wire_bytes = 0
         """How far the copy, and the stripe's state machine, have been told."""
 
@@ -50,9 +51,6 @@ class Job(Shared):
         """Of the pieces from that one on."""
         count = len(self.pieces) - first
         return count and (count - 1) * self.pieces[0].size + self.pieces[-1].size
-
-    def fill(self, data: memoryview) -> None:
-        self._data, self.arrived, self.arrived_bytes = data, pointer(data), len(data)
 
 
 class Counts(ctypes.Structure):
@@ -97,6 +95,10 @@ class Intake(Shared):
 
     def add(self, job: Job) -> None:
         library(keep_gil=True).intake_add(self.address, job.address)
+
+    def fill(self, job: Job, data: memoryview, may_overtake: bool = False) -> None:
+        job.data = data
+        library(keep_gil=True).intake_fill(self.address, job.address, pointer(data), len(data), may_overtake)
 
     def resume(self) -> None:
         library(keep_gil=True).intake_resume(self.address)

@@ -31,6 +31,7 @@ _SIGNATURES = {
     "crew_wake": "- p",
     "intake_start": "i p",
     "intake_add": "- pp",
+    "intake_fill": "- pppii",
     "intake_write": "i p",
     "intake_resume": "- p",
     "intake_stop": "- p",

@@ -95,7 +95,7 @@ class _Read(NamedTuple):
 
 
 class OriginSource:
-    """Keeps as many ranges in flight as the link needs, and stores each as it comes. Raises WeightlineError.
+    """Keeps as many ranges in flight as the link needs, and hands them to an intake. Raises WeightlineError.
 
     The origin's client hides its sockets, so their windows cannot be limited as a peer's are. On a link that
     others need too, the requests are paced instead, which works however long the origin takes to answer.
@@ -161,8 +161,8 @@ class OriginSource:
         if tally.waited_s > tally.disk_s:
             self._waited_at = time.monotonic()
         for read in self._reads:
-            if read.job.outcome and read.job.arrived_bytes:
-                read.job.fill(memoryview(b""))
+            if read.job.outcome:
+                read.job.data = None
         while self._reads and self._reads[0].job.outcome == Outcome.STORED:
             read = self._reads.popleft()
             self._reader.release(read.booked_bytes)
@@ -220,7 +220,7 @@ class OriginSource:
             run = run if booked else run[:1]
             for _ in run:
                 self._unsent.popleft()
-            job = self.mover.new_job(run)
+            self._intake.add(job := self.mover.new_job(run))
             outcome = self._reader.submit(self._deliver(job))
             outcome.add_done_callback(self._wake_if_failed)
             self._reads.append(_Read(job, outcome, booked, time.monotonic(), self._received_bytes))
@@ -243,8 +243,9 @@ class OriginSource:
         return near[: -(-len(near) // ranges)]
 
     async def _deliver(self, job: Job) -> None:
-        job.fill(await self._read(job.pieces))
-        self._intake.add(job)
+        data = await self._read(job.pieces)
+        # Peers below want the chunks in order, and on a slow link they would never make up a range's time.
+        self._intake.fill(job, data, may_overtake=self._bytes_per_s > FAST_BYTES_PER_S)
 
     async def _read(self, run: Sequence[Piece]) -> memoryview:
         file = run[0].file.entry
