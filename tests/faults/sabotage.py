@@ -268,6 +268,29 @@ SAFEGUARDS = {
         seconds=10,
         suite="tests.faults.pods",
     ),
+    "whole-groups": Sabotage(
+        "policy/scheduler/groups.py",
+        {"        self._stop_at_once(self._state.bookings(self._state.starts[name]))\n": ""},
+        [],
+        {"partial_group_left"},
+        seconds=20,
+        suite="tests.faults.groups",
+    ),
+    "all-pinned": Sabotage(
+        "policy/scheduler/groups.py",
+        {"._holding(member)": "._holding(members[0] if state is State.QUEUED else member)"},
+        [],
+        {"launched_before_all_were_pinned"},
+        ("--link=1MB/s",),
+        seconds=20,
+        suite="tests.faults.groups",
+        # Or else the member that is placed with no pin would end its group at once.
+        elsewhere={
+            "policy/agent/holdings.py": {
+                "elif start.state is State.Q": "elif hold.phase is Phase.WAITING or start.state is State.Q"
+            }
+        },
+    ),
 }
 
 
