@@ -92,6 +92,7 @@ class Model:
         self.fresh, self.busy, self.leaf = options.fresh, options.busy, options.leaf
         self.folder, self.chunk_bytes, self.chunks = folder, chunk_bytes, file_bytes // chunk_bytes
         self.credentials = Credentials(folder / "credentials")
+        self._hash("source")  # At their second read the kernel moves pages between its lists, which is slow.
         self.chunk_lists = self._hash("source")
         files = (
             FileEntry(name, file_bytes, "", chunk_bytes, digest_of(hashes))
@@ -145,9 +146,9 @@ class Run:
         host = f"127.{rng.randint(2, 254)}.{rng.randint(0, 255)}.1"
         self.model = model
         self.addresses = {"source": f"{host}:20000", "relay": f"{host}:20001", "sink": f"{host}:20002"}
-        self.stall_s = 0.0
+        self.stall_s = self.forwarded = 0.0
         self._barrier = forking.Barrier(3)
-        self._figures = forking.SimpleQueue()
+        self._figures, self._source_cpu_s = forking.SimpleQueue(), forking.RawValue("d")
 
     def measure(self) -> dict[str, float]:
         cores = sorted(os.sched_getaffinity(0))
@@ -178,19 +179,26 @@ class Run:
 
     def end(self, report: bool = False) -> None:
         self._barrier.wait()
+        took_s, cpu_s = time.monotonic() - self._began, self._cpu_s() - self._cpu_before
+        if self._role == "source":
+            self._source_cpu_s.value = cpu_s
+        self._barrier.wait()
         if report:
             size = self.model.manifest.bytes
             figures = {
-                "gb_per_s": size / (time.monotonic() - self._began) / 1e9,
-                "cpu_ns_per_byte": (self._cpu_s() - self._cpu_before) / size * 1e9,
+                "gb_per_s": size / took_s / 1e9,
+                "cpu_ns_per_byte": cpu_s / size * 1e9,
+                "source_ns_per_byte": self._source_cpu_s.value / size * 1e9,
                 "peak_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 / 1e6,
                 "loop_stall_ms": self.stall_s * 1e3,
+                "forwarded": self.forwarded,
             }
             self._figures.put(figures)
         self._barrier.wait()
 
     def _act(self, role: str, cores: list[int]) -> None:
         os.sched_setaffinity(0, cores)
+        self._role = role
         getattr(self, role)()
         os._exit(0)
 
@@ -240,6 +248,8 @@ class AgentRun(Run):
             fetch.update(FetchPlan((Route((source,), LIMIT_S),), stripes=self.model.stripes), True)
             ticking = asyncio.create_task(self._tick())
             await fetch.wait()
+            if exchange := getattr(transfers.context.served, "exchange", None):
+                self.forwarded = exchange.handed / self.model.chunks / FILES
             await asyncio.to_thread(self.end, report=True)
             ticking.cancel()
 

@@ -8,7 +8,6 @@
 
 enum {
     MOST_LENT = 64,  // The buffers that followers may keep from being used again.
-    MOST_SPARES = 16,
     MARGIN_BYTES = 64 << 10,
     SMALL_BYTES = 512 << 10,
 };
@@ -36,7 +35,7 @@ static Buffer *take_spare(Exchange *exchange) {
 
 static void unlock(Exchange *exchange) {
     Buffer *needless = NULL, *next;
-    while (exchange->spare_count > (exchange->receivers ? MOST_SPARES : 0))
+    while (exchange->spare_count > (exchange->receivers ? MOST_LENT - exchange->lent : 0))
         (next = take_spare(exchange))->next = needless, needless = next;
     pthread_mutex_unlock(&exchange->mutex);
     for (; needless; needless = next) next = needless->next, munmap(needless, mapped_bytes(needless->capacity));

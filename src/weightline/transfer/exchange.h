@@ -44,7 +44,7 @@ typedef struct {
 Buffer *buffer_take(Exchange *exchange, int64_t size);
 void buffer_release(Exchange *exchange, Buffer *buffer);
 
-// A few buffers that come back from followers are kept as spares, while there are receivers.
+// Buffers that come back from followers are kept as spares, while there are receivers.
 void exchange_count_receivers(Exchange *exchange, int change);
 
 // The encodings that some follower would take that chunk in. 0 if nobody would be handed it.
