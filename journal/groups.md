@@ -45,6 +45,7 @@ A standby takes over after 0.8 s, so one request is limited to 2,500 members, an
 
 Two cold replicas of 16 took 1.21 to 1.31 floors, and six took 1.68 to 2.22, on four cores of a host whose load was 50 to 140. With six, those cores were 80% busy, and no byte moved for 3 s.
 With two, about a second went at the beginning, and 1.5 s while the last machines stood at over 99%. Uncapped disks did not change that. A lone part takes 1.05.
+On a quiet host of 32 cores, six took 1.22, 1.22 and 1.23, with 19.2 s of fetching. So those 3 s are not for want of cores.
 
 ## Checks that were wrong when first written
 
