@@ -13,6 +13,7 @@ from multiprocessing import Pool
 
 from tests.simulation.anywhere import simulate_anywhere
 from tests.simulation.contests import simulate_contest
+from tests.simulation.deadlines import simulate_deadlines
 from tests.simulation.disasters import simulate_disasters
 from tests.simulation.groups import simulate_groups
 from tests.simulation.losses import simulate_losses
@@ -47,6 +48,7 @@ def main() -> None:
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),
+        ("--deadlines", simulate_deadlines, "simulate machines that must be empty by a deadline"),
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),
         ("--priorities", simulate_priorities, "simulate faults while starts preempt each other"),
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),

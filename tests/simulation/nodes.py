@@ -22,7 +22,7 @@ from weightline.lab.cuts.network import SwitchedNetwork
 from weightline.policy.agent import events
 from weightline.policy.agent.layout import DiskBudget
 from weightline.protocol.controller_connection import ControllerConnection
-from weightline.protocol.messages import Answer, Manifests, Question, ToAgent, VerifyCopies, Welcome
+from weightline.protocol.messages import Answer, Leave, Manifests, Question, ToAgent, VerifyCopies, Welcome
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.reasons import WeightlineError
@@ -132,6 +132,7 @@ class Machine:
         self._working = False
         self._loop = asyncio.get_running_loop()
         self._old_disk = FakeDisk()
+        self._deadline_files: list[events.DeadlineFound] = []
         self.agent = FakeAgent(name, DISK_BYTES, lambda: EPOCH_S + self._loop.time(), self._send)
         referee.agents[name] = self.agent
         self.boot()
@@ -139,6 +140,7 @@ class Machine:
     def boot(self) -> None:
         self.process, self.link, self._working = Process(self.name, self.credential), None, False
         self.agent.restart()
+        self._follow_files()
         room = DiskBudget.of_cap(DISK_BYTES).store_bytes
         spec = MachineSpec(
             f"r{self.name[-1] in '024'}",
@@ -172,6 +174,14 @@ class Machine:
                 self.agent.disk = deepcopy(self._old_disk)
             case "empty":
                 self.agent.disk = FakeDisk()
+
+    def leave(self, notice: events.DeadlineFound) -> None:
+        self._deadline_files.append(notice)
+        self.agent.state.deadlines.found(notice)
+
+    def _follow_files(self) -> None:
+        for found in self._deadline_files:
+            self.agent.tell(found)
 
     def tell(self, event: events.Event) -> None:
         self.agent.tell(event)
@@ -207,6 +217,11 @@ class Machine:
 
     def _keep_working(self) -> None:
         self._referee.check_servers(self.name)
+        known = self.agent.state.deadlines
+        on_file = filter(None, (known.ordered, *known.unheard.values()))
+        self._deadline_files = [events.DeadlineFound(each, each is known.ordered) for each in on_file]
+        while self.link and self.agent.notices:
+            self.link.send(Leave(self.agent.notices.pop().deadline))
         while self.link and self.agent.answers:
             answer = self.agent.answers.pop()
             self.link.send(Answer(answer.question, checked=answer.checked, damaged=answer.damaged))

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from math import inf
 
 from tests.support.commit_checker import CommitChecker
 from tests.support.fake_agent import FakeAgent
@@ -18,6 +19,8 @@ class Referee(CommitChecker):
         self.agents: dict[str, FakeAgent] = {}
         self.harmed: set[str] = set()
         """Machines that suffered a fault which can end a server."""
+        self.out_of_time: dict[str, float] = {}
+        """From when each machine with a deadline may stop its servers unasked."""
         self.on_step: Callable[[Start], None] = lambda _: None
         """A replica of several machines has reached another state."""
         self._shown: dict[tuple[object, str], tuple[tuple, float, float]] = {}
@@ -50,6 +53,8 @@ class Referee(CommitChecker):
                 assert peers == list(member.hosts) and len(peers) == server.start.spec.machines, (
                     f"{name} was launched before all were pinned"
                 )
+            if server.stopping and self.out_of_time.get(machine, inf) <= asyncio.get_running_loop().time():
+                self._told_to_stop.add(name)
             if server.stopping and name not in self._told_to_stop and name not in self._distrusted:
                 start = self.state.starts.get(name)
                 owned = start is not None and not start.deployment and start.state is State.RUNNING

@@ -95,6 +95,17 @@ def test_the_simulation_of_groups_notices(invariant):
     assert invariant in run("--groups", "--seeds", 6, before=before)[1]
 
 
+def test_machines_are_empty_by_their_deadlines_whatever_fails():
+    counts, failures = run("--deadlines", "--seeds", 30)
+    assert "failures" not in counts, failures
+    assert min(counts["deadlines met on time"], counts["servers under notice"]) > 45
+
+
+def test_the_simulation_of_deadlines_notices_a_server_that_is_not_killed():
+    before = "from weightline.policy.agent import deadlines; deadlines.KILL_S = -1e9"
+    assert "has servers past its deadline" in run("--deadlines", "--seeds", 12, before=before)[1]
+
+
 def test_no_last_sound_bytes_are_given_up():
     counts, failures = run("--losses", "--seeds", LOSS_SEEDS)
     assert "failures" not in counts, failures

@@ -54,6 +54,7 @@ class Server:
     unconfirmed: bool = False
     ready: bool = False
     stopping: bool = False
+    killed: bool = False
 
     @property
     def has_wrong_bytes(self) -> bool:
@@ -91,6 +92,8 @@ class FakeAgent:
     locked: dict[int, set[File]] = field(default_factory=dict)
     """By job. Under 0 are those that an earlier agent's mapper has found to differ on the disk."""
     can_lock: bool = True
+    ignores_sigterm: bool = False
+    notices: list[actions.AnnounceLeave] = field(default_factory=list)
     slow_preparations: list[events.LaunchPrepared] | None = None
     """If it is a list, the answers gather there for the test to give."""
     disk_is_slow: bool = False
@@ -187,6 +190,10 @@ class FakeAgent:
                     self.servers[action.start_id].unconfirmed = False
                 case actions.StopServer():
                     self.servers[action.start_id].stopping = True
+                case actions.KillServer():
+                    self.servers[action.start_id].killed = True
+                case actions.AnnounceLeave():
+                    self.notices.append(action)
                 case actions.AnswerVerify():
                     self.answers.append(action)
                 case actions.ClaimStart():
@@ -254,7 +261,7 @@ class FakeAgent:
         servers = (
             partial(self.end_server if server.stopping else self._become_ready, start_id)
             for start_id, server in self.servers.items()
-            if server.stopping or not server.ready
+            if ((server.killed or not self.ignores_sigterm) if server.stopping else not server.ready)
         )
         return [*servers, *[self._lock_pages] * bool(self._to_lock)]
 

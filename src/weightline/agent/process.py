@@ -14,6 +14,7 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.agent import kept, kernel, metrics
+from weightline.agent.deadline_files import DeadlineFiles
 from weightline.agent.host import default_memory_bytes, hardware_facts, hardware_id, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import CHECKSUM, RuntimesWatcher
@@ -134,6 +135,7 @@ class Agent:
                 config.scrub_period_s,
                 memory,
                 config.disk_bytes_per_s,
+                config.default_runtime,
             )
         )
         self._transfers = Transfers(config, network, FloatCodec())
@@ -179,11 +181,22 @@ class Agent:
         if (versions := kept.load(self._credentials.folder)) is not None:
             self._emit(events.KeptBefore(versions))
         self._tasks.create_task(kept.keep_saved(self._credentials.folder, lambda: self._state.kept))
+        self._follow_deadline_files()
         self._tasks.create_task(self._storage.run())
         self._tasks.create_task(self._storage.watch_memory())
         self._tasks.create_task(self._storage.watch_foreign_files())
         self._tasks.create_task(self._watch_disk())
         self._tasks.create_task(self._link.run())
+
+    def _follow_deadline_files(self) -> None:
+        known, offset = self._state.deadlines, self._clock_offset
+        files = DeadlineFiles(
+            self._credentials.folder,
+            lambda found, was_ordered: self._emit(events.DeadlineFound(found.shifted(offset), was_ordered)),
+        )
+        self._tasks.create_task(
+            files.follow(lambda: (own := known.ordered) and own.shifted(-offset), known.unheard.__contains__)
+        )
 
     def _emit(self, event: events.Event) -> None:
         """Events that arise while others are handled wait their turn."""
@@ -246,6 +259,10 @@ class Agent:
                 self._servers.release_reads(action.start_id)
             case actions.StopServer():
                 self._servers.stop(action.start_id, action.reason)
+            case actions.KillServer():
+                self._servers.kill(action.start_id)
+            case actions.AnnounceLeave():
+                self._send_if_upgraded(messages.Leave(action.deadline))
             case actions.ClaimStart():
                 self._link.send(messages.Claim(action.owner, action.spec))
             case actions.SavePodPin() | actions.AnswerVolume() | actions.ScanMounts():

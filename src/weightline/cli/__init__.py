@@ -23,7 +23,7 @@ _COMMANDS = {
         "estimates": "estimate",
         "deployments": "scale promote rollback deployments releases",
     },
-    "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget"},
+    "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget", "leave": "leave"},
     "Real clusters": {
         "nodes": "init controller agent origin",
         "trust": "join-token authorities",

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
-from weightline.cli.options import ClusterOption, Flag, JsonOption
+from weightline.cli.options import ClusterOption, Flag, JsonOption, parse_within
 from weightline.cli.output import format_counts, print_json, print_table, printable
 from weightline.client import Client
 from weightline.client.calls import MachineAction
@@ -76,16 +76,23 @@ def uncordon(*machines: str, cluster: ClusterOption = None, json: JsonOption = F
 
 
 def drain(
-    *machines: str, wait: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+    *machines: str,
+    within: str | None = None,
+    wait: Flag = False,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Empty machines. Deployments' replicas are replaced first, and pins stay until their owners stop them.
 
     Args:
         machines: Their names.
+        within: A deadline, such as 30s or 2m. All replacements begin at once, and the servers are drained and
+            stopped in time even if they have no room elsewhere.
         wait: Return once they have no live starts, and all that they hold is confirmed to be elsewhere.
     """
-    drained = _manage("drain", machines, cluster)
+    _require_names("drain", machines)
     client = Client.from_file(cluster)
+    drained = client.manage("drain", machines, within_s=None if within is None else parse_within(within))
     busy = [machine.name for machine in drained if machine.starts]
     for machine in drained:
         if machine.starts:
@@ -197,6 +204,11 @@ def _say(text: str) -> None:
     print(printable(text), file=sys.stderr, flush=True)
 
 
+def _time_left(machine: MachineView) -> str:
+    left_s = (machine.drain_by or 0) - time.time()
+    return f",{left_s:.0f}s-left" if left_s > 0 else ""
+
+
 def _print(found: list[MachineView], json: bool) -> None:
     if json:
         return print_json(Page(found))
@@ -206,7 +218,7 @@ def _print(found: list[MachineView], json: bool) -> None:
         (
             each.name,
             each.rack,
-            each.state + ",set-aside" * each.set_aside,
+            each.state + ",set-aside" * each.set_aside + _time_left(each),
             f"{each.free_gpus}/{each.gpus}",
             each.starts,
             each.copies,

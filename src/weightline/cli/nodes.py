@@ -163,7 +163,7 @@ def agent(
     from weightline.install.renewal import keep_renewing
     from weightline.net.pki.refusals import REFUSED
 
-    home = _config_file(dir).parent
+    home = config_file(dir).parent
     machine.check_owner(home)
     if renew:
         machine.renew(home)
@@ -206,7 +206,7 @@ def origin(*, dir: Path) -> None:
     """
     from weightline.origin.process import run
 
-    settings = config.load(_config_file(dir), config.OriginConfig)
+    settings = config.load(config_file(dir), config.OriginConfig)
     logs.configure("origin")
     run(settings)
 
@@ -218,7 +218,7 @@ def _parse_rate(option: str, text: str) -> int:
 def _controller_file(folder: Path) -> Path:
     from weightline.cli.catalog import ALL_LOST
 
-    file = _config_file(folder)
+    file = config_file(folder)
     # Any other trouble is named when the file is read.
     with suppress(OSError):
         if not file.exists():
@@ -231,6 +231,6 @@ def _controller_file(folder: Path) -> Path:
     return file
 
 
-def _config_file(folder: Path) -> Path:
+def config_file(folder: Path) -> Path:
     folder = folder.expanduser().absolute()
     return folder if folder.name == config.CONFIG_NAME else folder / config.CONFIG_NAME

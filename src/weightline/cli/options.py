@@ -7,8 +7,9 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from weightline.common.destination import Destination
+from weightline.records.deadlines import MAX_WITHIN_S
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.units import parse_setting
+from weightline.records.units import parse_seconds, parse_setting
 
 
 def _not_empty(_: object, value: Destination | str | None) -> None:
@@ -62,6 +63,16 @@ def own_file(destination: Destination | None) -> str | None:
     if destination and destination.site:
         raise WeightlineError(Code.BAD_REQUEST, "this cannot be forwarded; use that site's own cluster file")
     return destination.cluster if destination else None
+
+
+def parse_within(text: str) -> float:
+    try:
+        seconds = parse_seconds(text)
+    except WeightlineError as error:
+        raise WeightlineError(Code.BAD_REQUEST, f"--within {error}") from None
+    if seconds > MAX_WITHIN_S:
+        raise WeightlineError(Code.BAD_REQUEST, f"--within can be at most {MAX_WITHIN_S / 86_400:.0f}d")
+    return seconds
 
 
 def parse_quantity(option: str, setting: str, text: str, *, real: bool = False) -> int:

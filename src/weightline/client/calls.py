@@ -480,10 +480,15 @@ class Client:
         return self.call("GET", f"/v1/machines/{_segment(name)}", views.MachineView)
 
     def manage(
-        self, action: MachineAction, machines: str | Iterable[str], *, hedge_s: float = HEDGE_S
+        self,
+        action: MachineAction,
+        machines: str | Iterable[str],
+        *,
+        within_s: float | None = None,
+        hedge_s: float = HEDGE_S,
     ) -> list[views.MachineView]:
-        """Returns those of the machines that still exist afterwards."""
-        body = views.MachinesBody((machines,) if isinstance(machines, str) else tuple(machines))
+        """Returns those of the machines that still exist afterwards. `within_s` gives a drain a deadline."""
+        body = views.DrainBody((machines,) if isinstance(machines, str) else tuple(machines), within_s)
         return self._change(
             "POST", f"/v1/fleet/{action}", Page[views.MachineView], body, hedge_s=hedge_s
         ).items

@@ -52,9 +52,18 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
     for name, machine in state.machines.items():
         # Another cluster's generations say nothing of which of this cluster's agents is the later.
         generation = machine.generation if lost_keys is None else 0
+        # An agent that still has a deadline announces it again.
+        changed = replace(
+            machine,
+            duty=_undrained(machine.duty),
+            generation=generation,
+            deadline=None,
+            notice="",
+            resumes=None,
+        )
         if name in forgotten:
             yield Deletion(Machine, name)
-        elif (changed := replace(machine, duty=_undrained(machine.duty), generation=generation)) != machine:
+        elif changed != machine:
             yield changed
     for name, inventory in state.inventories.items():
         # Its machine may have got copies since, and any list that it sends is newer.

@@ -4,6 +4,7 @@ from typing import Literal
 
 from weightline.records.base import Data
 from weightline.records.crossings import Passage, Visit
+from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import FileEntry, Manifest
@@ -137,6 +138,12 @@ class ClaimRefused(Data, tag="claim_refused"):
     reason: Reason
 
 
+class Leave(Data, tag="leave"):
+    """The machine is going away. The agent repeats it until its Orders have this id as their `notice`."""
+
+    deadline: Deadline
+
+
 class GivingUp(Data, tag="giving_up"):
     """The agent wants to delete its files of a version. Answered by Needed, and later by Vouched.
 
@@ -212,7 +219,7 @@ class Admitted(Data, tag="admitted"):
     passage: Passage
 
 
-FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim | GivingUp | Proving | Visited
+FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim | GivingUp | Proving | Visited | Leave
 ToAgent = (
     Welcome
     | Revoked

@@ -4,6 +4,7 @@ from typing import Literal
 
 from weightline.records.anywhere import Dealings, Offer, Split
 from weightline.records.base import Data
+from weightline.records.deadlines import Deadline
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
@@ -122,6 +123,15 @@ class DeleteDeployment(Data, tag=True):
 class SetDuty(Data, tag=True):
     machines: tuple[str, ...]
     duty: Duty
+
+
+class DrainBy(Data, tag=True):
+    """A drain with a deadline. An earlier one that a machine already has stays. Needs format 3."""
+
+    machines: tuple[str, ...]
+    deadline: Deadline
+    announced: bool = False
+    """The machine itself has asked."""
 
 
 class DeclareDead(Data, tag=True):
@@ -341,6 +351,7 @@ Command = (
     | ChangeDeployment
     | DeleteDeployment
     | SetDuty
+    | DrainBy
     | DeclareDead
     | ForgetMachines
     | EndCustody

@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from weightline.records.base import Data
+from weightline.records.deadlines import Deadline
 
 REVOCATION_KEPT_S = 400 * 86_400.0
 """A certificate lasts a year and a revoked one is never renewed, so after this it is of no use to anyone."""
@@ -96,6 +97,12 @@ class Machine(Data, tag="machine"):
     """Whether any of those agents passes for a reboot of it. None if there is none, or 0.5.0 noted it."""
     generation: int = 0
     """The last in which its process ran before it got `incarnation`, or else the one in which it did."""
+    deadline: Deadline | None = None
+    """By when its drain must be over. It needs format 3."""
+    notice: str = ""
+    """The id of the last deadline that it announced itself, so that a repeat undoes no `uncordon`."""
+    resumes: Duty | None = None
+    """Its duty if it boots again after that deadline. None if an operator has drained it."""
 
 
 class Inventory(Data, tag="inventory"):

@@ -2,6 +2,7 @@
 
 from weightline.records.base import Data
 from weightline.records.custody import CustodyOrders
+from weightline.records.deadlines import Deadline
 from weightline.records.leases import Lease
 from weightline.records.machines import Machine
 from weightline.records.reasons import Reason
@@ -22,3 +23,5 @@ class Orders(Data, tag="orders"):
     """Those on the machine, other than the starts' own and those of custody."""
     custody: CustodyOrders | None = None
     """None until every controller has level 3."""
+    deadline: Deadline | None = None
+    """The machine's, in seconds from when these were sent."""

@@ -256,6 +256,10 @@ class Start(Data, tag="start"):
             return None
         return Reason(Code.NO_CAPACITY, f"it gives way to {self.yields_to}, of a higher priority", PREEMPTED)
 
+    def serves_an_outside_server(self, default_runtime: str | None) -> bool:
+        """We cannot stop such a server, so only the start's owner knows when its copy may be evicted."""
+        return self.owner is not None or (self.spec.runtime or default_runtime) in PIN_RUNTIMES
+
     @property
     def claimed(self) -> bool:
         """Whether it belongs to a Pod that has reached its node."""

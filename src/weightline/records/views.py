@@ -5,6 +5,7 @@ from typing import Annotated, Generic, Literal, TypeVar, dataclass_transform
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from weightline.records.base import OpenEnum
+from weightline.records.deadlines import MAX_WITHIN_S
 from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_PLACES, MAX_REPLICAS
 from weightline.records.reasons import Reason
 from weightline.records.starts import MAX_MEMBERS, CopySource, Delay, Owner, State
@@ -271,11 +272,17 @@ class MachineView(View):
     """How many of its copies are in custody."""
     room_ready: bool = True
     """Whether the largest version would fit with no read of a last copy."""
+    drain_by: float | None = None
+    """The deadline of its drain, in Unix seconds."""
     site: ItsSite = UNSET
 
 
 class MachinesBody(Body):
     machines: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_PAGE_ITEMS)]
+
+
+class DrainBody(MachinesBody):
+    within_s: Annotated[float, Meta(ge=0, le=MAX_WITHIN_S)] | None = None
 
 
 class CopyView(View):

@@ -84,6 +84,10 @@ class Keeper:
         self._stopping = True
         _send(self._handles[-1], signal.SIGTERM)
 
+    def kill(self) -> None:
+        """The server's parent kills all its processes as soon as the keeper's first has gone."""
+        _send(self._handles[0], signal.SIGKILL)
+
     def void(self) -> None:
         """Gives up a pin. The record is gone on return, however long the process takes to die."""
         os.ftruncate(self._record, 0)

@@ -216,6 +216,10 @@ class Servers:
             held.close()
             self._emit(events.ServerExited(start_id, reason or TOLD_TO_STOP))
 
+    def kill(self, start_id: str) -> None:
+        if supervisor := self._supervisors.get(start_id):
+            supervisor.kill()
+
     async def attach(self, start_id: str, version: str) -> str:
         """Mounts a pinned copy into a server, and returns where that sees it. Raises WeightlineError.
 

@@ -107,6 +107,11 @@ class Supervisor:
         self._ending.set()
         self._keeper.stop()
 
+    def kill(self) -> None:
+        if not self._has_ended:
+            log.warning("killing %s, which has no more time to exit", self._id)
+            self._keeper.kill()
+
     async def set_mounted(self, name: str, folder: str, wanted: bool) -> None:
         """Returns once the server has this copy, or no process of it has. Raises WeightlineError."""
         if not self._launched.follows_notes or self._launched.clean_up:

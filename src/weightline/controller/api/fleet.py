@@ -14,7 +14,8 @@ from weightline.controller.api.routes import Lane, Routes
 from weightline.origin.layout import new_id
 from weightline.policy.scheduler.machines import check_idle, is_only_enrolled
 from weightline.records import views
-from weightline.records.commands import DeclareDead, ForgetMachines, SetDuty
+from weightline.records.commands import DeclareDead, DrainBy, ForgetMachines, SetDuty
+from weightline.records.deadlines import Deadline
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import MachinesBody, MachineState, MachineView, Page
@@ -65,9 +66,16 @@ async def uncordon(api: Api, body: MachinesBody, key: str | None) -> Page[Machin
 
 
 @routes("POST /v1/fleet/drain", "admin", Lane.WRITE)
-async def drain(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
-    """Empty these machines, replacing deployments' replicas first."""
-    return await _change(api, SetDuty(body.machines, Duty.DRAINING), key)
+async def drain(api: Api, body: views.DrainBody, key: str | None) -> Page[MachineView]:
+    """Empty these machines, replacing deployments' replicas first.
+
+    With `within_s`, their servers have gone by then, even if nothing has replaced them.
+    """
+    if body.within_s is None:
+        return await _change(api, SetDuty(body.machines, Duty.DRAINING), key)
+    deadline = Deadline(new_id(), api.core.now() + body.within_s, body.within_s)
+    await api.require_upgrade("a drain with a deadline")
+    return await _change(api, DrainBy(body.machines, deadline), key)
 
 
 @routes("POST /v1/fleet/declare-dead", "admin", Lane.WRITE)
@@ -150,7 +158,7 @@ async def sum_up(api: Api, cluster: views.ClusterView) -> views.StatusView:
 
 
 async def _change(
-    api: Api, command: SetDuty | DeclareDead | ForgetMachines, key: str | None
+    api: Api, command: SetDuty | DrainBy | DeclareDead | ForgetMachines, key: str | None
 ) -> Page[MachineView]:
     if isinstance(command, ForgetMachines) or len(command.machines) <= SLICE:
         await api.core.submit(command, key)
@@ -161,7 +169,7 @@ async def _change(
     return Page(await api.pacer.collect(_rendered(api, dict.fromkeys(command.machines))))
 
 
-async def _submit_in_slices(api: Api, command: SetDuty | DeclareDead, key: str | None) -> None:
+async def _submit_in_slices(api: Api, command: SetDuty | DrainBy | DeclareDead, key: str | None) -> None:
     """Submits a command for a few machines at a time.
 
     Each machine's starts change with it, which for a whole fleet would hold the leader up for seconds.

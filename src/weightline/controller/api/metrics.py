@@ -99,6 +99,16 @@ class _OwnGauges:
             ).items():
                 remote.add_metric([site, state], count)
         yield remote
+        deadlines = GaugeMetricFamily(
+            "weightline_drain_seconds_left",
+            "Until a drain's deadline, while the machine has starts or custody. It is negative afterwards.",
+            labels=["machine"],
+        )
+        known = self.api.state
+        for name, machine in known.machines.items() if self.is_current else ():
+            if machine.deadline and (known.starts_on.get(name) or known.custody_on.get(name)):
+                deadlines.add_metric([name], machine.deadline.at - core.now())
+        yield deadlines
         leads = self.is_current and core.leader() == core.config.name
         for name, meaning, value in (
             ("leader", "1 if this controller runs the scheduler.", leads),

@@ -185,6 +185,7 @@ class Renderer:
             default_runtime=machine.spec.default_runtime,
             custody=len(self._state.custody_on.get(machine.name, ())),
             room_ready=not (report and report.custody and report.custody.ready_bytes is not None),
+            drain_by=machine.deadline.at if machine.deadline else None,
         )
 
     def machine_state(self, machine: Machine) -> MachineState:

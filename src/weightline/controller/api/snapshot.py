@@ -71,6 +71,7 @@ class MachineRow(View, array_like=True):
     waiting: int
     work: list[WorkRow]
     custody: int
+    drain_by: float | None = None
 
 
 class VersionRow(View):
@@ -244,6 +245,7 @@ class _Survey:
             waiting=states.count(State.QUEUED) + states.count(State.PLACED),
             work=work,
             custody=view.custody,
+            drain_by=view.drain_by,
         )
 
     def count(self, start: Start) -> None:

@@ -112,9 +112,17 @@ async def explain_start(api: Api, id: str) -> views.Explanation:
     seconds = start.seconds(api.core.now())
     members = await api.read_records([each.name for each in start.new_members()]) if start.group else []
     decisions = tuple(f"rank {each.rank}: {why}" for each in members for why in each.decisions)
-    return views.Explanation(
-        api.render.start(start), decisions or start.decisions, seconds, tuple(others), start.delays
-    )
+    decisions = (*(decisions or start.decisions), *_deadlines_of(api, start))
+    return views.Explanation(api.render.start(start), decisions, seconds, tuple(others), start.delays)
+
+
+def _deadlines_of(api: Api, start: Start) -> list[str]:
+    machines = filter(None, map(api.state.machines.get, () if start.ended_at else start.machines))
+    return [
+        f"{each.name} is draining, and has {max(0, each.deadline.at - api.core.now()):.0f} s left"
+        for each in machines
+        if each.deadline
+    ]
 
 
 @routes("GET /v1/starts/{id}/logs", "read", Lane.READ)

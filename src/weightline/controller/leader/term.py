@@ -34,6 +34,7 @@ from weightline.records.commands import (
     Command,
     CreateStarts,
     DescribeNodes,
+    DrainBy,
     EnrolMachine,
     ForgetMachines,
     Outcome,
@@ -341,6 +342,8 @@ def _as_requested(command: Command) -> Command:
     """Without what a controller has added, which may differ when the request is repeated."""
     if isinstance(command, SplitStarts):
         return SplitStarts(command.key, command.spec, command.replicas, command.regions)
+    if isinstance(command, DrainBy):
+        return replace(command, deadline=replace(command.deadline, id="", at=0.0))
     if isinstance(command, TakeShare):
         return TakeShare(command.key, command.spec, command.replicas)
     return replace(command, relying_on=()) if isinstance(command, ForgetMachines) else command

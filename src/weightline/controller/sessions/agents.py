@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -29,6 +30,7 @@ from weightline.protocol.messages import (
     GivingUp,
     Heartbeat,
     Hello,
+    Leave,
     Manifests,
     Proving,
     Question,
@@ -38,9 +40,10 @@ from weightline.protocol.messages import (
     Welcome,
 )
 from weightline.records.catalog import STILL_RECOVERING
-from weightline.records.commands import AdoptServers, ClaimPod, Command, Outcome, RegisterAgent
+from weightline.records.commands import AdoptServers, ClaimPod, Command, DrainBy, Outcome, RegisterAgent
 from weightline.records.crossings import Passage
 from weightline.records.custody import CustodyOrders
+from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
@@ -96,6 +99,7 @@ class _Session:
     unechoed: int = 0
     """Heartbeats that came while this controller was unfit. The agent tells echoes apart by counting them."""
     adopting: bool = False
+    announcing: bool = False
     claiming: set[str] = field(default_factory=set)
     """The UIDs of Pods whose claims are on their way to the leader."""
     open_questions: set[int] = field(default_factory=set)
@@ -293,6 +297,9 @@ class AgentSessions:
             case Claim() if active and message.owner.uid not in session.claiming:
                 session.claiming.add(message.owner.uid)
                 self._spawn(self._claim(session, message))
+            case Leave() if active and not session.announcing:
+                session.announcing = True
+                self._spawn(self._announce(session, message.deadline.shifted(self._clock.now())))
             case GivingUp() if active:
                 self._spawn(self.on_giving_up(session.name, message, session.channel.send))
             # A mirror that is behind may not know that the visitor's site has been removed.
@@ -411,6 +418,8 @@ class AgentSessions:
                     catalog.state, machine.name, catalog.generation, self._largest.bytes
                 )
             orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision, session.custody)
+            if machine.deadline:
+                orders = replace(orders, deadline=machine.deadline.seen_from(self._clock.now()))
             versions = {version for start in orders.starts for version in start.spec.versions}
             session.unsaved_versions = {name for name in versions if not catalog.state.holdable(name)}
             versions -= session.unsaved_versions
@@ -454,6 +463,11 @@ class AgentSessions:
             session.channel.send(ClaimRefused(claim.owner.uid, error.reason))
         finally:
             session.claiming.discard(claim.owner.uid)
+
+    async def _announce(self, session: _Session, deadline: Deadline) -> None:
+        with suppress(WeightlineError):
+            await self._submit(DrainBy((session.name,), deadline, announced=True))
+        session.announcing = False
 
     def _adopt_orphans(self, session: _Session, report: Report) -> None:
         async def adopt(command: AdoptServers) -> None:

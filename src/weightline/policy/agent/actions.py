@@ -8,6 +8,7 @@ effect at once.
 
 from weightline.policy.agent.events import PodPin
 from weightline.records.base import Data
+from weightline.records.deadlines import Deadline
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Reason
@@ -282,6 +283,17 @@ class StopServer(Data):
     """Why its start fails, unless it was told to stop."""
 
 
+class KillServer(Data):
+    """Follows StopServer if the server cannot be given its whole `stop_grace`."""
+
+    start_id: str
+
+
+class AnnounceLeave(Data):
+    deadline: Deadline
+    """In seconds from now."""
+
+
 class ClaimStart(Data):
     """Asks the leader for a Pod's start on this machine. Answered by Orders, or by ClaimRefused."""
 
@@ -341,6 +353,8 @@ Action = (
     | Launch
     | ReleaseReads
     | StopServer
+    | KillServer
+    | AnnounceLeave
     | PodAction
     | AnswerVerify
     | Note

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from weightline.policy.footprint import Room
 from weightline.records.base import Data
 from weightline.records.crossings import Flow
+from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
@@ -80,6 +81,13 @@ class KeptBefore(Data):
     """The copies that an earlier agent was last told never to evict."""
 
     versions: tuple[str, ...]
+
+
+class DeadlineFound(Data):
+    """From `weightline leave`, or from the orders of an earlier agent."""
+
+    deadline: Deadline
+    was_ordered: bool = False
 
 
 class Welcomed(Data):
@@ -397,6 +405,7 @@ PodEvent = (
 Event = (
     Booted
     | KeptBefore
+    | DeadlineFound
     | Welcomed
     | ManifestsArrived
     | Orders

@@ -193,6 +193,15 @@ class Holdings:
                 else:
                     self._end(hold, Phase.REJECTED, reason)
 
+    def give_up(self, hold: Hold, reason: Reason) -> None:
+        """Stops a server, or sees to it that it is never launched."""
+        if hold.phase in UNLAUNCHED:
+            self._end(hold, Phase.REJECTED, reason)
+        elif hold.phase in (Phase.STARTING, Phase.READY):
+            self._stop(hold, reason)
+        elif hold.phase is Phase.EXITED and not hold.launched:
+            hold.reason = reason  # An earlier agent has done so.
+
     def meeting_chosen(self, event: MeetingChosen) -> None:
         hold = self.holds.get(event.start_id)
         if hold and hold.phase is Phase.PINNED and hold.start.attempt == event.attempt:

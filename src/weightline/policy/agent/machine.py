@@ -10,6 +10,7 @@ from weightline.policy.agent import events, line
 from weightline.policy.agent.actions import Action, ActionQueue, AnswerVerify
 from weightline.policy.agent.beneath import Beneath
 from weightline.policy.agent.custodian import Custodian
+from weightline.policy.agent.deadlines import Deadlines
 from weightline.policy.agent.disk_usage import Stage
 from weightline.policy.agent.events import Loading
 from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
@@ -59,6 +60,7 @@ class AgentSettings(Data):
     """0 turns the scrub off."""
     memory_bytes: int = 0
     disk_bytes_per_s: int | None = None
+    default_runtime: str | None = None
 
 
 class AgentState:
@@ -79,6 +81,7 @@ class AgentState:
         self._beneath = Beneath(self.store, self.memory, self.verifier, self._actions_due)
         self.custodian = Custodian(self.store, self.verifier, self._actions_due)
         self.holdings = Holdings(self._actions_due)
+        self.deadlines = Deadlines(self.holdings, self._actions_due, settings.default_runtime)
         self._container_checks = self.holdings.pods.container_checks
         self.generation = 0
         self.incarnation = 0
@@ -205,6 +208,7 @@ class AgentState:
             all(hold.phase is Phase.READY and not hold.unconfirmed for hold in self.holdings.holds.values())
             and not (self.holdings.pods.targets or self.holdings.pods.mounted or self._guidance.wants.fetch)
             and self.store.condition is Condition.SOUND
+            and not (self.holdings.holds and self.deadlines.earliest)
             and all(copy.committed for copy in self.store.usage.copies.values())
         )
 
@@ -237,6 +241,8 @@ class AgentState:
                 self.store.survey()
             case events.KeptBefore():
                 self._kept_before, self._alone_from = event.versions, now + GUIDANCE_WAIT_S
+            case events.DeadlineFound():
+                self.deadlines.found(event)
             case events.Welcomed():
                 if event.generation != self.generation:
                     self._kept_before = self._wants.protect
@@ -252,6 +258,7 @@ class AgentState:
                     self._position = (event.generation, event.revision)
                     self._guided_from = min(self._guided_from, now + GUIDANCE_WAIT_S)
                     self.holdings.obey(event)
+                    self.deadlines.obey(event, now)
                     self._obey_leases(event, now)
             case Guidance():
                 self._last_named[Guidance] = set(event.wants.fetch)
@@ -351,6 +358,7 @@ class AgentState:
         wants = self._wants
         blind, damaged = self.store.condition is Condition.BROKEN, self.store.damage.versions
         self._reject_hopeless()
+        self.deadlines.advance(now)
         self.store.damage.advance(self.store.usage.copies, now)
         everyone = self.holdings.holds.values()
         withdrawn = self._withdrawn()

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.scheduler.deployments.census import serves_an_outside_server
 from weightline.policy.scheduler.deployments.desired import adopt_replica, was_deleted
 from weightline.policy.scheduler.faulty import SERVER_FAULTS, FaultyMachines
 from weightline.policy.scheduler.pods import is_steered
@@ -14,6 +13,7 @@ from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import farthest_source, note_delay
 from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
+from weightline.records.deadlines import DRAIN_DEADLINE
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
@@ -63,7 +63,7 @@ class Lifecycle:
             elif (
                 draining
                 and start.deployment not in cache.state.deployments
-                and not serves_an_outside_server(start, machine)
+                and not start.serves_an_outside_server(machine.spec.default_runtime)
             ):
                 self._starts.stop(start, DRAIN_S)
 
@@ -202,7 +202,7 @@ class Lifecycle:
             reason = holding.reason or Reason(Code.SERVER_EXITED, f"the server on {machine.name} exited")
             if start.state is State.PLACED and reason.code in SERVER_FAULTS and not start.owner:
                 self._faulty.failed(start, machine.name)
-            cache.end(start, State.FAILED, reason)
+            cache.end(start, State.STOPPED if reason.cause == DRAIN_DEADLINE else State.FAILED, reason)
         elif holding.reason and start.state is State.PLACED and start.placed_at:
             note_delay(cache, start, holding.reason, start.placed_at)
 

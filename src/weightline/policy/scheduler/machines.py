@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
-from weightline.records.commands import DeclareDead, EnrolMachine, ForgetMachines, SetDuty
+from weightline.records.commands import DeclareDead, DrainBy, EnrolMachine, ForgetMachines, SetDuty
+from weightline.records.levels import LEVEL, require_format
 from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine
 from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
@@ -61,7 +62,21 @@ def stop_awaiting(cache: SchedulerCache, name: str) -> None:
 
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
     for machine in cache.machines(command.machines):
-        cache.write(replace(machine, duty=command.duty, set_aside_until=0.0))
+        deadline = machine.deadline if command.duty is Duty.DRAINING else None
+        cache.write(replace(machine, duty=command.duty, set_aside_until=0.0, deadline=deadline, resumes=None))
+
+
+def drain_by(cache: SchedulerCache, command: DrainBy) -> None:
+    require_format(cache.format, LEVEL, "a drain with a deadline")
+    for machine in cache.machines(command.machines):
+        if not command.announced:
+            notice, resumes = machine.notice, None
+        elif (notice := command.deadline.id) == machine.notice:
+            continue
+        else:
+            resumes = machine.resumes if machine.duty is Duty.DRAINING else machine.duty
+        deadline = min(machine.deadline or command.deadline, command.deadline, key=lambda each: each.at)
+        cache.write(replace(machine, duty=Duty.DRAINING, deadline=deadline, notice=notice, resumes=resumes))
 
 
 def has_other_key(cache: SchedulerCache, command: DeclareDead | ForgetMachines) -> bool:

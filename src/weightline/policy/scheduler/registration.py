@@ -62,6 +62,8 @@ class Registrations:
         if _is_other_host(machine.spec, command.spec):
             self._refused.pop(name, None)
             machine = replace(machine, rival="", has_twin=None)
+            if machine.resumes and machine.deadline and machine.deadline.at <= cache.now:
+                machine = replace(machine, duty=machine.resumes, deadline=None, resumes=None)
         cache.write(
             replace(
                 machine,

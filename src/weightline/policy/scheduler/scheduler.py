@@ -12,6 +12,7 @@ from weightline.policy.scheduler import machines, membership, versions
 from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.custody import Custodies, end_custody
+from weightline.policy.scheduler.deadlines import Deadlines
 from weightline.policy.scheduler.deployments import Context, Deployments
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
@@ -94,11 +95,14 @@ class Scheduler:
         self._pods = Pods(cache, self.planner, self._starts)
         self._rulings = Rulings(cache)
         self._drains = Drains(cache)
+        self._deadlines = Deadlines(cache, self._starts, self._drains)
         self._preemptions = Preemptions(cache, self.planner, self._starts, self._drains, self.liveness)
         self._health = Health(cache, self.liveness)
         self._groups = Groups(cache, self._lifecycle, self.liveness, self._health, settings.dead_after_s)
         self._deployments = Deployments(
-            Context(cache, self.planner, self._starts, self._drains, self.liveness, self._health)
+            Context(
+                cache, self.planner, self._starts, self._drains, self.liveness, self._health, self._deadlines
+            )
         )
         self.anywhere = Anywhere(cache, self.planner, self._starts, self._create)
         self._guide: Guiding | None = None
@@ -259,6 +263,8 @@ class Scheduler:
                 return self._deployments.delete(command)
             case commands.SetDuty():
                 machines.set_duty(cache, command)
+            case commands.DrainBy():
+                machines.drain_by(cache, command)
             case commands.DeclareDead() | commands.ForgetMachines() if machines.has_other_key(cache, command):
                 pass
             case commands.DeclareDead():
@@ -349,6 +355,7 @@ class Scheduler:
                     self.liveness.revive_if_reconciled(known[name])
                 if name in known:
                     self._lifecycle.reconcile(known[name])
+                    self._deadlines.review(name)
                     self._health.review(known[name])
                     self._preemptions.review(name)
                 self._custodies.review(name)
@@ -365,6 +372,7 @@ class Scheduler:
         self._reconcile_machines()
         self._waiting.sweep()
         self._drains.sweep()
+        self._deadlines.sweep()
         self._groups.sweep()
         self._faulty.sweep(self.liveness.alive)
         self._registrations.sweep()

@@ -147,6 +147,7 @@ export function summary(machine) {
     dim(`${plural(machine.running + machine.in_doubt, "server")} · ${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free`),
     ...(machine.in_doubt ? [el("span.failure", `${plural(machine.in_doubt, "server")} not answering`)] : []),
     dim(`${plural(machine.copies, "copy", "copies")} · ${bytes(machine.used_bytes)} of ${bytes(machine.disk_bytes)}`),
+    ...(machine.drain_by ? [dim(`to be empty by ${clock(machine.drain_by)}`)] : []),
     ...(machine.custody ? [dim(`${count(machine.custody)} in custody`)] : []),
     ...machine.work.map(describe),
   ];

@@ -7,9 +7,9 @@ from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.plan import Plan
 from weightline.records.deployments import Deployment
-from weightline.records.machines import Duty, Machine
+from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import PIN_RUNTIMES, UNKILLABLE, Start, State
+from weightline.records.starts import UNKILLABLE, Start, State
 
 REPLACE_AFTER_S = 15.0
 PROVEN_AFTER_S = 3.0
@@ -37,11 +37,6 @@ def is_out_of_reach(deployment: Deployment, start: Start, trouble: Reason | None
     return lasting or start.name in deployment.stuck
 
 
-def serves_an_outside_server(start: Start, machine: Machine) -> bool:
-    """We cannot stop such a server, so only the start's owner knows when its copy may be evicted."""
-    return start.owner is not None or (start.spec.runtime or machine.spec.default_runtime) in PIN_RUNTIMES
-
-
 class Census:
     """Each live replica is in exactly one of `current`, `old`, `absent`, `stranded` and `stopping`."""
 
@@ -60,8 +55,11 @@ class Census:
         self._cache, self._health, self._liveness = context.cache, context.health, context.liveness
         self._guessed = set(deployment.guessed)
         self._conditions: dict[str, Condition] = {}
+        self._with_deadline: set[str] = set()
         for start in self._cache.state.starts_of_deployment[deployment.name].values():
             self._conditions[start.name] = self._examine(start)
+            if context.deadlines.concern(start):
+                self._with_deadline.add(start.name)
             if start.state is State.STOPPING:
                 self.stopping.append(start)
             elif self._is_away(start):
@@ -115,7 +113,11 @@ class Census:
         machine = self._cache.state.machines.get(start.machine or "")
         if machine is None or machine.duty is not Duty.DRAINING or start.state is State.QUEUED:
             return False
-        return not serves_an_outside_server(start, machine)
+        return not start.serves_an_outside_server(machine.spec.default_runtime)
+
+    def has_deadline(self, start: Start) -> bool:
+        """Whether it will be stopped even if nothing has replaced it."""
+        return start.name in self._with_deadline
 
     def must_go(self, start: Start) -> bool:
         """Whether this old replica is to be replaced even if the new release never serves."""
@@ -174,12 +176,15 @@ class Census:
         return bool(self.leaving or stand_ins) or any(self.condition(s) in starting for s in self.current)
 
     def headroom(self, after_drains: bool = False, stands_in: bool = False) -> int:
-        """How many replicas `max_surge` allows to be added. Outside a roll, draining ones do not count."""
-        leaving = [] if after_drains else self.leaving
-        rolling = stands_in or self.old or any(start.spec != self.plan.new for start in leaving)
-        return (
-            self._deployment.most_replicas - len(self.current) - len(self.old) - len(leaving) * bool(rolling)
-        )
+        """How many replicas `max_surge` allows to be added. Outside a roll, draining ones do not count.
+
+        Nor do those with a deadline, so that all their replacements begin at once.
+        """
+        old, leaving = self.old, [] if after_drains else self.leaving
+        if self._with_deadline:
+            old, leaving = ([s for s in each if not self.has_deadline(s)] for each in (old, leaving))
+        rolling = stands_in or old or any(start.spec != self.plan.new for start in leaving)
+        return self._deployment.most_replicas - len(self.current) - len(old) - len(leaving) * bool(rolling)
 
     @property
     def new_serves(self) -> bool:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deadlines import Deadlines
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.liveness import Liveness
@@ -18,3 +19,4 @@ class Context:
     drains: Drains
     liveness: Liveness
     health: Health
+    deadlines: Deadlines
