@@ -398,3 +398,14 @@ def test_a_new_leader_finds_a_high_slot_for_a_tall_orphan() -> None:
         world.fanout = Fanout(LINK)
         world.plan()
         assert world.check() <= first.check() + 2
+
+
+@pytest.mark.parametrize("in_a_site", [False, True])
+def test_only_a_lone_cluster_leaves_its_one_slow_holder_for_the_origin(in_a_site: bool) -> None:
+    world = World()
+    world.fanout.is_in_a_site = in_a_site
+    [holder] = world.add(1, holders=True)
+    world.up[holder] = LINK / 4
+    world.add(12)
+    world.run(10)
+    assert any(parent is None for parent, _ in world.edges()) != in_a_site

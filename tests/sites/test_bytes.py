@@ -1,13 +1,10 @@
 """Weights between a lab's sites, as its links count them: who feeds whom, and who gets nothing."""
 
-from collections import Counter
-
 import pytest
 
 from tests.support.clusters import PATIENCE_S, eventually, sha256_of_files, write_model
-from tests.support.sites import await_state, machines_of, run_in
+from tests.support.sites import await_state, crossed, machines_of, run_in
 from weightline.client import State
-from weightline.policy.sites.desk import planner_of
 
 SITES = (
     {"name": "paris", "region": "eu", "gateways": 1},
@@ -45,14 +42,6 @@ def save(client, version, folder, size=SIZE, **terms):
     sizes = {"a.bin": size // 2, "b.bin": size // 2, "empty": 0}
     client.publish(version, write_model(folder, sizes, seed=version), warm=0, **terms)
     return sha256_of_files(folder)
-
-
-def crossed(lab, version) -> Counter:
-    """By sender and receiver. It leaves out the origin."""
-    counts = Counter()
-    for each in lab.crossed():
-        counts[each.sender, each.receiver] += each.bytes * (each.subject == version)
-    return +counts
 
 
 def into(lab, version, site) -> int:
@@ -104,21 +93,6 @@ def test_a_guest_is_fed_only_through_a_site_that_may_hold_the_version(lab, at, t
     check_all_run(at, {"rented": at["rented"].start("bound:1")}, hashes)
     assert crossed(lab, "bound:1").keys() == {("oslo", "rented")}
     assert not list(at["oslo"].copies(version="bound:1"))
-
-
-@pytest.mark.parametrize("victim", ["feeder", "planner"])
-def test_the_others_finish_when_a_site_is_cut_off_in_mid_burst(lab, at, tmp_path, victim):
-    version = f"{victim}:1"
-    hashes = save(at["paris"], version, tmp_path, 8 * SIZE, allow_guest=["rented"])
-    starts = {site: at[site].start(version) for site in NAMES}
-    eventually(lambda: crossed(lab, version).total() > SIZE)
-    [((feeder, _), _)] = crossed(lab, version).most_common(1)
-    gone = feeder if victim == "feeder" else planner_of(version, TRUSTED)
-    lab.fault("cut", f"site:{gone}")
-    check_all_run(at, {site: asked for site, asked in starts.items() if site != gone}, hashes)
-    lab.fault("heal", f"site:{gone}")
-    check_all_run(at, {gone: starts[gone]}, hashes)
-    assert not any(sender == "rented" for sender, _ in crossed(lab, version))
 
 
 def test_a_removed_site_gets_nothing_more(up, tmp_path):

@@ -4,6 +4,7 @@ import itertools
 import socket
 import socketserver
 import threading
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -49,6 +50,14 @@ def leader_of(lab: LocalCluster, site: str) -> str:
 
 def machines_of(lab: LocalCluster, site: str) -> list[str]:
     return [node.name for node in lab.layout.read_blueprint().in_site(site, Kind.AGENT)]
+
+
+def crossed(lab: LocalCluster, version: str) -> Counter[tuple[str, str]]:
+    """What the lab's links have carried of it, by sender and receiver. It leaves out the origin."""
+    counts = Counter()
+    for each in lab.crossed():
+        counts[each.sender, each.receiver] += each.bytes * (each.subject == version)
+    return +counts
 
 
 def run_in(client: Client, version: str, **options: Any) -> StartView:

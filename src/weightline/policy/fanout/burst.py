@@ -54,6 +54,8 @@ class Burst:
         self.stripes = stripes
         self.is_fed_from_afar = False
         """Its "origin" may then be other sites, which set the pace, and which take seconds to dial."""
+        self.is_in_a_site = self._bears_slow_holders = False
+        """In a site any holder beats the origin, since one that feeds other sites looks slow."""
         self.members: dict[str, Member] = {}
         self.stragglers = StragglerTracker(stripes, self._chunk_bytes)
         self.unrouted: list[Member] = []
@@ -155,7 +157,11 @@ class Burst:
 
     def spare_slots(self) -> Counter[str]:
         """By machine, the slots that the trees leave free. Only the fittest receivers and holders count."""
-        feeders = [member for member in self.members.values() if member.is_placed and self._can_feed(member)]
+        feeders = [
+            member
+            for member in self.members.values()
+            if member.is_placed and member.tier.demotion < PAUSED and self._can_feed(member)
+        ]
         fittest = min((member.tier.demotion for member in feeders), default=0)
         ahead = min((sum(member.lacking) for member in feeders if member.tier.demotion == fittest), default=0)
         return Counter(
@@ -191,7 +197,7 @@ class Burst:
         return PAUSED if member.peer.name in self._paused else self.stragglers.demotion(member.peer.name)
 
     def _can_feed(self, member: Member) -> bool:
-        return not (member.holder and self.stragglers.is_slow(member.peer.name))
+        return not (member.holder and self.stragglers.is_slow(member.peer.name)) or self._bears_slow_holders
 
     def _relieve_origin(self) -> None:
         """Gives the origin's readers a holder that has come, or come back, since their trees were built."""
@@ -222,6 +228,8 @@ class Burst:
         """Acts on the reports. Returns the machines whose trees should be built again."""
         self._reviewed_at = now
         self.stragglers.judge(self.members.values(), link_bytes_per_s, now)
+        holders = (member.peer.name for member in self.members.values() if member.holder)
+        self._bears_slow_holders = self.is_in_a_site and all(map(self.stragglers.is_slow, holders))
         for member in self.members.values():
             if not self._can_feed(member):
                 self._repair.cut(member.children)

@@ -51,6 +51,7 @@ class Fanout:
         stripes_for: Callable[[int, int, float], int] = choose_stripes,
     ) -> None:
         """The rates are only hints, since real ones are measured from the reports."""
+        self.is_in_a_site = False
         self._stripes_for = stripes_for
         self._link_bytes_per_s = link_bytes_per_s
         self._best_seen_bytes_per_s = 0.0
@@ -90,7 +91,7 @@ class Fanout:
         self._urgent[version.name] = urgent = {name for name, each in receivers.items() if each.urgent}
         spares = receivers.keys() - urgent
         paused = {name for others in (self._urgent.values() if spares else ()) for name in spares & others}
-        burst.is_fed_from_afar = from_afar is not None
+        burst.is_fed_from_afar, burst.is_in_a_site = from_afar is not None, self.is_in_a_site
         burst.observe(receivers, holders, paused, now)
         at_once = FEEDS_A_STEP // burst.stripes
         if len(receivers) > at_once:

@@ -209,6 +209,7 @@ class Guide:
         size = swarm.cargo.manifest.bytes
         receivers = {name: self._receiver(name, version) for name in swarm.receivers}
         holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
+        self._fanout.is_in_a_site = self._entrances.neighbours.own() is not None
         enters = self._entrances.concerns(version, bool(holders))
         stripes = stripes_among_sites(size) if enters else None
         steps = self._fanout.plan_in_steps(swarm.cargo, receivers, holders, cache.now, stripes)
