@@ -1,6 +1,6 @@
 """One machine fetches from another site's gateway, over the kernel's own TCP.
 
-    unshare --net python -m bench.long_path [--gb 2] [--near]
+    unshare --net python -m bench.long_path [--gb 1] [--near]
 
 The path is 340 ms long and passes a NAT. Threads carry its packets, so they may be its limit. `--near` uses
 loopback instead, which shows what the processor allows.
@@ -9,8 +9,10 @@ loopback instead, which shows what the processor allows.
 import argparse
 import asyncio
 import os
+import socket
 import time
-from contextlib import AsyncExitStack, nullcontext
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, nullcontext, suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -24,7 +26,7 @@ from weightline.records.crossings import Outlet, Passage
 from weightline.records.plans import FetchPlan, Route
 from weightline.records.sites import Site
 
-STUCK_S = 10
+STUCK_S, BARE_S = 10, 5
 
 
 async def fetch(home: Rig, model: Model, plan: FetchPlan, away: Authority, name: str) -> None:
@@ -40,6 +42,28 @@ async def fetch(home: Rig, model: Model, plan: FetchPlan, away: Authority, name:
         await visitor.finish(fetching, model)
     rates = " ".join(f"{(after - before) / 1e6:.0f}" for before, after in pairwise(done))
     print(f"{name}: {took_s:.1f} s, {model.manifest.bytes / took_s / 1e6:.0f} MB/s; by second: {rates}")
+
+
+def bare_bytes_per_s(gap: Gap, count: int) -> float:
+    """What so many plain connections carry, once they have had as long again to gain speed."""
+    received, data = [0] * count, bytes(1 << 20)
+
+    def send(connection: socket.socket) -> None:
+        with connection, suppress(OSError):
+            while True:
+                connection.sendall(data)
+
+    def receive(index: int) -> None:
+        with gap.inside(), socket.create_connection(listener.getsockname()) as connection:
+            while (now := time.monotonic()) < began_at + 2 * BARE_S:
+                received[index] += len(connection.recv(1 << 20)) * (now > began_at + BARE_S)
+
+    with socket.create_server((f"{PUBLIC}.254", 0)) as listener, ThreadPoolExecutor(2 * count) as pool:
+        began_at = time.monotonic()
+        pool.map(receive, range(count))
+        for _ in range(count):
+            pool.submit(send, listener.accept()[0])
+    return sum(received) / BARE_S
 
 
 async def measure(folder: Path, size: int, gap: Gap | None) -> None:
@@ -63,13 +87,15 @@ async def measure(folder: Path, size: int, gap: Gap | None) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--gb", type=float, default=2.0)
+    parser.add_argument("--gb", type=float, default=1.0)
     parser.add_argument("--near", action="store_true")
     options = parser.parse_args()
     gap = Gap()
     for side in (nullcontext(), gap.inside()):
         with side:
-            run("ip link set wan mtu 60000 txqueuelen 20000")
+            run("ip link set wan mtu 9000 txqueuelen 20000")
+    for count in () if options.near else (1, 32):
+        print(f"{count} bare connections: {bare_bytes_per_s(gap, count) / 1e6:.0f} MB/s")
     with scratch_folder(Path("/dev/shm")) as folder:
         asyncio.run(measure(folder, int(options.gb * 1e9), None if options.near else gap))
 

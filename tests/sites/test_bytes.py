@@ -1,10 +1,17 @@
 """Weights between a lab's sites, as its links count them: who feeds whom, and who gets nothing."""
 
+from contextlib import closing, suppress
+
 import pytest
 
 from tests.support.clusters import PATIENCE_S, eventually, sha256_of_files, write_model
 from tests.support.sites import await_state, crossed, machines_of, run_in
 from weightline.client import State
+from weightline.common import config
+from weightline.net.network import HOST_NETWORK
+from weightline.net.pki.identity import Credentials
+from weightline.records.plans import Crossing, Peer
+from weightline.transfer.stream import Streams
 
 SITES = (
     {"name": "paris", "region": "eu", "gateways": 1},
@@ -109,3 +116,30 @@ def test_a_removed_site_gets_nothing_more(up, tmp_path):
             lambda: (reason := rented.get_start(start.id).reason) and "waiting for a source" in reason.message
         )
         assert into(lab, "long:1", "rented") < 5 * SIZE
+
+
+def test_a_machine_that_its_own_site_has_forgotten_is_refused_by_others(lab, at, tmp_path):
+    save(at["oslo"], "forgotten:1", tmp_path)
+    machine, holder = machines_of(lab, "ohio")[1], run_in(at["oslo"], "forgotten:1").machine
+    visitor, gateway = (
+        config.load(lab.layout.config(name), config.AgentConfig) for name in (machine, holder)
+    )
+    crossing = Crossing("oslo", holder, Credentials(gateway.credentials).authority.read_text(), "ohio")
+    streams = Streams(Credentials(visitor.credentials), HOST_NETWORK)
+
+    def is_refused() -> bool:
+        with (
+            closing(
+                streams.connect(Peer("", "", gateway.gateway, crossing), PATIENCE_S, version="forgotten:1")
+            ) as stream,
+            suppress(OSError),
+        ):
+            stream.receive(1, 1.0)
+        return "ohio has revoked its credential" in lab.layout.log(holder).read_text()
+
+    assert not is_refused()
+    lab.fault("kill", machine)
+    eventually(lambda: at["ohio"].get_machine(machine).state == "silent")
+    at["ohio"].manage("declare-dead", machine)
+    at["ohio"].manage("forget", machine)
+    eventually(is_refused)
