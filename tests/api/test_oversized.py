@@ -33,7 +33,8 @@ OWNER = Owner("team", "p", "u1")
 )
 async def test_a_part_that_is_too_large_is_refused_before_it_is_decided(command):
     catalog = SimpleNamespace(generation=1, limits=SimpleNamespace(quota_bytes=10**9), shortage=None)
-    term = Term(Fence("c0", 1, 0), Clock(), catalog, None, lambda _: None)
+    scheduler = SimpleNamespace(state=SimpleNamespace(versions={}))
+    term = Term(Fence("c0", 1, 0), Clock(), catalog, scheduler, lambda _: None)
     assert term._refusal_for_room(command, len(msgpack.encode(command))).code is Code.TOO_LARGE
 
 

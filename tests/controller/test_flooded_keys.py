@@ -30,7 +30,8 @@ class Leader:
 
     async def take_over(self) -> "Leader":
         catalog = SimpleNamespace(generation=1, format=2, limits=Limits(), shortage=None)
-        clock, scheduler = SimpleNamespace(now=self.now), SimpleNamespace(submit=self._apply)
+        clock = SimpleNamespace(now=self.now)
+        scheduler = SimpleNamespace(submit=self._apply, state=SimpleNamespace(versions={}))
         self._term = Term(Fence("c0", 1, 0), clock, catalog, scheduler, lambda _: None)
         self._term._history = await self.store.new_term(self.store.monotonic_s)
         return self

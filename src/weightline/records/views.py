@@ -226,6 +226,8 @@ class VersionBody(Body):
     retired: bool = False
     purged: bool = False
     origin_broken: bool = False
+    unheard: tuple[str, ...] = ()
+    site: str | None = None
 
 
 class WarmBody(Body):
