@@ -66,6 +66,7 @@ def store(folder: str, readied: bool, plain: int, room: int) -> None:
             cost("read", lambda index: call("chunk_read", *where, index, room)),
             cost("free", lambda _: os.ftruncate(opened.fileno(), 0)),
         )
+        call("pages_close", ctypes.addressof(pages))
 
 
 def main() -> None:

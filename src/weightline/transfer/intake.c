@@ -218,6 +218,7 @@ static void *run(void *argument) {
     if (intake->flow) intake->flow->capacity = intake->flow->end = intake->flow->done = 0;
     buffer_release(crew->exchange, intake->buffer), buffer_release(crew->exchange, intake->scratch);
     exchange_count_receivers(crew->exchange, -1);
+    pages_close(&intake->pages);
     return NULL;
 }
 

@@ -59,6 +59,7 @@ class Width:
         return (
             self.connections < MOST_CONNECTIONS
             and own.starved < STARVED
+            and not own.lacks_processor
             and LEAST_BYTES_PER_S <= own.bytes_per_s < FULL * share_bytes_per_s
             and own.lacking_bytes > LEAST_LEFT_S * own.bytes_per_s
         )
