@@ -90,20 +90,32 @@ static void hand(Exchange *exchange, Follower *follower, Buffer *buffer) {
     (*slot = buffer)->users++;
 }
 
+static void wake(Follower *follower) { follower->is_announced = true, pthread_cond_signal(&follower->announced); }
+
 int64_t exchange_announce(Exchange *exchange, const uint8_t *digest, int64_t index, Buffer *buffer) {
-    bool was_awaited = false;
+    Follower *waiting = NULL;
+    int near = 0;
     lock(exchange);
     if (buffer) buffer->index = index;
     for (Follower *each = exchange->followers; each; each = each->next) {
         if (!is_near(each, digest, index)) continue;
+        near++;
         if (buffer) hand(exchange, each, buffer);
         if (each->index != index) continue;
-        each->is_announced = true;
-        was_awaited |= each->is_waiting;
-        pthread_cond_signal(&each->announced);
+        if (!waiting && each->is_waiting && !each->is_announced && !each->has_stand_in) waiting = each;
+        else wake(each);
+    }
+    // Several followers need threads of their own, or this one would be slower than its link.
+    if (waiting && near == 1 && waiting->stand_in && buffer && waiting->handed[index % MOST_HANDED]) {
+        waiting->has_stand_in = true, unlock(exchange);
+        bool may_sleep = waiting->stand_in(waiting);
+        lock(exchange), waiting->has_stand_in = false;
+        if (!may_sleep || waiting->is_announced) wake(waiting);
+    } else if (waiting) {
+        wake(waiting);
     }
     unlock(exchange);
-    return was_awaited;
+    return waiting != NULL;
 }
 
 void follower_join(Exchange *exchange, Follower *follower) {
@@ -133,10 +145,12 @@ void follower_move(Exchange *exchange, Follower *follower, const uint8_t *digest
     unlock(exchange);
 }
 
-void follower_wait(Exchange *exchange, Follower *follower, double until_s) {
+void follower_wait(Exchange *exchange, Follower *follower, const double *until_s, bool (*stand_in)(Follower *)) {
     lock(exchange);
-    follower->is_waiting = true, exchange->waiting++;
-    while (!follower->is_announced && condition_wait(&follower->announced, &exchange->mutex, until_s)) continue;
+    follower->stand_in = stand_in, follower->is_waiting = true, exchange->waiting++;
+    while (!follower->is_announced && !follower->has_stand_in && now_s() < *until_s)
+        condition_wait(&follower->announced, &exchange->mutex, *until_s);
+    while (follower->has_stand_in) follower->is_announced = true, pthread_cond_wait(&follower->announced, &exchange->mutex);
     follower->is_waiting = false, exchange->waiting--;
     unlock(exchange);
 }

@@ -23,7 +23,10 @@ typedef struct Follower {
     int64_t accepted;  // A bit for each encoding.
     uint8_t digest[HASH_BYTES];
     int64_t index;
-    bool is_waiting, is_announced;
+    // If set, the thread that announces a chunk may send it with this while the follower waits, since the chunk is in
+    // that thread's cache. It must not wait for anything, and returns whether the follower may go on sleeping.
+    bool (*stand_in)(struct Follower *);
+    bool is_waiting, is_announced, has_stand_in;
     Buffer *handed[MOST_HANDED];
     pthread_cond_t announced;
     struct Follower *next;
@@ -58,7 +61,8 @@ void follower_leave(Exchange *exchange, Follower *follower);
 
 // Call it before looking whether the piece is held, so that no announcement falls between that and `follower_wait`.
 void follower_move(Exchange *exchange, Follower *follower, const uint8_t *digest, int64_t index, int64_t accepted);
-void follower_wait(Exchange *exchange, Follower *follower, double until_s);
+// A stand-in may put the time off.
+void follower_wait(Exchange *exchange, Follower *follower, const double *until_s, bool (*stand_in)(Follower *));
 
 // The frame of the follower's next piece, for the caller to release, or NULL.
 Buffer *follower_take(Exchange *exchange, Follower *follower);

@@ -26,7 +26,7 @@ RUNS_PER_S = 100
 
 A run costs as much of the interpreter's time whatever its length, so runs grow with the rate.
 """
-MAX_RUN_BYTES = 48 * 1024 * 1024
+MAX_RUN_BYTES = 32 * 1024 * 1024
 _SAME_RACK, _OTHER_RACK, _AT_ORIGIN = range(3)
 
 

@@ -22,7 +22,9 @@ typedef struct {
     // Private:
     Follower follower;
     Sampler sampler;
-    double saved_share, due;
+    const File *file;  // With `end`, what `outlet_send` is sending.
+    int64_t end;
+    double saved_share, due, waiting_since;
     int64_t paid_bytes;
 } Outlet;
 

@@ -16,7 +16,7 @@ from weightline.transfer.stripes import Piece
 from weightline.transfer.wire import ChunkRequest, Complaint, frame_of
 
 WINDOW_S = 0.05
-MAX_WINDOW_BYTES = 192 * 1024 * 1024
+MAX_WINDOW_BYTES = 128 * 1024 * 1024
 RUNS_IN_WINDOW = 4
 FAR_CHUNKS = 10
 """For the queues at sites' links. It is the same for all stripes, so they share those evenly."""

@@ -44,6 +44,13 @@ _TLS_RECORD = 0x17
 """The first byte of an encrypted TLS alert. No frame is of that kind."""
 
 
+def avoid_bbr(connection: socket.socket) -> None:
+    """Takes CUBIC if the kernel allows. BBR's timers are costly, and it shares a full link unevenly."""
+    with suppress(OSError):
+        if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+
+
 class UnreachableError(ConnectionError):
     """A peer's address leads nowhere, or to somebody else."""
 
@@ -134,13 +141,8 @@ class Stream:
             self.outflow.send(self.timeout_s)
 
     def avoid_bbr(self) -> None:
-        """Takes CUBIC if the kernel allows. BBR's timers are costly, and it shares a full link unevenly."""
-        if self._is_bond:
-            return
-        algorithm = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
-        if algorithm.startswith(b"bbr"):
-            with suppress(OSError):
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+        if not self._is_bond:
+            avoid_bbr(self._socket)
 
     def limit_in_flight(self, bytes_per_s: float) -> None:
         """Lets the peer have QUEUE_S of that rate in flight, or two round trips if that is more.
@@ -183,6 +185,7 @@ class Streams:
 
     def __init__(self, credentials: Credentials, network: Network, encrypt: bool = True) -> None:
         native.library()  # If it is missing, the agent says so at its start.
+        native.library(keep_gil=True)
         self._context = Renewing(credentials, lambda: tls.load_context(credentials, encrypt))
         self._for_strangers = cache(
             lambda: Renewing(credentials, lambda: tls.load_context(credentials, True, strangers=True))

@@ -24,7 +24,7 @@ from weightline.transfer.frames import Frame, Kind, ProtocolError
 from weightline.transfer.link import MAX_RUN_BYTES
 from weightline.transfer.native import Room
 from weightline.transfer.outlet import Outlet
-from weightline.transfer.stream import Stream
+from weightline.transfer.stream import Stream, avoid_bbr
 from weightline.transfer.wire import (
     CHUNK_LIST,
     KEEPALIVE_S,
@@ -89,6 +89,8 @@ class Uploads:
         except WeightlineError as error:
             raise WeightlineError(Code.BAD_CONFIG, f"{error}; change `listen_peer`") from None
         self._listener.setblocking(False)
+        if self.context.outbound.is_capped:
+            avoid_bbr(self._listener)  # A connection that began with BBR stays dearer.
         self._accepting = asyncio.create_task(self._accept())
 
     async def close(self) -> None:

@@ -21,7 +21,7 @@ FAST_LINK_BYTES_PER_S = 2e9
 FAST_LINK_STRIPES = 8
 """On such a link the processor is the limit, and 24 stripes take a quarter longer (journal/native-runs.md).
 
-Eight connections of 5 Gbit/s, which is EC2's cap, carry about as much as an agent can relay.
+Where each connection is capped, the stripes open further ones.
 """
 MAX_FEEDS = 12_000
 """The most feeds that a burst aims for.
