@@ -115,7 +115,7 @@ async def test_another_clusters_files_are_not_even_marked(origin, tmp_path):
 
 def purge_in_cluster(name: str, writer, manifest):
     recovery = AsyncMock(saver_ids=lambda: {"", name}, lists_at_origin=AsyncMock(return_value={}))
-    core = SimpleNamespace(origin=writer, recovery=recovery, now=time.time)
+    core = SimpleNamespace(origin=writer, recovery=recovery, now=time.time, sites=SimpleNamespace(me=None))
     return delete_files(core, manifest, [], force=False)
 
 

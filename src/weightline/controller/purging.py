@@ -9,11 +9,13 @@ from weightline.catalog.archive import with_files
 from weightline.controller.core import Core
 from weightline.etcd.lasting import Lasting
 from weightline.policy.scheduler.versions import require_retired
+from weightline.policy.sites.membership import news_in, own_site
 from weightline.policy.sites.places import unknown_version
 from weightline.publish.abandoned import abort_old_uploads
 from weightline.records.commands import PurgeVersion, RetireVersion
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import Site
 from weightline.records.versions import Version
 from weightline.records.views import Purged
 
@@ -83,20 +85,40 @@ async def delete_files(
     """
     name = manifest.version
     await core.recovery.secure()
-    if not force and (users := await _other_users(core, name, consenting)):
+    if users := await _other_users(core, name, force, consenting):
         return Purged(name, 0, users)
     await core.origin.announce_purge(name)
-    if not force and (users := await _other_users(core, name, consenting)):
+    if users := await _other_users(core, name, force, consenting):
         return Purged(name, 0, users)
     freed = await core.origin.purge(manifest, others, core.now())
     await abort_old_uploads(core.origin.bucket.access, core.now())
     return Purged(name, freed)
 
 
-async def _other_users(core: Core, version: str, consenting: Collection[str]) -> tuple[str, ...]:
+async def _other_users(core: Core, version: str, force: bool, consenting: Collection[str]) -> tuple[str, ...]:
+    """Force overrules all but a fleet from which this site was removed."""
+    if (me := core.sites.me) is None and force:
+        return ()
     own = core.recovery.saver_ids().union(consenting)
-    savers = await core.origin.savers_of(version)
-    return users_of(version, savers, await core.recovery.lists_at_origin(but=own), own)
+    savers, lists = await core.origin.savers_of(version), await core.recovery.lists_at_origin(but=own)
+    users, fleet = set(users_of(version, savers, lists, own)), former_fleet(me, lists) if me else {}
+    if fleet and core.catalog.state.versions[version].claimant.site:
+        # It is the fleet's, even if no other site has used it yet.
+        rulings = filter(None, (each.rulings.get(version) for each in fleet.values()))
+        users.update(() if any(ruling.purged for ruling in rulings) else fleet)
+    return tuple(sorted(users & fleet.keys() if force else users))
+
+
+def former_fleet(me: Site, lists: Mapping[str, Lasting]) -> dict[str, Lasting]:
+    """The lists of the sites that go on without this one, which may not have heard of its removal."""
+    known = {me.name: me}
+    known |= {s.name: s for s in news_in(known, (s for each in lists.values() for s in each.sites.values()))}
+    members = {(site.fleet, site.name, site.tenure) for site in known.values() if not site.removed}
+    return {
+        cluster: each
+        for cluster, each in (lists.items() if known[me.name].removed else ())
+        if (site := own_site(each.sites)) and (site.fleet, site.name, site.tenure) in members
+    }
 
 
 def users_of(version: str, savers: set[str], lists: Mapping[str, Lasting], own: set[str]) -> tuple[str, ...]:

@@ -194,8 +194,12 @@ class Origin:
 
         Without the note, a restore would lose the version, and the other cluster's purge its files.
         """
-        await self._put(layout.saver_key(version, cluster))
+        await self.leave_note(version, cluster)
         return not await self._is_given_up(version)
+
+    async def leave_note(self, version: str, cluster: str) -> None:
+        """A site leaves one beside its own claim too, so that the loss of that does not free the name."""
+        await self._put(layout.saver_key(version, cluster))
 
     async def adopt(self, claim: Claim, cluster: str) -> bool:
         """As `note_saved`. It also holds the files, if their publisher's hold has gone."""
@@ -243,11 +247,11 @@ class Origin:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
-    async def mend_claim(self, saved: Claim, cluster: str = "") -> None:
+    async def mend_claim(self, saved: Claim, cluster: str = "", is_site: bool = False) -> None:
         """Writes the record of a saved version again if it is missing or damaged. A restore has no other.
 
         It never replaces one that its checksum shows to be whole. It also notes that `cluster` has
-        another's version, which release 0.6.0 did not.
+        another's version, which release 0.6.0 did not, and what a site had saved before it became one.
         """
         name = saved.manifest.version
         key = layout.version_key(name)
@@ -272,7 +276,8 @@ class Origin:
                     return
                 await self.bucket.delete(key)
         note = layout.saver_key(name, cluster)
-        if cluster and (owner or saved).cluster not in ("", cluster) and not await exists(self.bucket, note):
+        is_due = is_site or (owner or saved).cluster not in ("", cluster)
+        if cluster and is_due and not await exists(self.bucket, note):
             await self._put(note)
         try:
             if owner is None and await self.bucket.create(key, saved.encoded()):
@@ -286,21 +291,19 @@ class Origin:
 
     async def record_of(self, version: str) -> tuple[Claim, bool] | None:
         """With whether it was purged. None only if a listing bears out that the name was never saved here."""
-        if claim := await self.sure_claim_of(version):
+        if claim := (await self.sure_claim_of(version))[0]:
             return claim, await self.is_purged(version)
         return None
 
-    async def sure_claim_of(self, version: str) -> Claim | None:
+    async def sure_claim_of(self, version: str) -> tuple[Claim | None, bool]:
+        """With whether the name has been claimed, as the notes beside a lost claim still show."""
         claim, key = await self.claim_of(version), layout.version_key(version)
-        if (
-            claim is None
-            and key in await self._objects_of(version)
-            and not (claim := await self.claim_of(version))
-        ):
+        listed = {} if claim else await self._objects_of(version)
+        if key in listed and not (claim := await self.claim_of(version)):
             raise WeightlineError(
                 Code.ORIGIN_UNAVAILABLE, f"cannot read the origin's record of {version}, at {key}"
             )
-        return claim
+        return claim, bool(claim or listed)
 
     async def is_purged(self, version: str) -> bool:
         # A gateway that answers with its own page seems to have every key.

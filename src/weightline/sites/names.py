@@ -18,7 +18,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
-from weightline.sites.peers import nearest_trusted, shares_names
+from weightline.sites.peers import listed, nearest_trusted, shares_names
 from weightline.sites.rulings import Hearsay
 
 WAIT_S = 4.0
@@ -48,6 +48,8 @@ class Finding(Data):
     purged: bool = False
     is_free: bool = False
     """The origin has no such claim."""
+    was_claimed: bool = False
+    """It has lost one, so the name is free only if every trusted site says that it lacks the version."""
 
 
 FIND = Call("find_version", Search, Finding, from_guests=True)
@@ -179,11 +181,12 @@ class SharedNames:
         rounds = [each for each in (peers[:ASKED_FIRST], peers[ASKED_FIRST:]) if each]
         asking = [] if self.is_guest else [asyncio.create_task(self._ask_origin(name))]
         is_free, next_at, end_at = False, now() + ORIGIN_ALONE_S, now() + IMPORT_S
+        was_claimed, silent = False, set(peers)
         try:
             while (asking or rounds) and now() < end_at:
                 if rounds and (not asking or now() >= next_at):
                     search = Search(name, not is_free and (self.is_guest or rounds[0][0] == peers[0]))
-                    asking += [asyncio.create_task(self._ask_site(peer, search)) for peer in rounds.pop(0)]
+                    asking += [asyncio.create_task(self._ask_site(p, search, silent)) for p in rounds.pop(0)]
                     next_at = now() + (0 if is_free else ASK_MORE_S)
                 patience_s = (next_at if rounds else end_at) - now()
                 await asyncio.wait(asking, timeout=max(patience_s, 0.001), return_when="FIRST_COMPLETED")
@@ -193,15 +196,20 @@ class SharedNames:
                         return found
                     if found.is_free:
                         is_free, end_at = True, min(end_at, now() + SECOND_OPINION_S)
+                        was_claimed |= found.was_claimed
         finally:
             for task in asking:
                 task.cancel()
+        if was_claimed and silent:
+            message = f"the origin has lost its record of {name}, and {listed(silent)} cannot be asked for it"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "import_failed")
         return Finding(is_free=is_free)
 
     async def _ask_origin(self, name: str) -> Finding:
         try:
-            if (claim := await self._origin.sure_claim_of(name)) is None:
-                return Finding(is_free=True)
+            claim, was_claimed = await self._origin.sure_claim_of(name)
+            if claim is None:
+                return Finding(is_free=True, was_claimed=was_claimed)
             # One round trip will do, since that site cannot have purged it without a ruling.
             would_know = self._hearsay.is_caught_up and self._sites.is_reachable(claim.site)
             if would_know and name not in self._catalog.state.rulings:
@@ -214,10 +222,11 @@ class SharedNames:
             return Finding()
         return Finding(claim, purged, purged)
 
-    async def _ask_site(self, site: str, search: Search) -> Finding:
+    async def _ask_site(self, site: str, search: Search, silent: set[str]) -> Finding:
         with suppress(WeightlineError):
             found = await self._sites.ask(site, FIND, search, IMPORT_S)
             if found.claim is None or found.claim.manifest.version == search.version:
+                silent.discard(site)
                 return found
         return Finding()
 

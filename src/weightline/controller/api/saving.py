@@ -53,7 +53,8 @@ async def save_new(
     check_places(terms, api.state.sites)
     manifest = await origin.complete_manifest(version, files, body.folders, hold)
     cluster, now = api.core.catalog.cluster, api.core.now()
-    claim = Claim(manifest, body.gpus, body.warm, cluster, terms, site.name if site else "", now)
+    member = site.name if site and not site.removed else ""
+    claim = Claim(manifest, body.gpus, body.warm, cluster, terms, member, now)
     await _refuse_as_the_leader_would(api, claim.to_save(body.warm), key)
     try:
         claim = await origin.claim(claim)
@@ -69,6 +70,8 @@ async def save_new(
         raise
     try:
         await origin.confirm_hold(version, hold)
+        if member:
+            await origin.leave_note(version, cluster)
         await api.core.submit(claim.to_save(body.warm), key)
     except WeightlineError as error:
         if error.reason.code in (Code.VERSION_CONFLICT, Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE):

@@ -171,7 +171,8 @@ class Audit:
         await self._record(version, damage, unseen)
         try:
             if not only:
-                await self._origin.mend_claim(layout.Claim.of(version), self._catalog.cluster)
+                is_site = bool(self._catalog.state.sites)
+                await self._origin.mend_claim(layout.Claim.of(version), self._catalog.cluster, is_site)
         except WeightlineError as error:
             log.warning("cannot check or mend the origin's record of %s: %s", name, error)
         return damage
