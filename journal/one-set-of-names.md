@@ -35,8 +35,22 @@ The simulation found that a controller which had just restarted, and not yet loa
 Two more faults lay in what a cluster had done before it had neighbours. A version that it had purged arrived as merely retired when it came from that site and not from the origin.
 And a site that had just joined and reached only the origin started a retired version; reasoning showed that one first, and the simulation now plants it.
 
-One of its checks was wrong. It wanted all sites to agree on a version even after a removed site had purged that by force, which deletes the files but is no ruling. Obeying it would have had the fleet delete its last copies
-on an outsider's word. For such a name the check now demands that every ruling is obeyed.
+We once took one of its checks for wrong, and loosened it. It wanted all sites to agree on a version even after a removed site had purged that by force. The check was right: that purge deleted files which the fleet served.
+An unforced one did too, if no other site had used the version yet. Now a site reads the others' lists at the origin before it deletes, so it also learns of a removal that it has not been told of.
+Forbidding a removed site every deletion would have been simpler, but it could then never free what it saves later, or what the fleet had spared for it.
+
+## A lost claim
+
+At first, a name whose claim the origin had lost was free as soon as the sites that had the version were cut off.
+
+| Option | Why not |
+|---|---|
+| No save while any trusted site is away | Among 100 sites, one always is |
+| Take a hold as the sign that the name was claimed | Holds are written before the claim, so an interrupted publish could not be repeated during a cut |
+| Go by the absent site's last summary | It has only what is on disks, and one false hit in 240 |
+| **The saver leaves a note beside its own claim, as importers do** | Chosen, at one more write for each save. A note with no claim needs every trusted site's word |
+
+An origin that loses the notes too, during a cut of every site that has the version, still frees the name.
 
 ## Last copies
 
@@ -54,5 +68,8 @@ And all waiters lost patience together with a read that one capped connection ma
 
 Turns also do nothing while the origin is away. So custody's rule was extended across sites, which departs from "custody is each site's own". Two sites that each trusted the other's custodians could both evict,
 so reliance only points up an order of seniority. The most senior holder of each version still reads the origin, which is the 0.7 that is left.
+
+A purged copy was at first compared only with its own site's versions. So giving up a damaged version deleted the last copy of a file that a version in another site shared, which a lone cluster keeps.
+The site now asks the others. Reading the origin's holds would also cover sites that are away, but each site would read 70,000 of them.
 
 For guests, the simplest rule was that every copy may go at once. It was rejected because a guest's copy can be the last one of what the origin has lost.

@@ -60,8 +60,6 @@ class Story:
         """By site: from when it must refuse starts."""
         self.may_be = Counter[str]()
         """The calls to retire, purge or force that have not been refused."""
-        self.forced_out_by: set[str] = set()
-        """The sites that were asked to purge it by force."""
 
 
 class SharedNames:
@@ -221,8 +219,6 @@ class SharedNames:
     ) -> Any:
         query = calls.ForceQuery(self.rng.random() < forcing)
         self.stories[name].may_be.update(asked := [what] + ["forced"] * query.force)
-        if what == "purged" and query.force:
-            self.stories[name].forced_out_by.add(site.name)
         try:
             return await site.call(lambda api: call(api, name, query, None))
         except WeightlineError as error:
@@ -328,7 +324,9 @@ class SharedNames:
         saved = {name for name, story in self.stories.items() if story.saved_at < math.inf}
         for name in sorted(saved):
             story = self.stories[name]
-            for _, _, hashed in story.content[0] if not story.may_be["purged"] else ():
+            records = (self.fleet.sites[each].state.versions.get(name) for each in self._trusted())
+            is_due = not story.may_be["purged"] or any(each and not each.purged for each in records)
+            for _, _, hashed in story.content[0] if is_due else ():
                 copies = layout.copies_in({k: len(v) for k, v in self.store.objects.items()}).get(hashed, ())
                 assert copies, f"a saved version has lost a file: {name}"
         for site in [*self._trusted(), GUEST]:
@@ -361,15 +359,9 @@ class SharedNames:
             return "a consent stays for ever"
         if any(state.starts or state.deployments for state in states):
             return "a start does not stop"
-        for name, story in self.stories.items():
+        for name in self.stories:
             fates = {(v.retired, v.purged) for state in states if (v := state.versions.get(name))}
-            if story.forced_out_by & self.removed and layout.purged_key(name) in self.store.objects:
-                # A removed site has deleted the files. Later imports see that, but it binds nobody.
-                rulings = filter(None, (state.rulings.get(name) for state in states))
-                is_wrong = any(r.binding > fate[0] or r.purged > fate[1] for r in rulings for fate in fates)
-            else:
-                is_wrong = len(fates) > 1
-            if is_wrong:
+            if len(fates) > 1:
                 shown = {
                     site: (
                         each.state.rulings.get(name),
@@ -381,13 +373,16 @@ class SharedNames:
         return None
 
     async def _lose_a_claim(self) -> None:
-        """Even then the name takes no other bytes, as long as a site that has the version can be asked."""
+        """Even then the name takes no other bytes, whether or not a site that has the version can be asked."""
         site = self.fleet.sites[self.rng.choice(self._trusted())]
         others = {name for each in self._trusted() for name in self.fleet.sites[each].state.versions}
         if names := sorted(others - site.state.versions.keys()):
-            await self._until(lambda: not self.fleet.is_linked(site.name, self._trusted()) and "no link")
             key = layout.version_key(name := self.rng.choice(names))
             claim = self.store.objects.pop(key)
+            self.fleet.cut(site.name, origin=False)
+            await self._try(self.publish(site, name), "publish")
+            self.fleet.heal()
+            await self._until(lambda: not self.fleet.is_linked(site.name, self._trusted()) and "no link")
             await self._try(self.publish(site, name), "publish")
             self._check_catalogs()
             if version := site.state.versions.get(name):

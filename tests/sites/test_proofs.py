@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tests.support.clusters import eventually, publish
+from tests.support.clusters import eventually, publish, write_model
 from tests.support.sites import await_state, machines_of, refusal_of, run_in
 from weightline.client import Client, State, WeightlineError
 from weightline.lab.bench.origin_disk import OriginDisk
@@ -55,6 +55,25 @@ def test_a_guest_gives_up_what_a_trusted_site_has_proved_and_keeps_what_the_orig
             return True
 
         eventually(is_forgotten)
+
+
+def test_a_purged_copy_stays_while_it_has_the_last_of_a_file_that_another_sites_version_needs(up, tmp_path):
+    lab = up(sites=SITES[:2], machines=1, controllers=1)
+    await_state(lab, "a", "b", "reachable")
+    source = write_model(tmp_path, {"shared.bin": MODEL_BYTES})
+    with lab.client("a") as holder, lab.client("b") as other:
+        holder.publish("old:1", source, warm=0)
+        other.publish("new:1", source, warm=0)
+        use(holder, "old:1")
+        for path in OriginDisk(lab.layout.disk("origin")).weights():
+            os.unlink(path)
+        holder.retire("old:1")
+        holder.purge("old:1")
+        log = lab.layout.log(*machines_of(lab, "a"))
+        eventually(lambda: "keeping the copy of old:1" in log.read_text() or not list(holder.copies()))
+        (copy,) = holder.copies()
+        other.publish("new:1", copy.path, repair=True)
+        use(other, "new:1")
 
 
 def test_without_the_origin_only_the_junior_of_two_holders_gives_up_its_last_copy(lab):

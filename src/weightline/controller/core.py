@@ -26,6 +26,7 @@ from weightline.controller.sessions.holders import Holders
 from weightline.controller.sessions.questions import Questions
 from weightline.controller.sessions.relay import Relay
 from weightline.controller.sessions.senior_sites import SeniorSites
+from weightline.controller.sessions.shared_files import SharedFiles
 from weightline.controller.sessions.visitors import Visitors
 from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.controller.surroundings import Surroundings
@@ -117,6 +118,7 @@ class Core:
         self._balancer = Balancer(clock, catalog, mesh, self._health, self._sessions, self.telemetry)
         self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
         holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)
+        holders.uses_elsewhere = SharedFiles(self.sites, holders).uses_of
         self._sessions.on_giving_up = holders.answer
         self._feeding = Feeding(
             self.sites, self._leadership.entrances, self.telemetry.flows, self._leadership.wake

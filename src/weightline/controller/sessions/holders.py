@@ -30,6 +30,7 @@ from weightline.protocol.messages import (
     VerifyCopies,
     Vouched,
 )
+from weightline.records.base import Data
 from weightline.records.levels import LEVEL
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import version_of
@@ -44,6 +45,14 @@ ASK_NEXT_S = 1.0
 PATIENCE_S = 10.0
 SLOWEST_BYTES_PER_S = 100e6
 """A holder has `PATIENCE_S`, and the time to read its copy at this rate, whether or not it gets further."""
+
+
+class FileUses(Data):
+    """Of some files, those that one site's versions have, unless they are purged."""
+
+    needed: tuple[FileEntry, ...]
+    kept: frozenset[str]
+    """The SHA-256s of those that a custodian there keeps."""
 
 
 class Holders:
@@ -62,6 +71,7 @@ class Holders:
         self._origin = origin
         self._file_users = FileUsers(catalog)
         self.other_versions = OtherVersions(catalog, origin)
+        self.uses_elsewhere: Callable[[frozenset[str]], Awaitable[list[FileUses]]]
 
     async def answer(
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
@@ -127,10 +137,17 @@ class Holders:
         needed = {
             file.sha256: file for manifest in beyond for file in manifest.files if file.sha256 in hashes
         }
-        uses = await self._file_users.of(hashes)
-        kept = {file.sha256 for version, file in uses if self.custodian_of(version)}
-        needed |= {file.sha256: file for _, file in uses}
+        is_shared = held and held.purged and len(self._catalog.state.sites) > 1
+        elsewhere = await self.uses_elsewhere(frozenset(hashes)) if is_shared else []
+        uses = [*elsewhere, await self.uses_of(hashes)]
+        needed |= {file.sha256: file for each in uses for file in each.needed}
+        kept = {sha256 for each in uses for sha256 in each.kept}
         return tuple(file for file in needed.values() if file.sha256 not in kept)
+
+    async def uses_of(self, hashes: Collection[str]) -> FileUses:
+        uses = await self._file_users.of(hashes)
+        kept = frozenset(file.sha256 for version, file in uses if self.custodian_of(version))
+        return FileUses(tuple({file.sha256: file for _, file in uses}.values()), kept)
 
     async def _beyond_catalog(self, held: Version) -> list[Manifest]:
         versions = self._catalog.state.versions

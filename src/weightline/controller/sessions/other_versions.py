@@ -35,7 +35,7 @@ class OtherVersions:
     """Lists them at the start and after each purge, so that purged copies can go while the origin is away.
 
     They are a lost cluster's, so any list that was made for this catalog will do if no newer can be had.
-    A site among others makes none, since it has custody only of the versions that it has used.
+    A site among others makes none, and asks the other sites instead.
     """
 
     def __init__(self, catalog: Catalog, origin: Origin) -> None:
