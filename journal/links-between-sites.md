@@ -67,3 +67,8 @@ A lab's sites are given each other's records in a file, since 100 joins one afte
 When idle, a site's controller, proxy and etcd took 6.5% of a core, against the 5.2% measured at 12 sites with no links, and sent 14 kbit/s.
 
 Beats slow down to one in 4 s at 100 sites, so an idle link's end is noticed after 11 s. A link that owes an answer is probed, and is given up after 5 s in a fleet of any size.
+
+## A guest with no name in its invitation
+
+A guest that chooses its name could take one that versions admit for another, so `site invite --guest` at first needed a name. A generated name would have surprised whoever had given one to `init`.
+Now the guest keeps its own, once every trusted site has said that no version admits it.

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from tests.support.clusters import PATIENCE_S, eventually, weightline
+from tests.support.clusters import PATIENCE_S, eventually, weightline, write_model
 from tests.support.real_cluster import real_cluster
 from tests.support.restoring import publish
 from tests.support.sites import await_linked, further_cluster, listed_by
@@ -76,6 +76,18 @@ def test_a_running_cluster_joins_is_removed_for_good_and_joins_again(paris):
         assert (after.id, after.state, after.endpoint) == (start.id, State.RUNNING, start.endpoint)
         oslo.run("site", "remove", "oslo")
         eventually(lambda: listed_by(paris) == {"paris": "reachable"})
+
+
+def test_a_guest_that_is_invited_without_a_name_takes_none_that_a_version_admits(paris, tmp_path):
+    paris.run("publish", "for-another:1", write_model(tmp_path, {"w.bin": 10}), "--allow-guest", "awaited")
+    token = paris.run("site", "invite", "--guest")
+    with further_cluster("--guest", "--site", "cloud", "--region", "asia") as cloud:
+        assert "a version admits awaited" in refusal(cloud, "site", "join", token, "--name", "awaited")
+        cloud.run("site", "join", token)
+        await_linked(paris=paris, cloud=cloud)
+        seen = json.loads(paris.run("sites", "--json"))["items"][0]
+        assert (seen["name"], seen["region"], seen["guest"]) == ("cloud", "asia", True)
+        paris.run("site", "remove", "cloud")
 
 
 def test_another_origin_is_refused_and_a_guest_needs_none(paris):

@@ -97,6 +97,9 @@ def test_a_version_stays_within_its_places(lab, at, tmp_path):
     assert saved["only_in"] == ["eu"]
     at["paris"].publish("open:1", source, include="b.bin", allow_guest="rented", warm=0)
     run_in(at["oslo"], "bound:1")
+    assert at["paris"].start("bound:1", anywhere=True, regions="us")[0].reason.cause == "not_allowed_here"
+    for word in ("all", "origin"):
+        assert refusal_of(at["paris"].publish, "bound:3", source, allow_guest=word).code is Code.BAD_REQUEST
     for client in (at["ohio"], at["rented"]):
         for start in (*client.start("bound:1", 3), *client.start("open:1", with_versions={"x": "bound:1"})):
             assert (start.state, start.reason.cause) == (State.REFUSED, "not_allowed_here")

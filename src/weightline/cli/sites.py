@@ -63,7 +63,7 @@ def invite(
     Parameters
     ----------
     name
-        The name that the new site must take. A guest's invitation needs it.
+        The name that the new site must take. Without it, a guest can take none that a version admits.
     region
         The region that the new site is in.
     guest

@@ -517,7 +517,7 @@ class Client:
         guest: bool = False,
         valid_s: float = DAY_S,
     ) -> JoinToken:
-        """Makes an invitation for one cluster. The name and region bind it, and a guest needs the name."""
+        """Makes an invitation for one cluster. The name and region bind it."""
         return self._slow_call(
             "/v1/site/invitations", JoinToken, InvitationBody(name, region, guest, valid_s)
         )

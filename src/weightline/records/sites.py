@@ -55,7 +55,7 @@ class Invitation(Data, tag="invitation"):
     expires_at: float
     site: str = ""
     region: str = ""
-    """These two bind the joining site, where they are set. A guest has no say in either."""
+    """These two bind the joining site, where they are set. A guest that is named has no say in either."""
     guest: bool = False
     used_by: str = ""
     """The site that has taken it up."""

@@ -49,15 +49,13 @@ class Joining:
         self._secure = secure
         self._answering: set[asyncio.Task[None]] = set()
         self._joining = asyncio.Lock()
+        self.require_unadmitted: Callable[[str], Awaitable[None]]
 
     async def invite(self, terms: InvitationBody, now: float) -> InvitationToken:
         home = self._home
         me = check_trusted(home.me, "invite a site")
         name, region = terms.name or "", terms.region or ""
         membership.check_free(home.known, Site(name, region))
-        if terms.guest and not name:
-            message = "a guest's invitation fixes its name; write `weightline site invite NAME --guest`"
-            raise WeightlineError(Code.BAD_REQUEST, message)
         if not me.controllers:
             message = (
                 f"{me.name} only dials out, so nobody could answer its invitation; invite from another site"
@@ -216,6 +214,8 @@ class Joining:
             invitation = None
         site = membership.admission(home.known, invitation, applicant, home.now())
         if site is not home.known.get(site.name):
+            if invitation and invitation.guest and not invitation.site:
+                await self.require_unadmitted(site.name)
             await self._claim(site)
         await home.submit(AdmitSite(channel.peer.name, site))
         await self._secure()

@@ -18,7 +18,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
-from weightline.sites.peers import listed, nearest_trusted, shares_names
+from weightline.sites.peers import ask_each, listed, nearest_trusted, shares_names
 from weightline.sites.rulings import Hearsay
 
 WAIT_S = 4.0
@@ -53,6 +53,7 @@ class Finding(Data):
 
 
 FIND = Call("find_version", Search, Finding, from_guests=True)
+ADMITS = Call("admits_guest", str, bool)
 
 
 class SharedNames:
@@ -74,6 +75,8 @@ class SharedNames:
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
         self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
         sites.serve(FIND, self._answer)
+        sites.serve(ADMITS, lambda _, guest: self._admits(guest))
+        sites.joining.require_unadmitted = self._require_unadmitted
 
     @property
     def are_shared(self) -> bool:
@@ -87,6 +90,20 @@ class SharedNames:
         if self.is_guest:
             message = f"this site is a guest, so it cannot {action}; ask a trusted site"
             raise WeightlineError(Code.FORBIDDEN, message, "guest")
+
+    async def _require_unadmitted(self, guest: str) -> None:
+        """For a guest that chooses its own name, which must not give it what was meant for another."""
+        answers, silent = await ask_each(self._sites, nearest_trusted(self._sites), ADMITS, guest, WAIT_S)
+        if silent or any(answers.values()) or await self._admits(guest):
+            doubt = f"{listed(silent)} cannot say whether " if silent else ""
+            message = f"{doubt}a version admits {guest}; ask for `weightline site invite {guest} --guest`"
+            raise WeightlineError(Code.CONFLICT, message, "invitation_differs")
+
+    async def _admits(self, guest: str) -> bool:
+        await self._catalog.barrier(WAIT_S)
+        if self._catalog.recovering:
+            raise WeightlineError.of(STILL_RECOVERING)
+        return any(guest in version.terms.guests for version in self._catalog.state.versions.values())
 
     async def run(self) -> None:
         """Tells the origin of imports, behind them. Until then, this site's consent protects their files."""

@@ -57,7 +57,7 @@ async def join_sites(api: Api, body: JoinBody) -> SiteView:
     sites = api.core.sites
     blank = sites.home.blank_record()
     old = sites.me or blank
-    region = token.region if token.guest else token.region or old.region
+    region = token.region if token.guest and token.site else token.region or old.region
     wanted = replace(
         blank, name=body.name or token.site or old.name, region=region if body.region is None else body.region
     )

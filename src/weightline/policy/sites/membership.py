@@ -97,7 +97,7 @@ def admission(known: Mapping[str, Site], invitation: Invitation | None, applican
         raise _refusal("the invitation has expired or is void; ask for a new one", "invitation_void")
     for kind in ("site", "region"):
         asked, bound = applicant.region if kind == "region" else applicant.name, getattr(invitation, kind)
-        if (bound or invitation.guest) and asked != bound:
+        if (bound or (invitation.guest and invitation.site)) and asked != bound:
             fixed = f"the {kind} {bound}" if bound else f"no {kind}"
             raise _refusal(f"the invitation is for {fixed}, not for {asked}", "invitation_differs")
     old = known.get(applicant.name)

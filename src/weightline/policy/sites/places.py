@@ -2,9 +2,8 @@
 
 from collections.abc import Mapping
 
-from weightline.records.names import check_name
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.sites import Site
+from weightline.records.sites import Site, check_site_name
 from weightline.records.versions import Terms
 
 NOT_ALLOWED_HERE = "not_allowed_here"
@@ -46,7 +45,7 @@ def check_places(terms: Terms, sites: Mapping[str, Site]) -> None:
     trusted = [site for site in sites.values() if not site.guest and (site.own or not site.removed)]
     known = {name for site in trusted for name in (site.name, site.region) if name}
     for name in (*terms.only_in, *terms.guests):
-        check_name("site or region", name)
+        check_site_name("site or region", name)
     for name in sorted(set(terms.only_in) - known):
         if name in sites and sites[name].guest:
             if name in terms.guests:

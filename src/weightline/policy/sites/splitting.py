@@ -123,7 +123,7 @@ def shortage(offers: Sequence[Offer]) -> Reason:
     full = Reason(Code.NO_CAPACITY, "its free GPUs are taken by this request and by others")
     reasons = {offer.site: offer.reason or full for offer in offers}
     if not reasons:
-        return Reason(Code.NO_CAPACITY, "no site is left that may run it")
+        return Reason(Code.FORBIDDEN, "none of the sites in question may hold its version", NOT_ALLOWED_HERE)
     # The sites that could have run it say most about what is lacking.
     telling = {site: why for site, why in reasons.items() if why.cause != NOT_ALLOWED_HERE} or reasons
     answered = {site: why for site, why in telling.items() if why.cause != SITE_UNREACHABLE} or telling
