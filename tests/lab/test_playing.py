@@ -1,6 +1,7 @@
 """`bench` and `simulate` give each field of a workload the same meaning."""
 
 import json
+from collections import Counter
 
 import pytest
 
@@ -67,7 +68,9 @@ def test_each_site_pulls_its_own_copy_through_its_own_link(play):
     assert near["received_bytes"] < MB
     assert sum(each["sent_bytes"] - each["received_bytes"] for each in (near, far, origin)) == 0
     assert near["sent_bytes"] + far["sent_bytes"] < MB / 4, "they send only requests and summaries"
-    assert origin["versions"]["b:1"]["sent_bytes"] >= far["versions"]["b:1"]["received_bytes"]
+    for name in ("a:1", "b:1"):
+        here, there, source = (Counter(each["versions"].get(name)) for each in (near, far, origin))
+        assert source["sent_bytes"] == here["received_bytes"] + there["received_bytes"]
 
 
 def test_a_cut_site_starts_what_it_holds_and_a_power_cut_costs_only_time(play):

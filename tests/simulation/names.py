@@ -373,7 +373,7 @@ class SharedNames:
         return None
 
     async def _lose_a_claim(self) -> None:
-        """Even then the name takes no other bytes, whether or not a site that has the version can be asked."""
+        """Even then the name takes no other bytes, not even while no site that has it can be asked."""
         site = self.fleet.sites[self.rng.choice(self._trusted())]
         others = {name for each in self._trusted() for name in self.fleet.sites[each].state.versions}
         if names := sorted(others - site.state.versions.keys()):

@@ -247,5 +247,12 @@ from weightline.sites import joining, roster
 memberships.STEPS, memberships.PATIENCE_S = [{step!r}], 15
 {MEMBERSHIP_BREAKAGES[step]}
 """
-    _, failures = run("--memberships", "--seeds", 1, before=before)
-    assert "AssertionError" in failures and f"['{step} " in failures
+    # Only half of all seeds make a contest close enough, and any change to the traffic shuffles them.
+    outputs = (run("--memberships", "--first", seed, "--seeds", 1, before=before)[1] for seed in range(20))
+    assert any("AssertionError" in failures and f"['{step} " in failures for failures in outputs)
+
+
+@pytest.mark.parametrize("kind", ["--names", "--anywhere", "--memberships"])
+def test_a_seed_of_sites_repeats_exactly(kind):
+    options = kind, "--first", 1, "--seeds", 1
+    assert run(*options)[0] == run(*options, before="import gc; gc.disable()", hash_seed=1)[0]

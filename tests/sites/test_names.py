@@ -45,6 +45,10 @@ def test_a_version_saved_in_one_site_is_listed_and_started_in_another(lab, at, t
     assert refusal_of(at["oslo"].start, "shared:2").code is Code.UNKNOWN_VERSION
 
 
+def test_each_site_is_listed_once_when_all_are_asked(at):
+    assert [each.name for each in at["oslo"].at("all").sites()] == sorted(at)
+
+
 def test_a_site_imports_from_another_without_the_origin_and_says_so_if_it_can_ask_nobody(lab, at, tmp_path):
     saved = at["paris"].publish("far:1", write_model(tmp_path, SIZES, seed=2))
     lab.fault("cut", "origin", "site:ohio")

@@ -1,6 +1,7 @@
 """Last copies in a lab of sites: on whose word a site or a guest gives one up."""
 
 import os
+from pathlib import Path
 
 import pytest
 
@@ -8,6 +9,7 @@ from tests.support.clusters import eventually, publish, write_model
 from tests.support.sites import await_state, machines_of, refusal_of, run_in
 from weightline.client import Client, State, WeightlineError
 from weightline.lab.bench.origin_disk import OriginDisk
+from weightline.lab.disks import flip_byte
 from weightline.policy.sites.proofs import seniors
 from weightline.records.sites import Site
 
@@ -74,6 +76,25 @@ def test_a_purged_copy_stays_while_it_has_the_last_of_a_file_that_another_sites_
         (copy,) = holder.copies()
         other.publish("new:1", copy.path, repair=True)
         use(other, "new:1")
+
+
+def test_a_senior_whose_copy_has_rotted_does_not_cost_the_junior_its_sound_one(up):
+    lab = up(sites=SITES[:2], machines=1, controllers=1, disk_bytes=round(2.7 * MODEL_BYTES))
+    junior, senior = "ab" if seniors(Site("a"), "both:1", "b") else "ba"
+    await_state(lab, junior, senior, "reachable")
+    publish(lab, "both:1", MODEL_BYTES, warm=0)
+    with lab.client(junior) as lower, lab.client(senior) as upper:
+        for client in lower, upper:
+            use(client, "both:1")
+            eventually(lambda client=client: [copy.custody for copy in client.copies()] == [True])
+        for path in OriginDisk(lab.layout.disk("origin")).weights():
+            os.unlink(path)
+        (rotting,) = upper.copies()
+        flip_byte(max(Path(rotting.path).iterdir(), key=os.path.getsize))
+        publish(lab, "large:1", 2 * MODEL_BYTES, warm=0)
+        lower.start("large:1")
+        eventually(lambda: lower.get_version("both:1").origin_broken)
+        assert list(lower.copies(version="both:1"))
 
 
 def test_without_the_origin_only_the_junior_of_two_holders_gives_up_its_last_copy(lab):

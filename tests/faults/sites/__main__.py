@@ -17,6 +17,7 @@ from tests.faults.sites.load import DISK_BYTES, SITES, TRUSTED, Load
 from tests.faults.sites.nemesis import FAULTS, REMOVED, disturb
 from tests.support.clusters import PATIENCE_S
 from tests.support.sites import MIXED, states_seen_by
+from weightline.lab.bench.origin_disk import OriginDisk
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
 
@@ -69,6 +70,9 @@ def run(
             anywhere.await_agreement(load, members)
             list(pool.map(partial(_settle, load, names), members))
             anywhere.note_launches(load)
+            load.note(
+                "stored", hashes=[copy.sha256 for copy in OriginDisk(lab.layout.disk("origin")).copies()]
+            )
     finally:
         lab.down()
     status = check(folder / "record")

@@ -11,7 +11,7 @@ from pathlib import Path
 from random import Random
 
 from tests.faults.record import Entry
-from tests.faults.sites.load import SITES, TRUSTED, Load
+from tests.faults.sites.load import RESIDENT, SITES, TRUSTED, Load
 from tests.support.clusters import PATIENCE_S, write_model
 from tests.support.sites import machines_of
 
@@ -21,7 +21,8 @@ _ENDED = ("stopped", "failed", "lost", "refused")
 
 def publish(load: Load, folder: Path) -> None:
     source = write_model(folder / "roaming", {"weights.bin": 100_000})
-    load.clients[TRUSTED[0]].publish(VERSION, source, warm=0, allow_guest=["rented"])
+    for version in (VERSION, RESIDENT):
+        load.clients[TRUSTED[0]].publish(version, source, warm=0, allow_guest=["rented"])
 
 
 def keep_asking(load: Load, site: str, seed: str) -> None:

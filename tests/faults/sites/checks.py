@@ -131,6 +131,22 @@ def nothing_lost(history: History) -> Iterator[str]:
                 yield f"{call['site']} did not know {call['version']} after it was saved"
 
 
+def files_stay(history: History) -> Iterator[str]:
+    """A copy on a disk would hide their loss from a start."""
+    last_seen = {
+        call["version"]: call["reply"] for call in filter(history.is_member, history.answered("show"))
+    }
+    for stored, (name, view) in product(history.calls["stored"], last_seen.items()):
+        if not (view["purged"] or set(_content(view)[0].values()) <= set(stored["hashes"])):
+            yield f"the origin lacks a file of {name}, which the fleet has not purged"
+
+
+def cuts_stop_nothing(history: History) -> Iterator[str]:
+    for call in history.answered("survivor"):
+        if call["reply"]["state"] != "running":
+            yield f"a cut left a server in {call['site']} {call['reply']['state']}"
+
+
 def never_twice(history: History) -> Iterator[str]:
     return anywhere.never_twice(history.calls)
 
@@ -145,6 +161,8 @@ def judge(entries: list[Entry]) -> tuple[list[str], Counter[str]]:
         only_with_consent,
         never_twice,
         nothing_lost,
+        files_stay,
+        cuts_stop_nothing,
     )
     counts = Counter[str]()
     for call in (each for each in entries if each["kind"] == "call"):

@@ -24,6 +24,8 @@ SHARED_BYTES, OWN_BYTES = 200_000, 1_500_000
 DISK_BYTES = 6_000_000
 NAME_LASTS_S = 3.0
 NAMES_IN_PLAY = 5
+RESIDENT = "resident:1"
+"""It runs in a site through each cut."""
 
 
 class Load:

@@ -1,13 +1,14 @@
 """Faults on whole sites, one at a time."""
 
+import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from random import Random
 
-from tests.faults.sites.load import SITES, Load
-from tests.support.clusters import eventually
+from tests.faults.sites.load import RESIDENT, SITES, Load
+from tests.support.clusters import PATIENCE_S, eventually
 from tests.support.sites import leader_of, states_seen_by
 from weightline.client import WeightlineError
 from weightline.client.catalog import CatalogClient
@@ -42,10 +43,32 @@ def disturb(load: Load, folder: Path, rng: Random, rounds: int, faults: tuple[st
                 lab.fault("power", f"site:{site}")
             else:
                 action, target = ("cut", "origin") if fault == "origin" else (fault, f"site:{site}")
+                servers = [] if fault == "pause" else [_serve(load, site, "before a cut")]
                 lab.fault(action, target)
                 time.sleep(for_s)
+                servers += [_serve(load, site, "during a cut") for _ in servers]
                 lab.fault("resume" if fault == "pause" else "heal", target)
+                for id in filter(None, servers):
+                    _see_it_survive(load, site, id)
             load.note("fault", action=fault, site=site, began=began)
+
+
+def _serve(load: Load, site: str, when: str) -> str | None:
+    """Returns the id of a new server, once it runs."""
+    key, until = secrets.token_hex(8), time.monotonic() + PATIENCE_S
+    while True:
+        made = load.call(site, "serve", RESIDENT, lambda client: client.start(RESIDENT, gpus=0, key=key)[0])
+        if made.get("reply", {}).get("state") == "running":
+            return made["reply"]["id"]
+        if time.monotonic() > until:
+            return load.note("unsettled", site=site, problem=f"no server {when}: {made}")
+        time.sleep(0.1)
+
+
+def _see_it_survive(load: Load, site: str, id: str) -> None:
+    eventually(lambda: site == REMOVED or set(states_seen_by(load.lab, site).values()) == {"reachable"})
+    eventually(lambda: "reply" in load.call(site, "survivor", RESIDENT, lambda client: client.get_start(id)))
+    load.call(site, "stop", RESIDENT, lambda client: client.stop([id]), id=id)
 
 
 def _restore(load: Load, site: str, backup: Path) -> None:

@@ -30,7 +30,9 @@ def test_no_promise_about_versions_breaks_under_faults_on_whole_sites():
         _, counts = judge(read_record(folder / "record"))
     finally:
         remove_tree(folder)
-    assert all(counts[f"{what} answered"] for what in ("publish", "read", "scale", "anywhere")), counts
+    assert all(counts[f"{what} answered"] for what in ("publish", "read", "scale", "anywhere", "survivor")), (
+        counts
+    )
 
 
 def call(at: float, site: str, what: str, reply: dict, **sent: object) -> dict:
@@ -60,6 +62,8 @@ RETIRE = call(3, "paris", "retire", VIEW | {"retired": True}, force=False)
         ("a guest answered", [call(1, "rented", "show", VIEW)]),
         ("after it was retired", [RETIRE, call(4, "oslo", "start", RUNNING)]),
         ("deployment in oslo", [call(1, "oslo", "scale", {}, id="d"), RETIRE]),
+        ("lacks a file", [call(1, "oslo", "show", VIEW), {"kind": "stored", "at": 2, "hashes": []}]),
+        ("a cut left", [call(1, "oslo", "survivor", {"state": "lost"})]),
         ("was refused", [call(1, "oslo", "show", VIEW | {"purged": True})]),
         (
             "while it ran",

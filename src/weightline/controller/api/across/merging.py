@@ -19,6 +19,7 @@ from weightline.controller.api.routes import Route
 from weightline.records import views
 from weightline.records.names import copy_name
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.site_views import SiteView
 from weightline.records.views import Page
 from weightline.sites.forwarded_calls import HttpCall
 
@@ -112,6 +113,9 @@ class Merge:
             # The site that was asked for a start lists it too, but the one that runs it knows better.
             found.sort(key=lambda each: each[1] == each[3])
             found = list({each[:2]: each for each in found}.values())
+        elif self._kind is SiteView:
+            # Every site lists them all.
+            found = [each for each in found if each[3] == sources[0].site]
         found.sort(key=itemgetter(0, 1) if self._paging else itemgetter(1), reverse=self._reverse)
         return [(key, item) for key, _, item, _ in found]
 
