@@ -27,24 +27,31 @@ async def drill(local: Local, load: Load, rng: Random) -> None:
     recorder, backup, home = load.caller.recorder, local.folder / "backup", local.folder / "standby"
 
     async def succeeds(*words: object) -> bool:
-        async with expecting(recorder, f"a drill answers {words[0]}"):
-            return (await _command(load, home, *words))[0] == 0
+        return (await _command(load, home, *words))[0] == 0
 
     async with contextlib.AsyncExitStack() as standing:
         async with expecting(recorder, "a drill opens its catalog"):
             generation = await standing.enter_async_context(_standby(local, load, home, rng))
             await insist(load, "backup", backup)
             await _restore(load, home, backup, "--drill", "--discard", generation)
-        for command in ("declare-dead", "forget"):
-            await succeeds(command, *local.machines)
-        escaped = []
-        for version in rng.sample(sorted(load.models), 3):
-            await succeeds("retire", version, "--force")
-            escaped += [f"purged {version}"] * await succeeds("purge", version)
-        version, model = rng.choice(list(load.models.items()))
-        escaped += ["published"] * await succeeds("publish", f"{version}-drill", model.folder)
-        promotion = ("catalog", "restore", backup, "--take-over", "--discard", await _generation(load, home))
-        escaped += ["took over"] * await succeeds(*promotion)
+        async with expecting(recorder, "a drill answers its operator"):
+            for command in ("declare-dead", "forget"):
+                await succeeds(command, *local.machines)
+            escaped = []
+            for version in rng.sample(sorted(load.models), 3):
+                await succeeds("retire", version, "--force")
+                escaped += [f"purged {version}"] * await succeeds("purge", version)
+            version, model = rng.choice(list(load.models.items()))
+            escaped += ["published"] * await succeeds("publish", f"{version}-drill", model.folder)
+            promotion = (
+                "catalog",
+                "restore",
+                backup,
+                "--take-over",
+                "--discard",
+                await _generation(load, home),
+            )
+            escaped += ["took over"] * await succeeds(*promotion)
     escaped += [f"wrote {path}" for path in local.disks["origin"].rglob("*drill-*")]
     recorder.note("drill", escaped=escaped)
     recorder.note("procedure", name="drill")

@@ -55,12 +55,18 @@ def test_a_removed_site_deletes_only_what_it_has_saved_since(lab, at, tmp_path):
             assert sha256_of_files(run_in(at["s1"], name).model_dir) == sha256_of_files(source)
 
 
-def test_a_name_whose_claim_is_lost_is_not_free_while_a_site_is_away(lab, at, tmp_path):
+NO_TRACE = pytest.mark.xfail(strict=True, reason="only the absent site knows that the name is taken")
+
+
+@pytest.mark.parametrize("suffix", [".json", pytest.param("", marks=NO_TRACE, id="with its notes")])
+def test_a_name_whose_claim_is_lost_is_not_free_while_a_site_is_away(lab, at, tmp_path, suffix):
     first, other = (write_model(tmp_path / str(seed), SIZES, seed) for seed in range(2))
     saved = at["s0"].publish("m:1", first, warm=0)
     lab.fault("cut", "site:s0")
     await_state(lab, "s1", "s0", "unreachable")
-    os.unlink(OriginDisk(lab.layout.disk("origin")).paths[layout.version_key("m:1")])
+    for key, path in OriginDisk(lab.layout.disk("origin")).paths.items():
+        if key.startswith(layout.version_key("m:1").removesuffix(".json") + suffix):
+            os.unlink(path)
     refusal = refusal_of(at["s1"].publish, "m:1", other)
     assert refusal.cause == "import_failed" and "s0" in refusal.message
     at["s1"].publish("m:2", other, warm=0)

@@ -59,7 +59,11 @@ def test_a_guest_gives_up_what_a_trusted_site_has_proved_and_keeps_what_the_orig
         eventually(is_forgotten)
 
 
-def test_a_purged_copy_stays_while_it_has_the_last_of_a_file_that_another_sites_version_needs(up, tmp_path):
+UNASKED = pytest.mark.xfail(strict=True, reason="a site that is away cannot say which files it needs")
+
+
+@pytest.mark.parametrize("is_away", [False, pytest.param(True, marks=UNASKED)])
+def test_a_purged_copy_stays_while_it_has_the_last_of_another_sites_files(up, tmp_path, is_away):
     lab = up(sites=SITES[:2], machines=1, controllers=1)
     await_state(lab, "a", "b", "reachable")
     source = write_model(tmp_path, {"shared.bin": MODEL_BYTES})
@@ -70,10 +74,14 @@ def test_a_purged_copy_stays_while_it_has_the_last_of_a_file_that_another_sites_
         for path in OriginDisk(lab.layout.disk("origin")).weights():
             os.unlink(path)
         holder.retire("old:1")
-        holder.purge("old:1")
+        if is_away:
+            lab.fault("cut", "site:b")
+            await_state(lab, "a", "b", "unreachable")
+        holder.purge("old:1", force=is_away)
         log = lab.layout.log(*machines_of(lab, "a"))
         eventually(lambda: "keeping the copy of old:1" in log.read_text() or not list(holder.copies()))
         (copy,) = holder.copies()
+        lab.fault("heal", "site:b")
         other.publish("new:1", copy.path, repair=True)
         use(other, "new:1")
 
