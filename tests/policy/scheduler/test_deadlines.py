@@ -103,6 +103,18 @@ def test_a_member_does_not_wait_for_a_rank_0_that_is_slow_to_exit():
     assert head_s + 5 <= head_s + time_its_end(fleet, other)[1] <= 34
 
 
+def test_a_spare_machine_fetches_while_a_group_that_needs_its_own_gpus_back_still_serves(monkeypatch):
+    fleet, warmed = serving(4, 1, 3), {}
+    monkeypatch.setattr(fleet.scheduler.planner, "warm_on", warmed.__setitem__)
+    (replica,) = fleet.catalog.starts_of_deployment["chat"].values()
+    (spare,) = fleet.catalog.machines.keys() - replica.machines
+    give_notice(fleet, 60, replica.machines[1])
+    assert warmed == {"a:1": [spare]} and fleet.latest(replica).state is State.RUNNING
+    fleet.run(48)
+    (successor,) = fleet.catalog.starts_of_deployment["chat"].values()
+    assert successor.state is State.RUNNING and spare in successor.machines and warmed == {"a:1": []}
+
+
 def test_the_earliest_deadline_holds_until_the_drain_is_called_off_and_a_repeat_does_not_renew_it():
     fleet = serving(1, 1)
     give_notice(fleet, 600, "m0")

@@ -16,7 +16,7 @@ VACATED_REMEMBERED = 1_000
 class BrokenGroups:
     def __init__(self, context: Context) -> None:
         self._cache, self._liveness = context.cache, context.liveness
-        self._planner = context.planner
+        self._planner, self._deadlines = context.planner, context.deadlines
         self._spares: dict[str, str] = {}
         """For each silent member, the machine that is to take its rank."""
         self._since: dict[str, tuple[float, StartSpec]] = {}
@@ -45,18 +45,25 @@ class BrokenGroups:
         self._since = {s.name: self._since.get(s.name, (cache.working_s, s.spec)) for s in census.broken}
 
     def warm_spares(self, census: Census, to_warm: dict[str, list[str]]) -> None:
-        """Has another machine fetch a silent member's copies, while the decision to replace it waits."""
+        """Has another machine fetch a silent member's copies, while the decision to replace it waits.
+
+        So it does for one with a deadline, if its group can be replaced only on its other members' GPUs.
+        """
         state, is_silent, before = self._cache.state, self._liveness.is_silent, self._spares
         self._spares = {}
         groups = [start for start in (*census.current, *census.absent, *census.broken) if start.group]
-        for start in () if self._liveness.suspects_itself else groups:
-            for member in state.bookings(start) if start.placed_at and start.reason else ():
-                if is_silent(member.machine or "") and (
-                    spare := before.get(member.name) or self._spare_for(member)
-                ):
-                    self._spares[member.name] = spare
-                    for copy in member.spec.versions:
-                        to_warm.setdefault(copy, []).append(spare)
+        troubled = [] if self._liveness.suspects_itself else [s for s in groups if s.placed_at and s.reason]
+        going = [
+            each for start in troubled for each in state.bookings(start) if is_silent(each.machine or "")
+        ]
+        doomed = [s for s in (*census.leaving, *census.old) if s.group and census.has_deadline(s)]
+        for start in doomed[: max(0, census.missing)]:
+            going += filter(self._deadlines.concern, state.bookings(start))
+        for member in going:
+            if spare := before.get(member.name) or self._spare_for(member):
+                self._spares[member.name] = spare
+                for copy in member.spec.versions:
+                    to_warm.setdefault(copy, []).append(spare)
 
     def _spare_for(self, member: Start) -> str | None:
         spot = self._planner.place_again(member, self._cache.now, [*self._spares.values()], ())
