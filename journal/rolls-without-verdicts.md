@@ -28,7 +28,8 @@ The scheduler with scripted agents, for 600 s each: 1, 2 or 4 replicas, three li
 | | | Now | 18 | | 189 | 326 |
 | Bad release, `max_unavailable` 1 | 36 | 0.6.0 | 36 | | 149 | 1,805 |
 | | | Retries may displace | 36 | | 282 | 2,423 |
-| | | Now | 36 | | 264 | 1,754 |
+| | | Only spare room | 36 | | 264 | 1,754 |
+| | | Now | 36 | | 282 | 2,163 |
 
 So a bad release costs more than it did: its retries fail, with traffic, about once a minute until somebody rolls back.
 A good release on broken machines does better.
@@ -41,7 +42,13 @@ In a roll of 5,000 replicas on 800 machines, a step of the scheduler took 82 ms 
   That is what ends the false halts on two or three machines that kill ready servers. If the only room is on broken machines, it halts. That is new, and it is the price of having no trial.
 - **Only a replacement's end completes a loop.** One seed in 2,000 halted a sound release on a hung worker, a broken machine and a crash, although the last replacement served.
 - **A retry that stops a good replica.** The first version did that after five minutes, doubling, so that no halt was final on a full fleet or with `max_surge` 0. It cost 38% more replica-seconds in the first ten minutes alone,
-  for a release that is most likely bad, and with one replica it was an outage. Now a retry takes only spare room. A halt without any lasts, as every halt did in 0.6.0, and says how to try again.
+  for a release that is most likely bad, and with one replica it was an outage. The second took only spare room, so a sound release stayed halted for good on a full fleet, where 0.6.0 would have acquitted it.
+  Now a retry takes a place only after five minutes with no retry at all, doubling. The 18 runs with a surge are 611 replica-seconds short, and the 18 with none 1,552; only those ever give up a place.
+  The ten minutes measured hold the first such retry, and the next ones come after 15 and 35.
+- **When the good release fails on the same machines,** the two take turns, the halted one first, and a retry that comes up where nothing could start lifts the halt at once. The first version lifted it after any such failure,
+  and the halt then came and went on a machine that killed every server after 100 s. It also waited five minutes if the mending fell into the good release's turn.
+- **A group was stopped every 6 s for a retry that never began.** To avoid two machines, the roll counted on GPUs that it had just freed together with those of a further stop, but a stand-in took the first.
+  Those no longer count, and a place that goes back unused now counts as a failed turn. `--long-halts` simulates this, and found a retry that stopped two groups just to change machines.
 - **Retries framed sound machines.** After a long outage of something that the servers need, every machine had three failures of a release that now ran elsewhere, so a third of the fleet was set aside just as the halt cleared.
   A release that comes up where it had failed now takes its strikes back. And a fall-back that failed for 15 s on its only machine had that set aside for ten minutes, on the strength of a server that the roll had stopped long before. That no longer counts.
 - **A `PUT` keeps the canary of the same release.** An autoscaler that reads a deployment and puts it back with another count knows nothing of the field, and would promote every canary at once.
@@ -63,7 +70,7 @@ The simulations keep their seeds and workloads, and `--controls` adds canaries, 
 
 | Check | Was | Is |
 |---|---|---|
-| Blame, in `small_rolls.py` | A sound release never halts | It may, if it has failed on the broken machine and no untried machine has room. Every halt must then clear once nothing fails, wherever a retry can have room beside the count |
+| Blame, in `small_rolls.py` | A sound release never halts | It may, if it has failed on the broken machine and no untried machine has room. Every halt must then clear once nothing fails, wherever the fleet or `max_unavailable` leaves a retry room |
 | Count | Exactly the count runs | The same, or during a halt: the good release has the count, beside at most one retry. |
 
 Unit tests that expected a trial to acquit a release now expect that no good replica is lost, and that the roll finishes once the machines are mended. Those about a trial's own workings went with it.

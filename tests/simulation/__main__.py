@@ -16,6 +16,7 @@ from tests.simulation.contests import simulate_contest
 from tests.simulation.deadlines import simulate_deadlines
 from tests.simulation.disasters import simulate_disasters
 from tests.simulation.groups import simulate_groups
+from tests.simulation.long_halts import simulate_long_halt
 from tests.simulation.losses import simulate_losses
 from tests.simulation.memberships import simulate_memberships
 from tests.simulation.names import simulate_names
@@ -54,6 +55,7 @@ def main() -> None:
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
+        ("--long-halts", simulate_long_halt, "simulate retries that have little or no spare room"),
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),
     ):
         parser.add_argument(option, action="store_const", dest="play", const=play, help=about)

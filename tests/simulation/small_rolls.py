@@ -250,14 +250,13 @@ class SmallRoll:
             assert max(Counter(s.machine for s in serving).values()) <= -(-self.count // 2), "spread"
 
     def _check_that_the_halt_clears(self) -> None:
-        """Once nothing fails any more, it does wherever the fleet has room for a retry beside the count."""
+        """Once nothing fails any more, it does wherever the limits and the fleet leave room for a retry."""
         fleet = self.fleet
         fleet.mended, began_s = True, fleet.elapsed_s
-        if fleet.catalog.deployments["chat"].halted and not self._room_lost | fleet.roomy:
+        needs_room = not (self._room_lost or fleet.roomy or self.limits.max_unavailable)
+        if fleet.catalog.deployments["chat"].halted and needs_room:
             self._set("batch", 0)
-        has_room = fleet.roomy or (self._spare and not self._room_lost)
-        if has_room and not self.limits.max_surge:
-            fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(max_surge=1)))
+        has_room = fleet.roomy or (not self._room_lost and (self._spare or self.limits.max_unavailable))
         while has_room and fleet.catalog.deployments["chat"].halted:
             assert fleet.elapsed_s - began_s < MENDED_WITHIN_S, "a halt was final"
             fleet.run(5)

@@ -106,6 +106,12 @@ def test_the_simulation_of_deadlines_notices_a_server_that_is_not_killed():
     assert "has servers past its deadline" in run("--deadlines", "--seeds", 12, before=before)[1]
 
 
+def test_retries_with_no_spare_room_back_off_and_end_the_halt():
+    counts, failures = run("--long-halts", "--seeds", 10)
+    assert "failures" not in counts, failures
+    assert counts["displaced"] >= 10
+
+
 def test_no_last_sound_bytes_are_given_up():
     counts, failures = run("--losses", "--seeds", LOSS_SEEDS)
     assert "failures" not in counts, failures

@@ -15,18 +15,19 @@ from tests.support.deployments import (
     deployed,
     end_servers,
     move,
+    rival,
     rolled,
     run_until,
     versions,
 )
-from tests.support.scheduling import Fleet, holding
+from tests.support.scheduling import TICK_S, Fleet, holding
 from weightline.policy.scheduler.deployments.rollout import Rollout
 from weightline.records import commands
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code
 from weightline.records.reports import Phase
-from weightline.records.starts import Start, State
+from weightline.records.starts import Start, StartSpec, State
 
 STORED = json.loads(Path(__file__).with_name("deployments_of_0.6.0.json").read_text())
 
@@ -247,13 +248,13 @@ def test_the_halt_clears_and_the_roll_finishes_once_a_retry_serves(fails_over):
 
 @pytest.mark.parametrize(("machines", "surge"), [(3, 1), (8, 0)])
 @pytest.mark.parametrize("remedy", ["room", "setting it again"])
-def test_a_retry_takes_no_good_replicas_place_and_the_reason_says_what_would_help(machines, surge, remedy):
+def test_a_retry_waits_before_it_takes_a_good_replicas_place_and_the_reason_says_so(machines, surge, remedy):
     fleet = halted(machines, 3, max_surge=surge, max_unavailable=1)
     good = fleet.running()
-    fleet.run(1_000)
+    fleet.run(240)
     assert list(fleet.catalog.starts.values()) == good
     reason = chat(fleet).reason
-    assert reason.cause == "no_retry" and ("free GPU" if surge else "max_surge") in reason.message
+    assert reason.cause == "retry_waits" and ("free GPU" if surge else "max_surge") in reason.message
     mend(fleet)
     if remedy == "room":
         fleet.join("spare")
@@ -262,6 +263,58 @@ def test_a_retry_takes_no_good_replicas_place_and_the_reason_says_what_would_hel
         assert move(fleet, "rollback") is None
         change(fleet, version="a:2")
     run_until(fleet, lambda: versions(fleet) == 3 * ["a:2"], 45)
+
+
+@pytest.mark.parametrize(("machines", "surge"), [(3, 1), (3, 0), (8, 0)])
+@pytest.mark.parametrize("unavailable", [1, 3])
+def test_retries_with_no_spare_room_take_one_place_ever_more_seldom_and_give_it_back(
+    machines, surge, unavailable
+):
+    fleet, good = halted(machines, 3, max_surge=surge, max_unavailable=unavailable), []
+    rival(fleet, 2)
+    earlier = set(fleet.ended)
+    fleet.run(2_400, lambda: good.append(len(fleet.running("a:1"))))
+    tried = [s.created_at for n, s in fleet.ended.items() if n not in earlier and s.spec.version == "a:2"]
+    assert len(tried) == 3 and tried[1] - tried[0] >= 600 and tried[2] - tried[1] >= 1_200
+    assert min(good) == 2 and good.count(2) * TICK_S < 3 * 10 and good[-1] == 3
+    mend(fleet)
+    run_until(fleet, lambda: (versions(fleet), chat(fleet).reason) == (3 * ["a:2"], None), 2_400)
+
+
+def test_retries_that_have_spare_room_never_take_a_good_replicas_place():
+    fleet = halted(4, 3, max_surge=1, max_unavailable=1)
+    good = fleet.running("a:1")
+    fleet.run(1_000)
+    assert fleet.running("a:1") == good
+
+
+@pytest.mark.parametrize(("unavailable", "cause"), [(1, "no_retry"), (2, "retry_waits")])
+def test_a_wider_retry_takes_two_places_only_if_max_unavailable_allows_it(unavailable, cause):
+    fleet = deployed(1, 4, gpus=4, max_unavailable=2)
+    fleet.breaks = lambda start: start.spec.version == "a:2"
+    change(fleet, version="a:2", gpus=2)
+    run_until(fleet, lambda: chat(fleet).halted and versions(fleet) == 4 * ["a:1"])
+    change(fleet, max_unavailable=unavailable)
+    good = []
+    fleet.run(500, lambda: good.append(len(fleet.running("a:1"))))
+    assert (min(good), good[-1], chat(fleet).reason.cause) == (4 if unavailable == 1 else 2, 4, cause)
+
+
+def test_a_halted_group_on_a_full_fleet_is_retried():
+    fleet = Fleet(0)
+    fleet.upgrade_agents()
+    for index in range(4):
+        fleet.join(f"m{index}")
+    fleet.publish("a:1", "a:2", "other:1")
+    fleet.scale(StartSpec("a:1", machines=2), 2, max_unavailable=1)
+    fleet.run(5)
+    rival(fleet, 2)
+    fleet.breaks = lambda start: start.spec.version == "a:2"
+    change(fleet, version="a:2")
+    fleet.run(500)
+    assert chat(fleet).retry and sum(bool(start.group) for start in fleet.running("a:1")) == 2
+    mend(fleet)
+    run_until(fleet, lambda: sum(bool(start.group) for start in fleet.running("a:2")) == 2, 600)
 
 
 def test_a_halt_says_that_a_retired_release_is_not_retried():

@@ -67,10 +67,7 @@ def test_a_machine_that_breaks_after_a_roll_does_not_undo_it():
     fleet.run(15)
     fleet.breaks = lambda _: False
     fleet.run(40)
-    assert len(versions(fleet)) == 1
-    # The halt's retry needs a GPU beside the good replica.
-    rival(fleet, 0)
-    run_until(fleet, lambda: (chat(fleet).halted, versions(fleet)) == (False, ["a:2"]), 90)
+    assert (chat(fleet).halted, len(fleet.running("a:2"))) == (False, 1)
 
 
 @pytest.mark.parametrize(("gpus", "surge", "unavailable"), [(1, 1, 0), (1, 1, 1), (8, 0, 1)])
@@ -377,15 +374,15 @@ def test_a_roll_on_a_machine_where_no_release_starts_says_so_and_serves_once_it_
     assert (chat(fleet).halted, chat(fleet).reason.cause) == (True, "server_exited")
     fleet.breaks = lambda _: False
     fleet.run(130)
-    assert (versions(fleet), chat(fleet).reason.cause) == (["a:1"], "no_retry")
+    assert (versions(fleet), chat(fleet).halted) == (["a:2"], False)
 
 
-@pytest.mark.xfail(strict=True, reason="a retry needs a GPU beside the count")
-def test_a_sound_release_that_halted_on_a_full_fleet_goes_on_once_its_machine_is_mended():
+@pytest.mark.parametrize("broken_s", [10, 25, 47, 120, 333, 1_000])
+def test_a_sound_release_that_halted_on_a_full_fleet_goes_on_once_its_machine_is_mended(broken_s):
     fleet = deployed(1, 1, max_unavailable=1)
     fleet.breaks = lambda start: start.state is State.PLACED
     change(fleet, version="a:2")
-    fleet.run(120)
+    fleet.run(broken_s)
     fleet.breaks = lambda _: False
     fleet.run(150)
     assert fleet.running("a:2")

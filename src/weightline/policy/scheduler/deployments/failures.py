@@ -1,5 +1,6 @@
 """Paces a release whose servers fail, halts it while the good one can serve instead, and lifts the halt."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -20,6 +21,8 @@ MAX_PAUSE_S = 60.0
 MAX_RESUMED_PAUSE_S = 10.0
 """A new scheduler cannot tell how much of a pause is over, so it begins it again, up to this length."""
 ROUNDS_TO_SAY_SO = 4
+DISPLACE_AFTER_S = 300.0
+"""After so long with no retry, one may take a good replica's place. It doubles each time that one fails."""
 MACHINES_REMEMBERED = 32
 
 _MACHINE_FAULTS = (Code.MACHINE_RESTARTED, Code.MACHINE_SILENT, Code.MACHINE_DEAD)
@@ -71,6 +74,19 @@ class Failures:
             self.of_new.reason = deployment.reason
         self._rounds_s: deque[float] = deque(maxlen=ROUNDS_TO_SAY_SO)
         """When the latest rounds of failures began."""
+        self._displace_after_s, self._last_tried_s = DISPLACE_AFTER_S, cache.working_s
+        self._good_could_not_start_s = math.inf
+        self.good_failed_too = False
+        """Since the last retry, and wherever the halted release has. Nothing then speaks against that."""
+
+    def may_displace(self, deployment: Deployment) -> bool:
+        is_overdue = self._cache.working_s - self._last_tried_s >= self._displace_after_s
+        return self.good_failed_too or (is_overdue and deployment.limits.max_unavailable > 0)
+
+    def end_turn(self, deployment: Deployment) -> None:
+        if self.may_displace(deployment) and not self.good_failed_too:
+            self._displace_after_s *= 2
+        self._last_tried_s, self.good_failed_too = self._cache.working_s, False
 
     def is_paused(self, spec: StartSpec) -> bool:
         return self._cache.working_s < (self.of_new if spec == self._spec else self.of_stand_ins).until_s
@@ -92,6 +108,7 @@ class Failures:
             if start.spec == deployment.last_good:
                 # The time that it ran counts towards the pause, which only has to prevent a busy loop.
                 self.of_stand_ins.failed(start, others, len(healthy_s), now_s - ran_s)
+                self._good_could_not_start_s = math.inf if start.running_at else now_s
                 return self._stand_in_failed(deployment, start, reason)
             return deployment
         if not deployment.halted:
@@ -99,11 +116,20 @@ class Failures:
             self._note(deployment, reason, healthy_s)
         elif start.name == deployment.retry:
             self.of_new.failed(start, (), 0, now_s)
+            self.end_turn(deployment)
         deployment = replace(deployment, rounds=self.of_new.rounds)
         if reason.code not in SERVER_FAULTS:
             return deployment
         deployment = self._counted(deployment, start, ran_s)
         return deployment if deployment.halted else self._judge(deployment, start, reason, len(healthy_s))
+
+    def has_served(self, census: Census) -> bool:
+        """Whether the retry has. After an outage in which no release could start, coming up is enough."""
+        if self.good_failed_too and not census.old and census.new_serves:
+            served_s = self._ages.served_s(census.current[0])
+            if PROVEN_AFTER_S <= served_s < self._cache.working_s - self._good_could_not_start_s:
+                return True
+        return census.proven > 0
 
     def lift_halt(self, deployment: Deployment) -> Deployment:
         """The deployment once its retry has served. What failed before is put down to the machines."""
@@ -117,6 +143,8 @@ class Failures:
     def forgive(self, deployment: Deployment, census: Census) -> Deployment:
         """The deployment now that it runs as planned, at full count."""
         now_s, plan = self._cache.working_s, census.plan
+        if self.of_stand_ins.reason and deployment.limits.max_unavailable:
+            self._give_the_halted_release_a_turn(deployment)  # Its machines have just been mended.
         self.of_stand_ins.reason = None
         if now_s - self.of_stand_ins.failed_s >= STEADY_AFTER_S:
             self.of_stand_ins, self.stand_ins_failed_on = BackOff(), Counter()
@@ -197,6 +225,7 @@ class Failures:
             return deployment
         now_s, rounds = self._cache.working_s, max(self.of_new.rounds, ROUNDS_TO_SAY_SO)
         self.of_new = BackOff(rounds, now_s + _pause_s(rounds))
+        self._last_tried_s, self.good_failed_too = now_s, False
         settings = " with its earlier settings" if good.version == deployment.spec.version else ""
         message = (
             f"rolled back to {good.version}{settings} until a retry serves, "
@@ -236,6 +265,7 @@ class Failures:
         if reason.code not in SERVER_FAULTS:
             return deployment
         self.stand_ins_failed_on[start.machine or ""] += 1
+        self._give_the_halted_release_a_turn(deployment)
         is_bad = back_off.rounds > 1 and self.stand_ins_failed_on.total() >= HALT_AFTER_FAILURES
         if not (is_bad and halt and earlier and self._can_go_back(deployment, earlier)):
             return deployment
@@ -245,6 +275,12 @@ class Failures:
         return replace(
             _gone_back(deployment, earlier), why_halted=Reason(halt.code, message), earlier=releases
         )
+
+    def _give_the_halted_release_a_turn(self, deployment: Deployment) -> None:
+        """It goes first when the pause ends. If it fails again, the good release follows at once."""
+        is_excused = deployment.halted and deployment.failed_on.keys() <= self.stand_ins_failed_on.keys()
+        if is_excused and (deployment.limits.max_unavailable or deployment.crashes):
+            self.good_failed_too, self.of_new.until_s = True, self.of_stand_ins.until_s
 
     def _live(self, deployment: Deployment, spec: StartSpec) -> list[Start]:
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()

@@ -26,7 +26,9 @@ class OutgoingGroups(Outgoing):
         return dict(found)
 
     def could_make_room(self, lack: Lack, budget: int) -> bool:
-        return bool(self.clearing(lack) or self._fewest(lack, [], self._census.old, budget))
+        """GPUs that have just been freed add nothing to a further stop, since a stand-in takes them first."""
+        beyond = Lack(lack.spec, lack.count, [*lack.shunned, *self._room.claimed])
+        return bool(self.clearing(lack) or self._fewest(beyond, [], self._census.old, budget))
 
     def fitting(self, lack: Lack, leaving: Sequence[Start]) -> int:
         """How many would fit once these had ended."""

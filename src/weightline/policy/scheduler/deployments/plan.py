@@ -26,15 +26,20 @@ class Plan:
     is_retry: bool = False
     ready_s: float = 0.0
     """How long a new replica must serve before it is relied on."""
+    lent: int = 0
+    """How many of the good release's places the retry may take, if there is no room beside them."""
 
 
-def plan_for(deployment: Deployment, can_retry: bool) -> Plan:
+def plan_for(deployment: Deployment, can_retry: bool, may_displace: bool) -> Plan:
     count, good, ready_s = deployment.replicas, deployment.last_good, deployment.limits.min_ready_s or 0.0
     if deployment.restored or good is None or good == deployment.spec:
         return Plan(deployment.target, count)
     if deployment.halted:
         wanted = min(count, int(can_retry))
-        return Plan(deployment.spec, wanted, good, count, True, True, max(ready_s, _outlast_s(deployment)))
+        # With no `max_unavailable` nothing is stopped for it, but it may fill a place that is vacant.
+        lent = min(count, max(1, deployment.limits.max_unavailable)) if wanted and may_displace else 0
+        ready_s = max(ready_s, _outlast_s(deployment))
+        return Plan(deployment.spec, wanted, good, count, True, True, ready_s, lent)
     wanted = min(count, deployment.canary or count)
     return Plan(deployment.spec, wanted, good, count - wanted, deployment.canary is not None, False, ready_s)
 

@@ -15,7 +15,7 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
 8. Reasons. A deployment that is short of its count has replicas under way, or a reason.
 9. Room. While it lacks replicas, no other start takes the room that its stopping replicas free.
 10. Canary. No replica of the new release is added beyond the canary's count, or beyond one during a halt.
-    That one is beside the count, and takes only room that is spare.
+    That one is beside the count. With no room there, it gets a good replica's place ever more seldom.
 
 Nothing here reads the wall clock. What is kept in memory only delays things, so a new leader does without it.
 """
@@ -48,6 +48,7 @@ PROBATION_LOOK_S = 10.0
 STARTS_PER_STEP = 1_000
 """More would keep the leader from its commits for so long that a standby might take over."""
 NO_RETRY = "no_retry"
+_NO_SURGE = Reason(Code.CONFLICT, "max_surge is 0")
 _PAUSED = Reason(Code.SERVER_EXITED, "its last replicas failed, so it pauses before it starts the next")
 
 
@@ -69,12 +70,17 @@ class Rollout:
         self._scaled_down: dict[str, int] = {}
         """The count for which each surplus replica was stopped, until it has gone."""
         self.broken = BrokenGroups(context)
+        self._has_displaced = False
 
     def advance(self, deployment: Deployment) -> Deployment:
         """Makes one pass, and returns the deployment's record as it should now be."""
         self._take_census(deployment)
-        if self._plan.is_retry and self._census.proven:
+        if self._plan.is_retry and self.failures.has_served(self._census):
             self._take_census(self.failures.lift_halt(deployment))
+        elif self._has_displaced and self._census.has_kept and not self._census.current:
+            # The place went back to the good release. Whatever the cause, it is not taken again at once.
+            self.failures.end_turn(deployment)
+            self._take_census(deployment)
         census = self._census
         for start in list(census.stranded):
             # Asking again for its replacement gives the deployment a reason, and its turn for room.
@@ -93,7 +99,9 @@ class Rollout:
     def _take_census(self, deployment: Deployment) -> None:
         context, now_s = self._context, self._cache.working_s
         self._bar_to_retry = self._lasting_refusal(deployment.spec) if deployment.halted else None
-        plan = self._plan = plan_for(deployment, self._bar_to_retry is None)
+        plan = self._plan = plan_for(
+            deployment, self._bar_to_retry is None, self.failures.may_displace(deployment)
+        )
         census = self._census = Census(context, self._ages, deployment, plan)
         running_old = sum(start.state is State.RUNNING for start in (*census.old, *census.absent))
         self._deployment = replace(
@@ -101,9 +109,11 @@ class Rollout:
             standing=min(deployment.replicas, max(deployment.standing, running_old)),
             has_served=deployment.has_served or census.proven > 0,
         )
-        if deployment.halted or deployment.canary != self._warming_for:
+        self._has_displaced &= plan.lent > 0
+        rests = deployment.halted and not plan.lent
+        if rests or deployment.canary != self._warming_for:
             self._warming_since_s, self._warming_for = now_s, deployment.canary
-        awaits_warming = not deployment.halted and now_s - self._warming_since_s <= WARM_GRACE_S
+        awaits_warming = not rests and now_s - self._warming_since_s <= WARM_GRACE_S
         self._room = Room(context, deployment)
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         spans = any(spec and (spec.machines or 1) > 1 for spec in (plan.new, plan.good))
@@ -172,12 +182,12 @@ class Rollout:
     @property
     def _presses(self) -> bool:
         """Whether the new release has a right to room. A retry beside the count takes only what is spare."""
-        return not self._plan.is_retry
+        return not self._plan.is_retry or self._plan.lent > 0
 
     def _start_missing(self) -> Reason | None:
         """Returns why there is no room for more of the new release."""
         census, deployment, plan = self._census, self._deployment, self._plan
-        goal = plan.kept
+        goal = plan.kept - plan.lent
         if not (plan.is_retry or census.new_serves or deployment.has_served):
             # Until the new release serves, it is entrusted with no loss. It may use `max_unavailable`.
             floor = min(deployment.standing, deployment.replicas - deployment.limits.max_unavailable)
@@ -186,8 +196,8 @@ class Rollout:
         elif plan.is_retry:
             self._give_way(goal - len(census.staying_old), census.current)
         self._start_stand_ins(goal)
-        if census.missing <= 0 or (plan.is_retry and not census.has_kept):
-            self._start_stand_ins(deployment.replicas - len(census.current) if plan.is_retry else 0)
+        if census.missing <= 0 or not (self._presses or census.has_kept):
+            self._start_stand_ins(deployment.replicas if plan.is_retry else 0)
             return None
         refusal = self._lasting_refusal(plan.new)
         if refusal is None and not self._paused:
@@ -205,8 +215,8 @@ class Rollout:
         # Room can be made on a sound machine, so there is no need to go back to one that keeps failing.
         worn = [name for name, count in deployment.failed_on.items() if count > 1]
         if (worn := [*worn, *deployment.unsound]) and self._presses and census.old:
-            lack = Lack(new, census.missing, worn)
-            if self._outgoing.could_make_room(lack, deployment.limits.max_unavailable):
+            lack, budget = Lack(new, census.missing, worn), deployment.limits.max_unavailable
+            if self._outgoing.could_make_room(lack, min(budget, 1) if self._plan.is_retry else budget):
                 self._shunned = worn
         # A first failure costs a machine its turn only if it may count towards a halt, since it has the copy.
         ranks = fewest_first(deployment.failed_on, deployment.unsound, 0 if deployment.fallback else 1)
@@ -307,7 +317,8 @@ class Rollout:
                 if any(start.state is State.QUEUED and start not in census.old for start in starting):
                     self._start_new()
             lack, above_kept = Lack(plan.new, census.missing, self._shunned), len(census.old) - plan.kept
-            self._dip(lack, census.serving_old, min(self._budget, above_kept), refusal)
+            self._dip(lack, census.serving_old, min(self._budget, above_kept + plan.lent), refusal)
+            self._has_displaced |= plan.lent > 0 and len(census.old) - plan.kept < above_kept
         if (good := self._stand_in) and self._lacking_stand_ins > 0:
             goes = census.must_go if len(census.staying_old) < plan.kept else census.is_drained
             candidates = list(filter(goes, census.serving_old))
@@ -366,10 +377,10 @@ class Rollout:
         self._room.keep(needs, None if is_coming else awaited)
 
     def _warm_ahead(self) -> None:
-        """A canary warms only as many machines as it may yet need, and a halted release none."""
+        """A canary warms only as many machines as it may yet need, and a retry only for a place it takes."""
         census, plan = self._census, self._plan
         replicas = [start for start in census.serving_old if not census.is_drained(start)]
-        most = (0 if plan.is_retry else max(0, census.missing)) if plan.is_partial else None
+        most = (max(0, census.missing) if self._presses else 0) if plan.is_partial else None
         self.to_warm = self._outgoing.to_warm(replicas[:most])
         if isinstance(self._outgoing, OutgoingGroups):
             self.broken.warm_spares(census, self.to_warm)
@@ -411,14 +422,16 @@ class Rollout:
         if bar := self._bar_to_retry:
             return Reason(bar.code, f"it is not tried again: {bar.message}", NO_RETRY)
         if self._deployment.limits.max_surge == 0:
-            refusal = Reason(Code.CONFLICT, "max_surge is 0")
+            refusal = refusal or _NO_SURGE
         if refusal is None:
             return None
-        message = (
-            f"it has no room to be tried again beside the count: {refusal.message}; "
-            "to try it within max_unavailable, use `rollback` and set it again"
-        )
-        return Reason(refusal.code, message, NO_RETRY)
+        message = f"it has no room to be tried again beside the count: {refusal.message}"
+        budget = self._deployment.limits.max_unavailable
+        if refusal is _NO_SURGE or self._outgoing.could_make_room(Lack(self._plan.new, 1), budget):
+            return Reason(
+                refusal.code, f"{message}; so now and then it takes a replica's place", "retry_waits"
+            )
+        return Reason(refusal.code, f"{message}; raise max_unavailable to let it take a place", NO_RETRY)
 
     def _stand_in_failure(self) -> Reason | None:
         """A good release most likely fails because of its machines, so this says if it can have no others."""
