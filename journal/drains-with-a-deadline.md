@@ -17,5 +17,8 @@ A sweep of the 500 deadlines takes 1.6 ms. Each is one run.
 
 **What failed.** An agent that killed a server and then restarted no longer knew why it had gone, so the start ended as `failed`. The fault test found that.
 An agent past its deadline now puts such ends down to the deadline. The deadline's time also had to be left out of a request's digest, or a repeat under the same key would conflict.
+In one simulated run an agent's deadline was 3 s late. The first guess was delayed orders, but repeating them at each heartbeat changed nothing, and was taken out.
+The agent had swapped its own exact notice for the catalog's copy, which had passed through two controllers' clocks. It now keeps the earlier.
+A sole copy stayed in custody to the end, since only `drain --wait` had the origin read. The leader now makes that check by itself until the deadline.
 
-**Left open.** A deadline given through the API counts from when a controller takes the call, so a client's retries during an outage add to it. With no agent running, nothing signals the servers.
+**Left open.** A deadline given through the API counts from when a controller takes the call, so a client's retries during an outage add to it. Its agent's own steps are late by any delay of the orders, until later ones come, and by the difference between two controllers' clocks. With no agent running, nothing signals the servers.

@@ -53,7 +53,7 @@ def test_it_announces_what_is_left_until_the_catalog_has_it_and_again_after_a_re
     agent = agent_with_servers()
     agent.handle(events.DeadlineFound(NOTICE), 0)
     assert [each.deadline.at for _, each in run(agent, range(1, 3), actions.AnnounceLeave)] == [39, 38]
-    agent.handle(Orders(1, 1, replace(MACHINE, notice="notice"), STARTS, deadline=NOTICE.seen_from(3)), 3)
+    agent.handle(Orders(1, 1, replace(MACHINE, notice="notice"), STARTS, deadline=NOTICE), 3)
     assert run(agent, range(3, 9), actions.AnnounceLeave) == []
     assert actions.AnnounceLeave(NOTICE.seen_from(9)) in agent.handle(Orders(2, 1, MACHINE, STARTS), 9)
 

@@ -121,7 +121,7 @@ def test_no_request_fails_and_no_server_outlasts_the_notice_while_a_leader_and_a
             eventually(lambda: all(is_empty(cluster, name) for name in leaving))
             assert time.time() < due
             eventually(lambda: not any(m.starts or m.custody for m in map(client.get_machine, leaving)))
-            eventually(lambda: client.get_deployment("chat").serving == 1)
+            eventually(lambda: client.get_deployment("chat").serving == 2)
         ids = {replica.id for replica in (group, *lone)}
         assert [each for each in record if not each[2]] == [] and {each[0] for each in record} >= ids
         assert max(at for id, at, _ in record if id in ids) < due
@@ -161,6 +161,22 @@ def test_agents_that_are_cut_off_and_restarted_end_even_stubborn_servers_by_them
     for bad in ("soon", "90d"):
         assert "--within" in leave(cluster, "m2", "--within", bad).stderr
     assert "no agent's folder" in weightline("leave", "--within", 9, "--dir", cluster.layout.logs).stderr
+
+
+def test_a_sole_copy_that_the_origin_has_lost_is_saved_from_a_machine_that_leaves(up):
+    cluster = up(machines=2, gpus=1, controllers=1)
+    with cluster.client() as client:
+        client.manage("drain", "m1")
+        publish(cluster, "m:1", warm=0)
+        run_replicas(cluster, "m:1")
+        eventually(lambda: client.get_machine("m0").custody)
+        for file in cluster.layout.disk("origin").rglob("v1,data,*"):
+            file.write_bytes(bytes(file.stat().st_size))
+        left = leave(cluster, "m0", "--within", "2m", "--wait")
+        assert (left.stdout, is_empty(cluster, "m0")) == ("m0 has no servers left.\n", True)
+        client.manage("uncordon", "m1")
+        eventually(lambda: [machine.custody for machine in client.machines()] == [0, 1])
+        eventually(lambda: client.get_version("m:1").origin_broken)
 
 
 @contextmanager

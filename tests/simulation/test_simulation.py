@@ -96,7 +96,7 @@ def test_the_simulation_of_groups_notices(invariant):
 
 
 def test_machines_are_empty_by_their_deadlines_whatever_fails():
-    counts, failures = run("--deadlines", "--seeds", 30)
+    counts, failures = run("--deadlines", "--seeds", 36)
     assert "failures" not in counts, failures
     assert min(counts["deadlines met on time"], counts["servers under notice"]) > 45
 

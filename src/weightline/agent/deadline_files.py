@@ -65,11 +65,13 @@ class DeadlineFiles:
     def _save(self, deadline: Deadline | None) -> None:
         """On a full disk it leaves none, since the old one may have been called off."""
         try:
-            (self._folder / _ORDERED).unlink(missing_ok=True)
             if deadline:
                 _write(self._folder / _ORDERED, deadline)
+                return
         except OSError as error:
             log.warning("cannot save the deadline of this machine's drain: %s", error)
+        with suppress(OSError):
+            (self._folder / _ORDERED).unlink()
 
 
 def _write(path: Path, deadline: Deadline) -> None:

@@ -171,6 +171,7 @@ class Core:
             tasks.create_task(self.run_scheduling())
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.audit.run())
+            tasks.create_task(self.departures.see_off(lambda: self.leader() == self.config.name, self.now))
             tasks.create_task(self._origin_probe.run())
             tasks.create_task(
                 self._other_versions.run(Path(self.config.etcd_credentials) / "other-versions.json")

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Collection, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from weightline.catalog.archive import with_files
@@ -27,6 +28,7 @@ COUNTS_FOR_S = 10.0
 ABANDONED_S = 30.0
 VERSIONS_AT_ONCE = 16
 HANDOVER_POLL_S = 0.05
+SEE_OFF_EVERY_S = 1.0
 
 _Verdict = str | WeightlineError | None
 """The holder that has vouched for a version, or why it is at risk. None if the origin has it."""
@@ -81,6 +83,21 @@ class Departures:
                 for leaving, departure in self._departures.items():
                     if new.name in leaving:
                         departure.returns, departure.vouched = departure.returns + 1, {}
+
+    async def see_off(self, leads: Callable[[], bool], now: Callable[[], float]) -> None:
+        """Checks each custodian that has a deadline, unasked, while its copies could still be saved."""
+
+        async def check(name: str) -> None:
+            with suppress(WeightlineError):
+                await self.confirm([name])
+
+        while True:
+            await asyncio.sleep(SEE_OFF_EVERY_S)
+            state = self._catalog.state
+            async with asyncio.TaskGroup() as tasks:
+                for name, machine in state.machines.items() if leads() else ():
+                    if machine.deadline and now() < machine.deadline.at and state.custody_on.get(name):
+                        tasks.create_task(check(name))
 
     async def confirm(self, machines: Collection[str], drain: Drain | None = None) -> tuple[str, ...]:
         """Returns the holders that it relies on. It raises, with the cause `last_copy`, until all is safe.

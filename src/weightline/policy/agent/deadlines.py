@@ -43,8 +43,10 @@ class Deadlines:
             told = min(before, told, key=_at)
         elif before and self._generation not in (0, orders.generation):
             self.unheard[before.id] = before  # A restore has dropped it, and nobody has called it off.
+        # Its own has passed through no other clock and no network.
+        if (own := self.unheard.pop(orders.machine.notice, None)) and told and own.at < told.at:
+            told = Deadline(told.id, own.at, own.within_s)
         self.ordered, self._generation = told, orders.generation
-        self.unheard.pop(orders.machine.notice, None)
 
     def advance(self, now: float) -> None:
         for lapsed in [each.id for each in self.unheard.values() if now > each.at + LAPSES_AFTER_S]:
