@@ -47,7 +47,9 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [slow-sources](slow-sources.md) | Leaving a source that trickles or cannot be reached | |
 | [codec](codec.md) | Packing floating-point weights | |
 | [peer-frames](peer-frames.md) | Encrypted frames in place of TLS records | |
-| [native-runs](native-runs.md) | Moving a run of chunks in one native call, and the cipher that allows it | |
+| [native-runs](native-runs.md) | Moving a run of chunks in one native call, and the cipher that allows it | By native-threads, but for the cipher and the hash |
+| [native-threads](native-threads.md) | Native threads for a whole fetch, forwarding frames, more connections, and the budget for each GB | |
+| [fresh-pages](fresh-pages.md) | Huge pages in place of reused ones, and freeing a victim beside the fetch | |
 | [relay](relay.md) | Forwarding from memory, and the limit on cores | By native-runs, but for the limit |
 | [fast-tls](fast-tls.md) | A native loop for TLS | By peer-frames and relay |
 

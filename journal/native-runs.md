@@ -98,5 +98,5 @@ Detecting a cap from the reports was not built: stripes that the processor limit
 
 - On Zen 3 the hash is the largest cost, then the three copies in the kernel. A sampled relay on Zen 5 still waited for the interpreter lock for about a quarter of its threads' time.
 - In one sample of three starts from the origin, on only 16 cores, one machine ended up reading most stripes while the others waited. Verdicts of slowness probably moved them, since the processor
-  held every feed below the link's rate. That was not confirmed or mended.
+  held every feed below the link's rate. [native-threads](native-threads.md) mends that.
 - New tmpfs pages cost 0.5 to 0.9 s a GB, in the bare copy too.
