@@ -41,6 +41,19 @@ So huge pages gain about 0.55, the wider cipher 0.06, and the threads and forwar
 In a calmer minute the relay held 7 to 8 GB/s once under way, where the prototype had given 7.4. A quiet host whose bare loop gave 5.4 to 6.9 GB/s ran an earlier state, without the last three items under "What went wrong":
 4.1 to 4.5 GB/s at 1.64 s a GB, and 4.2 to 4.4 for BF16 on 16 cores, of which 9.5 were busy. Why that host costs twice as much is not known.
 
+| `bench/cold_start.py`, single runs | Now | 0.6.0 |
+|---|---|---|
+| `--size 4GB --replicas 3 --gbit 50 --touch` | 1.85 s, 1.39 bare copies, 11 core-seconds | 3.15 s, 2.32, 22 |
+| `--size 4.4GB --files 4 --holders 1 --gbit 20 --flow-gbit 0.6` | 1.61 floors | 2.68 |
+
+| One hop over TCP on 8 cores, hashed: `bench/relay.py --gib 4 --leaf` | GB/s | s a GB |
+|---|---|---|
+| Ours, which alone is encrypted | 6.2 (1.8-6.5) | 0.46 |
+| Mooncake's transfer engine | 2.9 (1.6-3.9) | 1.48 |
+| NIXL | 3.6 (3.6-5.6) | 0.63 |
+
+Neither rival was tuned beyond the settings in `bench/rivals/engines.py`.
+
 ## The options
 
 | Option | Figures | Verdict |
