@@ -12,7 +12,7 @@ from random import Random
 
 from tests.faults.record import Entry
 from tests.faults.sites.load import RESIDENT, SITES, TRUSTED, Load
-from tests.support.clusters import PATIENCE_S, write_model
+from tests.support.clusters import PATIENCE_S, eventually, write_model
 from tests.support.sites import machines_of
 
 VERSION = "roaming:1"
@@ -23,6 +23,11 @@ def publish(load: Load, folder: Path) -> None:
     source = write_model(folder / "roaming", {"weights.bin": 100_000})
     for version in (VERSION, RESIDENT):
         load.clients[TRUSTED[0]].publish(version, source, warm=0, allow_guest=["rented"])
+    # A site imports nothing once it has been removed.
+    for site in SITES:
+        eventually(
+            lambda s=site: "reply" in load.call(s, "import", RESIDENT, lambda c: c.get_version(RESIDENT))
+        )
 
 
 def keep_asking(load: Load, site: str, seed: str) -> None:
