@@ -69,7 +69,12 @@ def burst(lab: LocalCluster, folder: Path, fault: str, rng: Random) -> Iterator[
             yield f"{fault} of {hit}: {problem}"
     print(f"{fault} of {hit}: the others ran after {time.monotonic() - began_at:.1f} s", flush=True)
     lab.fault(_UNDO.get(action, "heal"), target)
-    if problem := _trouble_with(lab, hit, eventually(lambda: _start_anew(lab, hit, version)), source):
+    if hit not in allowed:
+        # A site may plan for a version that it may not hold.
+        await_state(lab, hit, "paris", "reachable")
+        if _start_anew(lab, hit, version):
+            yield f"{hit} accepted a start of {version}, which is for {allowed}"
+    elif problem := _trouble_with(lab, hit, eventually(lambda: _start_anew(lab, hit, version)), source):
         yield f"after {fault}: {problem}"
     for sender, receiver in crossed(lab, version):
         if sender == "rented" or not {sender, receiver} <= {*allowed}:

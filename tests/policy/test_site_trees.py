@@ -7,8 +7,9 @@ import pytest
 
 from tests.support.site_trees import SIZE, STRIPES, World, depth
 from weightline.policy.sites.trees import SiteTrees
-from weightline.records.crossings import ORIGIN, Need, Offer, Outlet
+from weightline.records.crossings import Need, Offer, Outlet
 from weightline.records.plans import StripeState
+from weightline.records.sites import ORIGIN
 
 RATE = 10e6
 

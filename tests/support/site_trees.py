@@ -4,8 +4,9 @@ from collections import Counter
 from dataclasses import dataclass
 
 from weightline.policy.sites.trees import SiteTrees
-from weightline.records.crossings import ORIGIN, Need, Offer, Outlet
+from weightline.records.crossings import Need, Offer, Outlet
 from weightline.records.plans import StripeState
+from weightline.records.sites import ORIGIN
 
 STEP_S = 0.5
 SIZE = 600_000_000

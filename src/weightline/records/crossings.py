@@ -4,9 +4,6 @@ from weightline.records.base import Data
 from weightline.records.manifests import FileEntry
 from weightline.records.plans import Peer, StripeState
 
-ORIGIN = "origin"
-"""It stands beside the sites' names, and no site may have it."""
-
 
 class Outlet(Data, array_like=True):
     """A way out of a site."""

@@ -7,9 +7,10 @@ from pathlib import Path
 
 from weightline.common.config import AgentConfig
 from weightline.net.network import Network
-from weightline.records.crossings import ORIGIN, Flow
+from weightline.records.crossings import Flow
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
+from weightline.records.sites import ORIGIN
 from weightline.transfer.border.gateway import Gateway
 from weightline.transfer.border.visits import Ask, Visits
 from weightline.transfer.codec import FloatCodec
