@@ -55,7 +55,9 @@ async def test_a_backup_that_is_not_read_is_given_up(monkeypatch):
 async def test_a_scheduler_that_cannot_be_rebuilt_neither_ends_the_controller_nor_leads(monkeypatch):
     monkeypatch.setattr(leadership, "Scheduler", Mock())
     monkeypatch.setattr(leadership, "REBUILD_AGAIN_S", 0.0, raising=False)
-    standby = leadership.Leadership(Mock(), Mock(stretch=1.0), Mock(), Mock(), Mock(), Mock(), Random(0))
+    standby = leadership.Leadership(
+        Mock(wan_bytes_per_s=None), Mock(stretch=1.0), Mock(), Mock(), Mock(), Mock(), Random(0)
+    )
     standby._rebuild, standby._is_time_to_campaign = Mock(side_effect=KeyError), Mock()
     standby.start_over()
     running = asyncio.create_task(standby.run())

@@ -20,5 +20,7 @@ def test_the_lead_leaves_a_slow_controller_and_never_goes_to_one(
     catalog = Mock(fence=Fence("leader", 1, 0), slow=slow, members=())
     mesh = Mock(is_isolated=lambda _: False, has_hung_up=lambda _: False)
     mesh.name = "standby"
-    leadership = Leadership(Mock(), Mock(awake_s=fence_still_s), catalog, mesh, Mock(), Mock(), Random(0))
+    leadership = Leadership(
+        Mock(wan_bytes_per_s=None), Mock(awake_s=fence_still_s), catalog, mesh, Mock(), Mock(), Random(0)
+    )
     assert leadership._is_time_to_campaign() == campaigns
