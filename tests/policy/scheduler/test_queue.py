@@ -128,3 +128,16 @@ def test_reserved_gpus_are_open_to_a_higher_priority_and_to_work_that_will_give_
     fleet.stop(blocker, urgent)
     fleet.run(10)
     assert fleet.serving("big") and fleet.latest(filler).reason.cause == "preempted"
+
+
+@pytest.mark.parametrize(("machines", "gpus", "same"), [(2, 2, None), (4, 1, "rack")])
+def test_groups_keep_no_freed_gpus_that_could_not_make_one_group(machines, gpus, same):
+    """They are enough in number, but all on one machine, or in different racks."""
+    fleet = QueueFleet(machines, gpus, racks=2)
+    fleet.deploy("big", StartSpec("a:1", machines=2, same=same), 2)
+    fleet.run(5)
+    assert len(fleet.serving("big")) == 2
+    fleet.silence(*(gone := tuple(f"m{index}" for index in range(machines // 2))))
+    fleet.submit(commands.DeclareDead(gone))
+    fleet.run(30)
+    assert [start.state for start in fleet.ask("b:1", 2, priority=1)] == [State.QUEUED] * 2

@@ -5,7 +5,7 @@ a use for, and any idle ones beside them that a wider replica needs. Its entry i
 its record, so a new leader honours that.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -94,7 +94,7 @@ class Room:
                     kept, members = self._kept_on(machine, spec, min(count, lacking), stopping[machine])
                     seats.append((machine, kept, members))
                     count -= members
-            if size > 1 and awaited and count > (lacking - 1) * size:
+            if size > 1 and awaited and self._most_together(spec, [name for name, _, n in seats if n]) < size:
                 # Two groups that each kept a part of their room could wait for each other.
                 continue
             for machine, kept, members in seats:
@@ -103,6 +103,11 @@ class Room:
                     disks.add(machine)
         self._queue.keep(self._name, gpus, disks)
         context.planner.wait_for_room(self._name, awaited)
+
+    def _most_together(self, spec: StartSpec, names: list[str]) -> int:
+        """How many of these machines one group could use."""
+        machines = self._context.cache.state.machines
+        return max(Counter(spec.same and machines[name].spec.rack for name in names).values(), default=0)
 
     def _kept_on(self, machine: str, spec: StartSpec, most: int, stopping: list[Start]) -> tuple[int, int]:
         """How many of the machine's free GPUs to keep, and for how many replicas that is."""
