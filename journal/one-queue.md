@@ -59,6 +59,7 @@ Two more rules came from cases and not from figures.
 | When the drain begins | At the pin, it adds the whole drain to the wait. Ahead of it, as `stopping`, it cannot be undone if the winner goes | Ahead, as a reason on a start that is still `running`. Only the stop is final, and that needs the pin |
 | How the winner gets its GPUs | A new attempt would pin again | The same attempt. The agent launches what its latest orders say |
 | A change of a deployment's priority | As a release, it would need spare room to roll, on a fleet that has none | Rewritten in place |
+| `preemptible` in a backup | It may have been taken back since. Agents know better, but forget it when they restart | A restored deployment gives way to nobody until it is set again. A burst may wait for that |
 
 The seeded simulation found three faults. A drain was timed from its decision and not its commit, and so lasted 4.93 s of 5. A loser stayed drained for one commit after its winner had gone.
 A deposed leader missed that a loser had served again, and stopped it after 3.9 s (seeds 147 and 154).

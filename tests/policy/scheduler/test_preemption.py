@@ -252,3 +252,28 @@ def test_a_leader_that_has_missed_commits_times_a_drain_anew_since_the_loser_may
     assert fleet.latest(loser).state is State.RUNNING
     fleet.run(2)
     assert was_preempted(fleet, loser)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_nothing_gives_way_on_the_word_of_a_backup(size):
+    fleet = QueueFleet(size)
+    fleet.deploy("batch", spec := StartSpec("a:1", machines=size, preemptible=True), 1)
+    fleet.run(5)
+    fleet.catalog.apply(fleet.catalog.deployments["batch"].as_restored(fleet.now))
+    fleet.fail_over()
+    fleet.run(1)
+    assert fleet.ask("b:1", priority=1)[0].state is State.REFUSED
+    fleet.deploy("chat", StartSpec("b:1", priority=1), 1)
+    fleet.run(30)
+    assert fleet.serving("batch") and not fleet.serving("chat")
+    fleet.deploy("batch", spec, 1)
+    fleet.run(30)
+    assert fleet.serving("chat") and not fleet.serving("batch")
+
+
+def test_a_refusal_does_not_deny_the_free_gpus_of_agents_that_are_too_old():
+    fleet, _ = full_fleet()
+    fleet.spec = replace(fleet.spec, level=2)
+    fleet.join("old")
+    (refused,) = fleet.ask("a:1", preemptible=True)
+    assert "no ready machine with an upgraded agent has 1 free GPU" in refused.reason.message

@@ -119,8 +119,11 @@ class Planner:
                 version.leased = assign(version.leased, known.bit, new is not None)
         elif isinstance(new, Deployment):
             self.queue.follow(new, index.leading)
+            if new.restored != (isinstance(old, Deployment) and old.restored):
+                self._yielding.deployment_changed(new.name)
         elif isinstance(old, Deployment):
             self.queue.remove(old.name)
+            self._yielding.deployment_changed(old.name)
             self._reserving.forget(old.name)
         elif isinstance(record, PodGroup):
             self._fleet.set_group(record.name, record.machines if new else ())

@@ -77,9 +77,12 @@ class Rule(NamedTuple):
 
 
 def _suited_machine(fleet: Fleet, need: Need) -> str:
-    if fleet.labelled(need.spec) == fleet.suited(need.spec):
-        return need.machine
-    return f"{need.machine} with {'the' if need.spec.runtime else 'a'} {need.runtime}"
+    suited, having = fleet.suited(need.spec), []
+    if fleet.labelled(need.spec) != suited:
+        having.append(f"{'the' if need.spec.runtime else 'a'} {need.runtime}")
+    if without(suited, fleet.having("level", need.spec.level)):
+        having.append("an upgraded agent")
+    return f"{need.machine} with {' and '.join(having)}" if having else need.machine
 
 
 def _free_gpus(count: int) -> str:

@@ -107,6 +107,11 @@ class Yielding:
         if any(start.spec.preemptible for start in self._state.starts_on.get(host.name, {}).values()):
             self._stale[host] = None
 
+    def deployment_changed(self, name: str) -> None:
+        for replica in self._state.starts_of_deployment.get(name, {}).values():
+            for start in self._state.bookings(replica) if replica.spec.preemptible else ():
+                self.start_changed(start)
+
     def refresh(self) -> None:
         while self._stale:
             host = self._stale.popitem()[0]
@@ -135,8 +140,16 @@ class Yielding:
             for gpu in start.booked_gpus:
                 users[gpu].append(start)
         return {
-            gpu: starts for gpu, starts in users.items() if gpu < host.spec.gpus and all(map(_can_go, starts))
+            gpu: starts
+            for gpu, starts in users.items()
+            if gpu < host.spec.gpus and all(map(self._can_go, starts))
         }
+
+    def _can_go(self, start: Start) -> bool:
+        # A deployment may have ceased to be preemptible since the backup.
+        if (deployment := self._state.deployments.get(start.deployment or "")) and deployment.restored:
+            return False
+        return start.spec.preemptible and not (start.reason and start.reason.cause in LEFTOVER_CAUSES)
 
     def _is_doomed(self, start: Start) -> bool:
         return start.state is State.STOPPING or bool(self._state.winners_over(start))
@@ -148,10 +161,6 @@ class Yielding:
             _CHEAPEST_FIRST.index(start.state),
             _loss(start),
         )
-
-
-def _can_go(start: Start) -> bool:
-    return start.spec.preemptible and not (start.reason and start.reason.cause in LEFTOVER_CAUSES)
 
 
 def _loss(start: Start) -> int:
