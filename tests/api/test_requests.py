@@ -83,6 +83,7 @@ def test_a_token_can_be_added_and_withdrawn_without_a_restart(cluster):
         ("POST /v1/starts", START | {"replicas": 10**9}, 400, "bad_request", "5000"),
         ("POST /v1/starts", START | {"gpus": -1}, 400, "bad_request", "gpus"),
         ("POST /v1/starts", START | {"gpu": 1}, 400, "bad_request", "did you mean `gpus`"),
+        ("POST /v1/starts", START | {"wth": {}}, 400, "bad_request", "did you mean `with`"),
         ("POST /v1/starts", START | {"command": ["sh"]}, 400, "bad_request", "unknown field 'command'"),
         ("POST /v1/starts", START | {"params": {"a": "\0"}}, 400, "bad_request", "NUL"),
         ("POST /v1/starts", START | {"labels": {"a": "b" * 5000}}, 413, "too_large", "limit"),

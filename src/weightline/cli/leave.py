@@ -45,7 +45,7 @@ def leave(*, within: str, dir: Path = UNIT_DIR, wait: Flag = False, json: JsonOp
     if notice.exists():
         message = (
             f"the controllers do not know yet that {agent.name} is leaving: its agent is not running, is cut "
-            "off, or awaits an upgrade; the notice is saved, and the agent keeps to it without them"
+            "off, or awaits an upgrade; the notice is saved, and an upgraded agent keeps to it without them"
         )
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
     if json:

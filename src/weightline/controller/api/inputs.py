@@ -100,7 +100,7 @@ async def unpacked(request: web.Request, most_bytes: int) -> bytes | bytearray:
 def _invalid(part: str, error: msgspec.ValidationError, kind: type[msgspec.Struct]) -> WeightlineError:
     message = str(error)[:500].replace("`$.", "`")
     if unknown := re.fullmatch(r"Object contains unknown field `(.*)`", message, re.S):
-        known = kind.__struct_fields__
+        known = kind.__struct_encode_fields__
         near = get_close_matches(unknown[1], known, n=1)
         fix = f"did you mean `{near[0]}`?" if near else f"it takes {', '.join(known)}"
         return WeightlineError(
