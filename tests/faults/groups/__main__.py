@@ -32,6 +32,7 @@ def run(
     link: str = "4MB/s",
     disasters: bool = False,
     parts: bool = False,
+    priorities: bool = False,
     dir: Path | None = None,
 ) -> int:
     """Start a local cluster, run groups while members and leaders fail at every step, and judge.
@@ -40,6 +41,7 @@ def run(
         link: Each machine's rate.
         disasters: Also restore backups.
         parts: Publish every version in parts.
+        priorities: Let starts and deployments preempt each other.
         dir: A new folder for the record and the logs. Without it they are kept only after a violation.
     """
     if PRIVATE not in os.environ:
@@ -67,7 +69,7 @@ def run(
                 seed,
                 faults,
                 local.inspect,
-                partial(PartsLoad if parts else GroupLoad, local),
+                partial(PartsLoad if parts else GroupLoad, local, priorities=priorities),
             )
         finally:
             await local.down()

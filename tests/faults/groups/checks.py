@@ -1,5 +1,6 @@
 """Judges the record of a run with groups, by what clients were told and what the servers noted."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
@@ -96,7 +97,7 @@ def servers(run: Run) -> Iterator[Violation]:
 
 def wholeness(run: Run) -> Iterator[Violation]:
     for entry in run.of["forgotten"]:
-        if not any(each["began"] < entry["at"] and entry["since"] < each["at"] for each in run.of["loss"]):
+        if not run.was_restored(entry["since"], entry["at"]):
             yield "start_forgotten", f"{entry['start']}, with no restore"
     broken_at: dict[str, float] = {}
     freed_at: dict[tuple[str, int], float] = {}
@@ -190,12 +191,27 @@ def adoptions(run: Run) -> Iterator[Violation]:
                 yield "not_adopted", f"rank {rank} of {start['id']}"
 
 
+def preempted(run: Run) -> dict[str, Entry]:
+    starts = (start for _, _, start in run.views)
+    return {start["id"]: start for start in starts if (start["reason"] or {}).get("cause") == "preempted"}
+
+
+def preemptions(run: Run) -> Iterator[Violation]:
+    """By what the clients asked for, and not by what the starts say of themselves."""
+    asked = {start["id"]: call["body"] for call in run.made for start in call["reply"]["items"]}
+    for name, start in preempted(run).items():
+        if loser := asked.get(name):
+            winner = asked.get(re.findall(r"gives way to ([^\s,]+)", start["reason"]["message"])[0])
+            if not loser.get("preemptible") or (winner and winner.get("priority", 0) <= loser["priority"]):
+                yield "preempted_wrongly", name
+
+
 def judge(record: list[Entry]) -> tuple[list[Violation], dict[str, object]]:
     """The violations, and what the run has covered."""
     run = Run(record)
     found = [
         each
-        for check in (launches, servers, wholeness, bookings, waits, answers, adoptions)
+        for check in (launches, servers, wholeness, bookings, waits, answers, adoptions, preemptions)
         for each in check(run)
     ]
     groups = {start["id"]: start for _, _, start in sorted(run.views, key=lambda v: v[1]) if start["members"]}
@@ -203,6 +219,9 @@ def judge(record: list[Entry]) -> tuple[list[Violation], dict[str, object]]:
         "groups": Counter(start["state"] for start in groups.values()),
         "groups that ran": sum(start["running_at"] is not None for start in groups.values()),
         "groups adopted": sum(bool(start["running_at"] and not start["source"]) for start in groups.values()),
+        "groups preempted": sum(
+            groups[name]["state"] == "stopped" for name in groups.keys() & preempted(run)
+        ),
         "launches witnessed": sum(bool(seen["start"].get("members")) for seen in run.of["launch_seen"]),
         "faults by step": Counter(f"{each['at_a']} {each['step']}" for each in run.of["aimed"]),
         "faults by kind": Counter(fault["action"] for fault in run.of["fault"]),

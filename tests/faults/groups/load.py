@@ -16,9 +16,9 @@ LOOK_UP_EVERY_S = 5
 
 
 class GroupLoad(Load):
-    def __init__(self, local: Local, *arguments: object) -> None:
+    def __init__(self, local: Local, *arguments: object, priorities: bool) -> None:
         super().__init__(*arguments)
-        self._local = local
+        self._local, self._priorities = local, priorities
 
     async def play(self) -> None:
         machines = self._local.machines
@@ -33,6 +33,9 @@ class GroupLoad(Load):
     def _size(self, rng: Random) -> int:
         return rng.randint(1, len(self._local.machines) - 1)
 
+    def _standing(self, rng: Random) -> Entry:
+        return {"priority": rng.randint(0, 3), "preemptible": rng.random() < 0.7} if self._priorities else {}
+
     async def _ask(self, rng: Random) -> None:
         while self.running:
             body = {
@@ -42,23 +45,25 @@ class GroupLoad(Load):
                 "gpus": rng.choice([1, 2, 4]),
                 "runtime": RUNTIME,
                 "key": self.new_key(),
+                **self._standing(rng),
             }
+            asked_at = time.time()
             starts = (await self.caller.insist("POST", "/v1/starts", body))["reply"].get("items", [])
             ids = [start["id"] for start in starts if start["state"] != "refused"]
             self._settled += [body] * bool(starts)
             self.held.update(ids)
-            await self._wait_unless_forgotten(ids, patience_s=rng.choices([0.05, 0.5, 120], [1, 1, 8])[0])
-            await asyncio.sleep(rng.choice([0.3, 1, 4]))
+            await self._wait_unless_forgotten(ids, asked_at, rng.choices([0.05, 0.5, 120], [1, 1, 8])[0])
+            await asyncio.sleep(rng.choice([4, 15] if body.get("preemptible") else [0.3, 1, 4]))
             await self.caller.insist("POST", "/v1/stops", {"ids": ids})
             self.held.difference_update(ids)
 
-    async def _wait_unless_forgotten(self, ids: list[str], patience_s: float) -> None:
+    async def _wait_unless_forgotten(self, ids: list[str], since: float, patience_s: float) -> None:
         """A restore drops the starts that were made after its backup, and no event says so."""
-        since, deadline = time.time(), time.monotonic() + patience_s
+        deadline = time.monotonic() + patience_s
         while ids and (left_s := deadline - time.monotonic()) > 0:
             await self.wait_until_served(ids, min(left_s, LOOK_UP_EVERY_S))
             ids = [start for start in ids if self.states.get(start, "queued") in ("queued", "placed")]
-            for start in list(ids) if self.may_have_strays else ():
+            for start in list(ids):
                 if (await self.caller.insist("GET", f"/v1/starts/{start}"))["status"] == 404:
                     self.caller.recorder.note("forgotten", start=start, since=since)
                     ids.remove(start)
@@ -68,7 +73,7 @@ class GroupLoad(Load):
         while self.running:
             if "version" not in body or rng.random() < 0.4:
                 body |= {"version": self._popular(rng), "machines": rng.choice([2, 3])}
-            body["replicas"] = rng.randint(1, 2)
+            body |= {"replicas": rng.randint(1, 2), **self._standing(rng)}
             await self.caller.insist("PUT", f"/v1/deployments/{name}", body, key=self.new_key())
             await asyncio.sleep(rng.uniform(2, 10))
         await self.caller.insist("PUT", f"/v1/deployments/{name}", body, key=self.new_key())
