@@ -13,6 +13,7 @@ from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.records.reasons import Code, WeightlineError
+from weightline.transfer.routing import DOUBT_S
 
 ORIGIN = FetchPlan()
 CHUNK = 65536
@@ -149,6 +150,19 @@ async def test_a_changed_origin_ends_the_fetches_downstream_too(rig: Rig, model:
     for fetch in fetches:
         with pytest.raises(WeightlineError, match=r"a\.bin"):
             await asyncio.wait_for(fetch.wait(), 30)
+
+
+async def test_a_fetch_that_a_changed_origin_ended_tells_a_peer_that_asks_late(
+    rig: Rig, model: Model
+) -> None:
+    rig.origin.holding(model.content[model.digest("a.bin")]).unlink()
+    root, relay, late = [await rig.machine() for _ in range(3)]
+    for fetch in root.fetch(model, ORIGIN), relay.fetch(model, via(root)):
+        with pytest.raises(WeightlineError, match=r"a\.bin"):
+            await asyncio.wait_for(fetch.wait(), 30)
+    await asyncio.sleep(DOUBT_S)  # Any longer would do as well.
+    with pytest.raises(WeightlineError, match=r"a\.bin"):
+        await asyncio.wait_for(late.fetch(model, via(relay)).wait(), 30)
 
 
 async def test_an_origin_outage_is_explained_downstream_and_causes_no_stampede(

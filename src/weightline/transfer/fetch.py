@@ -247,6 +247,9 @@ class Fetch:
 
     def _explain(self, stripe: int) -> Keepalive:
         """Says what a stripe is waiting for. The threads that serve peers call it."""
+        if self._failure and self._failure.reason.code is Code.ORIGIN_CHANGED:
+            # Its stopped stripes would say that they wait for a holder, and the peer would wait with them.
+            return Keepalive(reason=self._failure.reason)
         if self._copy.checked_bytes is not None:
             return _CHECKING
         fetchers = self._fetchers
