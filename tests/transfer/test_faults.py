@@ -1,13 +1,16 @@
 """Sources that die, hang, lie or loop, and files that hold bytes already."""
 
 import asyncio
+import gc
 import socket
+import weakref
 from pathlib import Path
 
 import pytest
 from cryptography import x509
 
 from tests.support.transfer import Machine, Model, Rig, until, via
+from weightline.agent.store.leases import Lease
 from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
@@ -179,6 +182,24 @@ async def test_an_origin_outage_is_explained_downstream_and_causes_no_stampede(
     own_token.write_text(token_file.read_text())
     await asyncio.gather(root.finish(first, model), child.finish(second, model))
     assert await rig.origin_sent() - before < 1.2 * model.manifest.bytes
+
+
+async def test_a_closed_fetch_holds_no_file_open_after_reads_that_failed(rig: Rig, model: Model) -> None:
+    machine, digest = await rig.machine(), model.digest("a.bin")
+    rig.origin.holding(model.content[digest]).unlink()
+    (path := machine.path(digest)).touch()
+    handles = {digest: Lease(str(path), writing=True)}
+    still_open = weakref.ref(handles[digest])
+    gc.disable()  # An idle agent never collects its oldest objects.
+    try:
+        fetch = machine.transfers.fetch(model.manifest, {digest: path}, ORIGIN, True, handles)
+        handles.clear()
+        with pytest.raises(WeightlineError, match=r"a\.bin"):
+            await fetch.wait()
+        await fetch.close()
+        await until(lambda: still_open() is None)
+    finally:
+        gc.enable()
 
 
 async def test_a_disk_that_cannot_be_written_ends_the_fetch(rig: Rig, model: Model) -> None:

@@ -47,6 +47,10 @@ class Job(Shared):
         self.held = self.reported = self.reported_wire_bytes = 0
         """How far the copy, and the stripe's state machine, have been told."""
 
+    def leave_file(self) -> None:
+        """Call it once no intake works on it. The traceback of a failed read may keep a job for long."""
+        del self._place
+
     def plain_bytes(self, first: int = 0) -> int:
         """Of the pieces from that one on."""
         count = len(self.pieces) - first

@@ -88,5 +88,6 @@ class Mover:
             self._copy.hold(first.file, range(first.chunk + before, first.chunk + job.held))
 
     def _end(self, job: Job) -> None:
+        job.leave_file()
         if unwritten_bytes := job.plain_bytes(job.held):
             self._context.take_blocks(-unwritten_bytes)
