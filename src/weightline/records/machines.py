@@ -4,6 +4,7 @@ from enum import StrEnum
 
 from weightline.records.base import Data
 from weightline.records.deadlines import Deadline
+from weightline.records.loads import Ability
 
 REVOCATION_KEPT_S = 400 * 86_400.0
 """A certificate lasts a year and a revoked one is never renewed, so after this it is of no use to anyone."""
@@ -54,6 +55,11 @@ class MachineSpec(Data):
     """None if the agent sees no physical card."""
     gateway: str = ""
     """Where machines of other sites reach it, if they may."""
+    abilities: dict[str, tuple[Ability, ...]] = {}
+    """For each runtime that has any."""
+
+    def can(self, ability: Ability, runtime: str | None) -> bool:
+        return ability in self.abilities.get(runtime or self.default_runtime or "", ())
 
 
 class Node(Data):

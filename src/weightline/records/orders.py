@@ -4,6 +4,7 @@ from weightline.records.base import Data
 from weightline.records.custody import CustodyOrders
 from weightline.records.deadlines import Deadline
 from weightline.records.leases import Lease
+from weightline.records.loads import Wanted
 from weightline.records.machines import Machine
 from weightline.records.reasons import Reason
 from weightline.records.starts import Start
@@ -25,3 +26,10 @@ class Orders(Data, tag="orders"):
     """None until every controller has level 3."""
     deadline: Deadline | None = None
     """The machine's, in seconds from when these were sent."""
+    attachments: dict[str, tuple[Wanted, ...]] = {}
+    """By the id of one of `starts`. Each is a lease too, until its goal is `GONE`."""
+
+    def wanted_by(self, start: Start) -> tuple[Wanted, ...]:
+        """Every load of its server."""
+        attached = self.attachments.get(start.name, ())
+        return (start.reload, *attached) if start.reload else attached

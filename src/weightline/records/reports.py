@@ -5,6 +5,7 @@ from enum import StrEnum
 from weightline.records.base import Data
 from weightline.records.crossings import Flow
 from weightline.records.custody import CustodyReport
+from weightline.records.loads import Load, Prestart
 from weightline.records.plans import FetchDetail
 from weightline.records.reasons import Reason
 from weightline.records.starts import Member, Owner, StartSpec
@@ -41,6 +42,7 @@ class Holding(Data):
     start_id: str
     attempt: int
     spec: StartSpec
+    """After a reload, it names the version that was loaded."""
     gpus: tuple[int, ...]
     phase: Phase
     endpoint: str | None = None
@@ -57,6 +59,10 @@ class Holding(Data):
     """As launched, so that a catalog that has lost the group can adopt it."""
     meeting: Meeting | None = None
     """Of a member that is pinned."""
+    loads: tuple[Load, ...] = ()
+    """They all end with the server."""
+    prestart: Prestart | None = None
+    """It changes no `phase`: the start is still `PINNED` until it is placed."""
 
 
 class CopyWork(Data):

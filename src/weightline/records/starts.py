@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from weightline.records.base import Data, OpenEnum
 from weightline.records.limits import MAX_SPEC_BYTES
+from weightline.records.loads import Wanted
 from weightline.records.names import PART_MARK, copy_name, shown
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.versions import Terms
@@ -234,8 +235,8 @@ class Start(Data, tag="start"):
     delays: tuple[Delay, ...] = ()
     member: Member | None = None
     group: Group | None = None
-    attachments: dict[str, str] = {}
-    """The versions that its running server is to be given, by the name that it knows them by."""
+    reload: Wanted | None = None
+    """The weights that its running server is to take in place of those in `spec`. Its name is `MAIN`."""
     team: str = ""
     site: str = ""
     """The site that runs it, if this one was only asked."""
