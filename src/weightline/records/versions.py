@@ -7,6 +7,7 @@ from typing import TypeVar
 from msgspec import msgpack
 
 from weightline.records.base import Data
+from weightline.records.deltas import Delta
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import shown
 from weightline.records.reasons import Reason
@@ -57,8 +58,6 @@ class Terms(Data):
     only_in: tuple[str, ...] = ()
     """The sites and regions that may hold it. Empty means every trusted site."""
     guests: tuple[str, ...] = ()
-    base: str = ""
-    """The version from which a delta rebuilds it."""
     in_memory: bool = False
 
 
@@ -101,6 +100,7 @@ class Version(Data, tag="version"):
     claimant: Claimant = Claimant()
     barred: bool = False
     """Its terms do not admit this site, which therefore only knows of it."""
+    delta: Delta | None = None
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)

@@ -361,7 +361,7 @@ __attribute__((target("xsave"))) int64_t codec_fastest(void) {
     unsigned a, b, c, d, avx512 = bit_AVX512F | bit_AVX512BW | bit_AVX512VL, bytes = bit_AVX512VBMI | bit_AVX512VBMI2;
     if (!__get_cpuid(1, &a, &b, &c, &d) || !(c & bit_OSXSAVE) || !__get_cpuid_count(7, 0, &a, &b, &c, &d)) return CODEC_PORTABLE;
     uint64_t saved = _xgetbv(0);  // The kinds of register that the kernel saves.
-    if ((saved & 0x06) != 0x06 || !(b & bit_AVX2)) return CODEC_PORTABLE;
+    if ((saved & 0x06) != 0x06 || !(b & bit_AVX2) || !(b & bit_BMI) || !(b & bit_BMI2)) return CODEC_PORTABLE;
     return (saved & 0xe0) == 0xe0 && (b & avx512) == avx512 && (c & bytes) == bytes ? CODEC_AVX512 : CODEC_AVX2;
 }
 #else

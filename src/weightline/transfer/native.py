@@ -43,6 +43,10 @@ _SIGNATURES = {
     "codec_fastest": "i ",
     "codec_pack": "i ipipi",
     "codec_unpack": "i ipipi",
+    "delta_scratch_bytes": "i ",
+    "delta_room": "i i",
+    "delta_make": "i ipppip",
+    "delta_apply": "i ipppipi",
 }
 """The type of each function's result, and those of its arguments."""
 _BufferView = c_void_p * 11
