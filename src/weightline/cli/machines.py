@@ -9,7 +9,7 @@ from contextlib import suppress
 from weightline.cli.options import ClusterOption, Flag, JsonOption, parse_within
 from weightline.cli.output import format_counts, print_json, print_table, printable
 from weightline.client import Client
-from weightline.client.calls import MachineAction
+from weightline.client.calls.fleet import MachineAction
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import PIN_RUNTIMES, State
 from weightline.records.units import format_bytes

@@ -7,7 +7,7 @@ from cyclopts import Parameter
 
 from weightline.cli import convert_exactly
 from weightline.cli.options import Flag, LabelOption, ParamOption, WithOption, parse_pairs, split_commas
-from weightline.client.calls import StartOptions
+from weightline.client.calls.starts import StartOptions
 from weightline.records.views import Same
 
 _WHOLE = Parameter(converter=convert_exactly)

@@ -14,7 +14,8 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from weightline.client.calls import LONG_CALL_S, Client, _segment
+from weightline.client.calls import Client
+from weightline.client.calls.base import LONG_CALL_S, segment
 from weightline.client.controllers import Call, at_site
 from weightline.common.files import sync
 from weightline.etcd.backup import BackupInfo, backup_target, check_backup
@@ -103,7 +104,7 @@ class CatalogClient(Client):
         return self.call("POST", path, views.NewGeneration, timeout_s=LONG_CALL_S, hedge_s=LONG_CALL_S)
 
     def replace_controller(self, old: str, new: views.ReplacementBody) -> views.CatalogView:
-        return self.call("PUT", f"/v1/catalog/replicas/{_segment(old)}", views.CatalogView, new)
+        return self.call("PUT", f"/v1/catalog/replicas/{segment(old)}", views.CatalogView, new)
 
     def add_controller(self, new: views.ReplacementBody) -> views.CatalogView:
         return self.call("POST", "/v1/catalog/replicas", views.CatalogView, new)

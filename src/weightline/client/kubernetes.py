@@ -3,7 +3,8 @@
 from collections.abc import Mapping, Sequence
 from urllib.parse import quote
 
-from weightline.client.calls import Client, Reply
+from weightline.client.calls import Client
+from weightline.client.calls.base import Reply
 from weightline.client.given_up import GivenUp
 from weightline.records import pods
 from weightline.records.machines import Node

@@ -1,0 +1,187 @@
+"""The calls about versions and their copies."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import cached_property
+from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
+
+from weightline.client.calls.base import LONG_CALL_S, AnyPath, Caller, Reply, log, names_in, segment
+from weightline.records import views
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import Page, StartView
+
+if TYPE_CHECKING:
+    from weightline.publish.division import PartsTable
+    from weightline.publish.plan import PublishPlan
+    from weightline.publish.publisher import Publisher
+    from weightline.publish.upload import PublishProgress
+
+
+class PublishOptions(TypedDict, total=False):
+    """The options of `weightline publish`."""
+
+    gpus: int | None
+    warm: int | None
+    only_in: Iterable[str]
+    allow_guest: Iterable[str]
+    machines: int | None
+    part: Iterable[str] | str
+    parts: "PartsTable | None"
+    whole: bool
+    include: Iterable[str]
+    exclude: Iterable[str]
+    in_place: bool
+    repair: bool
+    allow_incomplete: bool
+    accept: Iterable[str]
+    check: str | Sequence[str] | None
+    on_progress: "Callable[[PublishProgress], None] | None"
+
+
+class VersionCalls(Caller):
+    def versions(self, *, files: bool = True, used_here: bool = False) -> Iterator[views.VersionView]:
+        """Those of all sites, or with `used_here` only those that this site has saved or imported."""
+        return self._pages(
+            "/v1/versions",
+            Page[views.VersionView],
+            {"files": str(files).lower(), "used_here": "true" if used_here else None},
+        )
+
+    def get_version(self, version: str) -> views.VersionView:
+        return self.call("GET", f"/v1/versions/{segment(version)}", views.VersionView)
+
+    @overload
+    def publish(
+        self,
+        version: str,
+        source: AnyPath,
+        *,
+        dry_run: Literal[False] = False,
+        **options: Unpack[PublishOptions],
+    ) -> views.VersionView: ...
+
+    @overload
+    def publish(
+        self, version: str, source: AnyPath, *, dry_run: bool, **options: Unpack[PublishOptions]
+    ) -> "views.VersionView | PublishPlan": ...
+
+    def publish(
+        self,
+        version: str,
+        source: AnyPath,
+        *,
+        gpus: int | None = None,
+        warm: int | None = None,
+        only_in: Iterable[str] = (),
+        allow_guest: Iterable[str] = (),
+        **options: Any,
+    ) -> "views.VersionView | PublishPlan":
+        """Uploads a folder or URL to the origin, and returns once the version is saved.
+
+        With `dry_run` it saves nothing, and returns what it would save and on what evidence.
+        """
+        only_in, allow_guest = names_in(only_in), names_in(allow_guest)
+        return self._publisher.publish(
+            version,
+            source,
+            saved=self._saved_version,
+            commit=lambda files, folders, division: self.save_version(
+                version,
+                files,
+                gpus=(division.gpus or 1) if gpus is None else gpus,
+                warm=warm,
+                folders=folders,
+                only_in=only_in,
+                allow_guest=allow_guest,
+                machines=division.machines,
+                parts=division.parts,
+            ),
+            **options,
+        )
+
+    def save_version(
+        self,
+        version: str,
+        files: Iterable[tuple[str, int, str]],
+        *,
+        gpus: int = 1,
+        warm: int | None = None,
+        folders: Iterable[str] = (),
+        only_in: Iterable[str] = (),
+        allow_guest: Iterable[str] = (),
+        machines: int = 1,
+        parts: Iterable[Iterable[str]] = (),
+    ) -> views.VersionView:
+        """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin.
+
+        `parts` has each rank's own paths.
+        """
+        listed = tuple(views.FileView(*file) for file in files)
+        body = views.VersionBody(
+            listed,
+            version,
+            gpus=gpus,
+            warm=warm,
+            folders=tuple(folders),
+            only_in=names_in(only_in),
+            allow_guest=names_in(allow_guest),
+            machines=machines,
+            parts=tuple(map(names_in, parts)),
+        )
+        path = f"/v1/versions/{segment(version)}"
+        # The controller checks every file at the origin first.
+        return self.call("PUT", path, views.VersionView, body, timeout_s=self._timeout_s + len(listed) / 20)
+
+    def warm(
+        self, version: str, copies: int, *, keep: bool = False, labels: Mapping[str, str] | None = None
+    ) -> views.VersionView:
+        body = views.WarmBody(copies, keep, dict(labels or {}) or None)
+        return self._change("POST", f"/v1/versions/{segment(version)}/warm", views.VersionView, body)
+
+    def retire(self, version: str, *, force: bool = False) -> views.VersionView:
+        """Unless forced, it is refused while a deployment needs the version or a trusted site is silent."""
+        path = f"/v1/versions/{segment(version)}/retire" + ("?force=true" if force else "")
+        return self._change("POST", path, views.VersionView)
+
+    def purge(self, version: str, *, force: bool = False) -> views.Purged:
+        """Spares the files while another cluster on the origin has the version, unless forced."""
+        path = f"/v1/versions/{segment(version)}/purge" + ("?force=true" if force else "")
+        return self._long_call(path, views.Purged, None)
+
+    def copies(self, *, version: str | None = None, machine: str | None = None) -> Iterator[views.CopyView]:
+        return self._pages("/v1/copies", Page[views.CopyView], {"version": version, "machine": machine})
+
+    def verify(self, machines: Iterable[str] = (), *, version: str | None = None) -> list[views.Verified]:
+        """Has machines re-read their copies and repair what is damaged, and checks the origin's."""
+        body = views.VerifyBody(tuple(machines), version)
+        reply = self._long_call("/v1/verifications", Page[views.Verified], body)
+        if reply.notice:
+            log.warning("%s", reply.notice)
+        return reply.items
+
+    @cached_property
+    def _publisher(self) -> "Publisher":
+        # Imported late, because its storage libraries would slow every other command.
+        from weightline.publish.publisher import Publisher
+
+        cluster = self._described
+        if cluster is None or cluster.origin is None:
+            raise WeightlineError(Code.BAD_CONFIG, "publishing needs a cluster file that names the `origin`")
+        # A bucket's certificate comes from a public authority, not from the cluster's.
+        ca_file = cluster.ca_file if cluster.origin.startswith("https:") else None
+        return Publisher(
+            cluster.origin, cluster.origin_token or cluster.token, ca_file, cluster.origin_options
+        )
+
+    def _saved_version(self, version: str) -> views.VersionView | None:
+        try:
+            path = f"/v1/versions/{segment(version)}"
+            return self.call("GET", path, views.VersionView, headers={views.PUBLISHING_HEADER: "true"})
+        except WeightlineError as error:
+            if error.reason.code is Code.UNKNOWN_VERSION:
+                return None
+            raise
+
+    def _long_call(self, path: str, reply: type[Reply], body: object) -> Reply:
+        """Too costly to do twice at once, so a quick call finds a working controller first."""
+        self.call("POST", "/v1/lookups", Page[StartView], views.LookupBody(()))
+        return self.call("POST", path, reply, body, timeout_s=LONG_CALL_S, hedge_s=60)
