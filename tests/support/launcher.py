@@ -65,12 +65,15 @@ class Launcher:
         gpus: tuple[int, ...] = (),
         deployment: str | None = None,
         unconfirmed: bool = False,
+        cache_from: str | None = None,
         **spec: Any,
     ) -> str:
         name = f"s-{time.time_ns():x}"
         self.add_copy(version)
         wanted = StartSpec(version, len(gpus), runtime, **spec)
-        start = Start(name, wanted, State.PLACED, 0.0, gpus=gpus, deployment=deployment)
+        start = Start(
+            name, wanted, State.PLACED, 0.0, gpus=gpus, deployment=deployment, cache_from=cache_from
+        )
         self._starts[name] = start
         if unconfirmed:
             self._unconfirmed.add(name)

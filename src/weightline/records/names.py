@@ -37,6 +37,11 @@ def version_of(copy: str) -> str:
     return copy.partition(PART_MARK)[0]
 
 
+def model_of(version: str) -> str:
+    """Its name without the tag."""
+    return version.rpartition(":")[0]
+
+
 def part_of(copy: str) -> int | None:
     """The rank, if the copy is not whole."""
     rank = copy.partition(PART_MARK)[2]

@@ -98,7 +98,10 @@ class Report(Data, tag="report"):
     resident: tuple[str, ...] = ()
     """Copies whose hashed pages are still in memory, so that a pin needs no re-read, however old they are."""
     caches: tuple[tuple[str, str], ...] = ()
-    """The runtime and version of each `{cache_dir}` that a server has filled here."""
+    """The runtime and version of each `{cache_dir}` that a server has filled here.
+
+    One that later releases may inherit is also listed under the version's name with no tag.
+    """
     used_bytes: int = 0
     fetched_bytes: int = 0
     """Received since this agent process began."""

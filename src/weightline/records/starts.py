@@ -35,6 +35,7 @@ LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
 """The causes in a start's reason while its server has ended, and what is left of it holds the GPUs."""
 PREEMPTED = "preempted"
 PREEMPTING = Reason(Code.NO_CAPACITY, "preemptible starts have yet to leave its GPUs", "preempting")
+RELOADING = Reason(Code.NOT_READY, "its server is moving to another release", "reloading")
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
 MAX_MEMBERS = 64
 _WITH_NAME = re.compile("[A-Za-z0-9_-]{1,64}")
@@ -157,6 +158,14 @@ class Delay(Data):
     until: float
 
 
+class Reloaded(Data):
+    """When a start's `spec` last followed its server to another version."""
+
+    at: float
+    position: tuple[int, int]
+    """The catalog's generation and revision then. Reports of no later orders may name the version before."""
+
+
 class Member(Data):
     """A start's place in a replica of several machines."""
 
@@ -237,6 +246,11 @@ class Start(Data, tag="start"):
     group: Group | None = None
     reload: Wanted | None = None
     """The weights that its running server is to take in place of those in `spec`. Its name is `MAIN`."""
+    has_turn: bool = False
+    """It has left the endpoints, to drain and then to take `reload`."""
+    reloaded: Reloaded | None = None
+    cache_from: str | None = None
+    """The version whose `{cache_dir}` its own begins as a copy of, if its machine has yet to make that."""
     team: str = ""
     site: str = ""
     """The site that runs it, if this one was only asked."""

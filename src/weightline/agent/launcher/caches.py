@@ -1,12 +1,18 @@
-"""The folders that servers see as `{cache_dir}`: one for each runtime, version and version that fills it."""
+"""The folders that servers see as `{cache_dir}`: one for each runtime, version and version that fills it.
+
+A new one may begin as a copy of an earlier release's. No folder is shared between releases, so nothing that
+a release writes reaches the one that it is rolled back to.
+"""
 
 import asyncio
+import errno
 import filecmp
 import logging
 import os
 import shutil
 import stat
 from collections import Counter
+from collections.abc import Collection
 from contextlib import suppress
 from hashlib import sha256
 from itertools import chain
@@ -18,6 +24,7 @@ from weightline.agent import trees
 from weightline.common.threads import in_thread
 from weightline.policy.agent.layout import version_in
 from weightline.records.machines import copy_folder
+from weightline.records.names import model_of
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +44,8 @@ class Caches:
         self._cap_bytes = cap_bytes
         self._users: Counter[str] = Counter()
         self._doubted: set[str] = set()
+        self._ancestors: dict[str, str] = {}
+        self._disinherited: set[str] = set()
         self._turn = asyncio.Lock()
 
     def folder(self, runtime: str, version: str, filling: str | None = None) -> str:
@@ -53,10 +62,18 @@ class Caches:
     def doubt(self, folder: str) -> None:
         """A server ended before it was ready. It may have left a torn entry there, or have failed on one."""
         self._doubted.add(folder)
+        self._disinherited.add(folder)
+
+    def bequeath(self, ancestor: str, folder: str) -> None:
+        """If `prepare` has to make the folder, it copies the ancestor, unless a server has failed on it."""
+        if folder not in self._disinherited and ancestor not in self._doubted:
+            self._ancestors[folder] = ancestor
 
     async def prepare(self, folder: str, contents: str | None) -> None:
         """Makes a folder that is held, and copies the files under `contents` into it. Raises OSError."""
         async with self._turn:
+            if ancestor := self._ancestors.pop(folder, None):
+                await in_thread("cache", self._inherit, Path(ancestor), Path(folder))
             await in_thread("cache", self._prepare, Path(folder), contents and Path(contents))
 
     async def trim(self) -> None:
@@ -65,8 +82,8 @@ class Caches:
             with suppress(OSError):
                 await in_thread("cache", self._trim, set(self._users), doubted)
 
-    def filled(self) -> tuple[tuple[str, str], ...]:
-        """The runtime and version of each folder that has something in it. It blocks."""
+    def filled(self, inheriting: Collection[str] = ()) -> tuple[tuple[str, str], ...]:
+        """`Report.caches`, given the runtimes whose caches are inherited. It blocks."""
         found = set()
         with suppress(OSError):
             for folder in self.root.glob("cache-of-*/*"):
@@ -74,7 +91,19 @@ class Caches:
                     if not folder.name.startswith(_DELETED) and any(folder.iterdir()):
                         runtime = unquote(folder.parent.name.removeprefix("cache-of-"))
                         found.add((runtime, version_in(folder.name.partition(_FILLED_FROM)[0])))
+        found |= {(runtime, model_of(version)) for runtime, version in found if runtime in inheriting}
         return tuple(sorted(found))
+
+    def _inherit(self, ancestor: Path, folder: Path) -> None:
+        if folder.exists() or not ancestor.exists():
+            return
+        # The next trim deletes what a failure or a crash leaves under this name.
+        partial = folder.with_name(f"{_DELETED}{os.urandom(8).hex()}")
+        try:
+            _copy_untrusted(ancestor, partial, self._cap_bytes)
+            partial.rename(folder)
+        except OSError as error:
+            log.warning("cannot copy the cache %s, so the next release begins with none: %s", ancestor, error)
 
     def _prepare(self, folder: Path, contents: Path | None) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -115,6 +144,36 @@ def _fill(folder: Path, contents: Path) -> None:
             shutil.copyfile(source, partial)
             partial.chmod(status.st_mode & 0o755 | 0o200)
             partial.replace(target)
+
+
+def _copy_untrusted(source: Path, target: Path, most_bytes: int) -> None:
+    """A server may be changing the source, so no link is followed: it could lead to the agent's secrets."""
+    for path, folders, files, parent in os.fwalk(source):
+        if trees.is_too_deep(below := os.path.relpath(path, source)):
+            raise OSError(errno.ENAMETOOLONG, "it is too deep")
+        (target / below).mkdir()
+        for name in (*folders, *files):
+            copy = target / below / name
+            with suppress(FileNotFoundError):
+                mode = os.stat(name, dir_fd=parent, follow_symlinks=False).st_mode
+                if stat.S_ISLNK(mode):
+                    copy.symlink_to(os.readlink(name, dir_fd=parent))
+                elif stat.S_ISREG(mode):
+                    opened = os.open(name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK, dir_fd=parent)
+                    most_bytes -= _copy_file(opened, copy, most_bytes)
+
+
+def _copy_file(opened: int, copy: Path, most_bytes: int) -> int:
+    """Closes the file, and returns its size. It keeps the times, since build tools compare them."""
+    with open(opened, "rb") as original, copy.open("xb") as written:
+        status = os.fstat(opened)
+        if (left := status.st_size) > most_bytes:
+            raise OSError(errno.EFBIG, "it is larger than `cache_bytes`")
+        while left and (sent := os.sendfile(written.fileno(), original.fileno(), None, left)):
+            left -= sent
+    copy.chmod(status.st_mode & 0o755 | 0o200)
+    os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
+    return status.st_size
 
 
 def _disk_bytes(folder: Path) -> float:

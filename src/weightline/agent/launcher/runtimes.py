@@ -92,6 +92,9 @@ class Runtime(Config, kw_only=True):
     expose: tuple[FilePath, ...] = ()
     hide: tuple[FilePath, ...] = ()
     daemon: Daemon | None = None
+    inherit_cache: bool = False
+    """It spares a new release its compiling. It is off because an engine that caches weights would serve old
+    ones; turn it on where each entry's key covers all that it depends on (journal/inherited-caches.md)."""
     direct_io: bool | None = None
     """Whether its servers read past the page cache. Without it they may, and such reads are held at first."""
 

@@ -373,6 +373,8 @@ class Servers:
                 cache = preparation.cache = self._caches.folder(name, start.spec.version, filling)
                 self._hold_cache(cache, preparation.held)
                 contents = self._copies_of(start).get(filling or "")
+                if runtime.inherit_cache and start.cache_from:
+                    self._caches.bequeath(self._caches.folder(name, start.cache_from, filling), cache)
                 await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
         except (WeightlineError, OSError) as error:
             failure = _cannot_launch(error)
@@ -444,7 +446,8 @@ class Servers:
     async def _review_caches(self, trim: bool) -> None:
         if trim:
             await self._caches.trim()
-        self._emit(events.CachesFound(await in_thread("cache", self._caches.filled)))
+        heirs = [name for name, runtime in self._watcher.runtimes.items() if runtime.inherit_cache]
+        self._emit(events.CachesFound(await in_thread("cache", self._caches.filled, heirs)))
 
     def _busy_devices(self) -> set[str]:
         return {device for devices in self._devices.values() for device in devices}

@@ -9,6 +9,7 @@ from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler.inheritance import cache_to_inherit
 from weightline.policy.scheduler.load import Load
 from weightline.policy.scheduler.wait_record import farthest_source
 from weightline.records.levels import require_format
@@ -141,6 +142,7 @@ class Starts:
             reason=None,
             fetched=start.fetched or spot.fetch,
             source=farthest_source(self._cache, start, spot.machine),
+            cache_from=cache_to_inherit(self._cache, start, spot.machine),
             decisions=(*start.decisions[1 - MAX_DECISIONS :], decision),
         )
         self._cache.write(moved)

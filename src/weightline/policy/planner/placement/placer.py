@@ -14,6 +14,7 @@ from weightline.policy.planner.placement.soonest import Choice, Chooser
 from weightline.policy.planner.placement.spreading import Spreading
 from weightline.policy.planner.placement.yielding import Yielding
 from weightline.records.base import Data
+from weightline.records.names import model_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec
 
@@ -87,8 +88,10 @@ class Placer:
         """
         index, spec = self._index, need.spec
         extras = [(version.holders, index.rates.fetch_s(version)) for version in need.versions[1:]]
-        if "cache" not in spec.with_versions and (cached := index.caches.get((spec.runtime, spec.version))):
-            extras.append((cached, _COMPILE_S))
+        if index.caches and "cache" not in spec.with_versions:
+            own, heritable = (spec.runtime, spec.version), (spec.runtime, model_of(spec.version))
+            if cached := index.caches.get(own, 0) | index.caches.get(heritable, 0):
+                extras.append((cached, _COMPILE_S))
         if not extras:
             return self._chooser.choose(need.version, need.gpus, candidates, now)
         groups = [(0.0, candidates)]

@@ -1,0 +1,39 @@
+"""Which earlier release's `{cache_dir}` a new release may begin with.
+
+A cache only passes forwards in time, and never from a release that its deployment has gone back from.
+"""
+
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.deployments import Deployment
+from weightline.records.names import model_of
+from weightline.records.starts import Start
+
+
+def cache_to_inherit(cache: SchedulerCache, start: Start, machine: str) -> str | None:
+    """The newest version of the same model that suits, among those whose caches the machine has."""
+    report, state = cache.reports.get(machine), cache.state
+    if not (report and report.caches):
+        return None
+    runtime = start.spec.runtime or state.machines[machine].spec.default_runtime
+    own = state.versions.get(start.spec.version)
+    if own is None or (runtime, own.model) not in report.caches:
+        return None
+    deployment = state.deployments.get(start.deployment or "")
+    given_up = _given_up(deployment) if deployment else ()
+    earlier = [
+        (version.published_at, name)
+        for its_runtime, name in report.caches
+        if (its_runtime, model_of(name)) == (runtime, own.model) and name not in given_up
+        if (version := state.versions.get(name)) and version.published_at < own.published_at
+    ]
+    return max(earlier)[1] if earlier else None
+
+
+def _given_up(deployment: Deployment) -> set[str]:
+    """The versions that were set between two settings of another one."""
+    line: list[str] = []
+    versions = [*(release.spec.version for release in deployment.history), deployment.spec.version]
+    for version in versions:
+        line = [*(line[: line.index(version)] if version in line else line), version]
+    served = {release.spec.version for release in deployment.history if release.served}
+    return set(versions) - served.intersection(line)
