@@ -12,7 +12,7 @@ Our benchmarks hid it: their disks read at the speed of memory, and their server
 |---|---|
 | Trust a recent read of the disk | It drops the check. The script of that bug rots the disk 10 s before the start |
 | Copy the files into private memory, as before a write-back | It doubles the memory, and takes seconds for each start |
-| Hold a reference to each page, by splicing it into pipes | Tight, since such a page can be neither split nor reclaimed. But it takes 40 bytes of kernel memory a page, and a privilege that the unit lacks. Not built |
+| Hold a reference to each page, by splicing it into pipes | Tight, since such a page can be neither split nor reclaimed. But it takes 40 bytes of kernel memory a page, and a pipe of over 1 MiB needs `CAP_SYS_RESOURCE`. The unit lacks that, and so did root on our test machine, where the trial was refused. Not built |
 | Lock the pages until the read has passed, and hold direct reads meanwhile | Chosen |
 
 ## What we got wrong on the way

@@ -141,6 +141,28 @@ def test_a_page_that_the_kernel_unmaps_despite_its_lock_is_locked_again_or_else_
         del held
 
 
+@pytest.mark.xfail(strict=True, reason="a page that the kernel has split is unlocked until the next look")
+def test_a_page_that_the_kernel_splits_is_never_read_from_the_disk(subject):
+    with open(subject.path, "rb") as file:
+        held = mapper._MappedFile(os.dup(file.fileno()), kernel.READ_LEASE)
+        held.fill(0, SIZE)
+        held.lock(1)
+        subject.rot()
+        kernel.libc.madvise(held._address + 20 * BLOCK_BYTES, BLOCK_BYTES, MADV_DONTNEED_LOCKED)
+        is_right = subject.is_right_under_pressure()
+        held.unlock(1)
+        del held
+    assert is_right
+
+
+def test_a_file_that_the_twin_could_not_map_whole_does_not_count_as_locked(subject, monkeypatch):
+    subject.check()
+    twin = subject.residency.new_place(mapper.TWIN_NAME)[0]
+    call = twin.call
+    monkeypatch.setattr(twin, "call", lambda *asked: [False] if asked[0][0] == "populate" else call(*asked))
+    assert PageLock(1, {1: subject.mapped}).take() == ()
+
+
 def test_pages_that_could_not_be_locked_again_never_count_as_locked(subject, monkeypatch):
     def over_the_limit(address: int, size: int) -> None:
         raise OSError(errno.ENOMEM, "RLIMIT_MEMLOCK has room for one mapping only")

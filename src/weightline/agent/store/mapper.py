@@ -194,12 +194,15 @@ _replying, _changing_leases, _locking, _guarding, _orphaned = (_thread.allocate_
 
 
 def _map(number: int, path: str) -> tuple[int, int]:
-    descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-    file = _files[number] = _MappedFile(descriptor, kernel.READ_LEASE)
-    identity = file.status.st_dev, file.status.st_ino
+    status = _open(number, path, os.O_NOFOLLOW).status
+    return status.st_dev, status.st_ino
+
+
+def _open(number: int, path: str, flags: int = 0) -> _MappedFile:
+    file = _files[number] = _MappedFile(os.open(path, os.O_RDONLY | os.O_NONBLOCK | flags), kernel.READ_LEASE)
     if not file.leased:  # A writer came before the file was in `_files`.
         file.admit_writers()
-    return identity
+    return file
 
 
 def _adopt(number: int, descriptor: int) -> None:
@@ -255,8 +258,7 @@ def _borrow(number: int, path: str) -> bool:
             if os.path.samestat(file.status, status) and file.leased:
                 _files[number], file.is_unlisted = file, False
                 return False
-    file = _files[number] = _MappedFile(os.open(path, os.O_RDONLY | os.O_NONBLOCK), kernel.READ_LEASE)
-    file.set_readable(True)
+    _open(number, path).set_readable(True)
     return True
 
 

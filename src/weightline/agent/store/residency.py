@@ -255,17 +255,20 @@ class MappedFile:
             if path:
                 twin, number = self._residency.new_place(TWIN_NAME)
                 lockers.add(twin)
-                self._lock_in_twin(twin, number, path, job)
+                if not self._lock_in_twin(twin, number, path, job):
+                    return False
             return path is not None and self._prove_locked(path)
         except OSError as error:
             self._residency.explain(self.proven.entry.path, error, _NO_LOCK)
             return False
 
-    def _lock_in_twin(self, twin: Mapper, number: int, path: str, job: int) -> None:
+    def _lock_in_twin(self, twin: Mapper, number: int, path: str, job: int) -> bool:
         try:
-            if twin.call(("borrow", number, path)) == [True]:
-                twin.call(*(("populate", *part) for part in _parts({number: self.proven.entry.bytes})))
-            twin.call(("lock", number, job))
+            parts = (
+                _parts({number: self.proven.entry.bytes}) if twin.call(("borrow", number, path))[0] else []
+            )
+            is_whole = all(twin.call(*(("populate", *part) for part in parts)))
+            return is_whole and twin.call(("lock", number, job)) != [None]
         finally:
             self._unmap(twin, number, False)
 
