@@ -126,6 +126,7 @@ def test_clients_see_one_replica_whose_members_meet_and_end_together(cluster: Lo
     assert states == [State.QUEUED, State.PLACED, State.RUNNING, State.STOPPING, State.FAILED]
     assert event.reason.message.startswith("rank ") and "3" in event.reason.message
     gone = [each.machine for each in event.members if each.state is not State.STOPPING]
+    assert len(gone) == len(event.members) or event.reason.code == "machine_silent"
     assert gone and all(client.get_machine(name).free_gpus == 2 for name in gone)
 
 

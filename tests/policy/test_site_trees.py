@@ -44,6 +44,18 @@ def test_rates_that_nobody_gave_are_learnt(seed: int) -> None:
     assert world.sent[ORIGIN] < 1.5
 
 
+SLOW_FEEDERS = pytest.mark.xfail(
+    strict=True, reason="a site with only slow feeders never learns its own rate"
+)
+
+
+@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=SLOW_FEEDERS), 3, 4])
+def test_no_site_stays_far_below_a_rate_that_nobody_gave(seed: int) -> None:
+    places = uneven(world := World(2 * RATE), 8, Random(seed), says=0)
+    world.run()
+    assert max(place.floors for place in places) < 2
+
+
 @pytest.mark.parametrize("fault", [{"rate": RATE / 10}, {"rate": 2 * RATE, "output": RATE / 10}])
 def test_a_site_that_is_slower_than_it_says_stops_feeding_others(fault: dict) -> None:
     places = uneven(world := World(), 8, Random(1))

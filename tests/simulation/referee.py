@@ -19,6 +19,8 @@ class Referee(CommitChecker):
         self.agents: dict[str, FakeAgent] = {}
         self.harmed: set[str] = set()
         """Machines that suffered a fault which can end a server."""
+        self.disturbed: set[str] = set()
+        """Those that suffered any fault."""
         self.out_of_time: dict[str, float] = {}
         """From when each machine with a deadline may stop its servers unasked."""
         self.on_step: Callable[[Start], None] = lambda _: None
@@ -87,9 +89,8 @@ class Referee(CommitChecker):
         super().check_end(start)
         if start.state is State.FAILED and start.placed_at:
             is_given_up = start.group and start.reason.code is Code.MACHINE_SILENT
-            assert self.harmed.intersection(start.machines) or is_given_up, (
-                f"{start.name} failed with no cause: {start.reason}"
-            )
+            causes = self.harmed | self.disturbed if is_given_up else self.harmed
+            assert causes.intersection(start.machines), f"{start.name} failed with no cause: {start.reason}"
         if start.state is State.LOST:
             self._told_to_stop.add(start.name)
         if start.machine:

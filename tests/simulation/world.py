@@ -160,6 +160,7 @@ class World:
         if node.name in self._afflicted:
             return
         self._afflicted.add(node.name)
+        self.referee.disturbed.add(node.name)
         self.counts["faults"] += 1
         if kind in ("crash", "power", "rot", "exit", "disk"):
             self.referee.harmed.add(node.name)

@@ -31,6 +31,8 @@ def test_what_a_narrow_site_cannot_use_goes_to_the_others(tmp_path, origin, expe
 def test_only_the_distant_site_pays_for_its_round_trips(tmp_path):
     near, far = waits(tmp_path, two_sites())
     assert near == pytest.approx(3, abs=0.1) and 12.3 < far < 14
+    near, far = waits(tmp_path, two_sites(), policy="weightline")
+    assert 3 < near < 3.3 and 12 < far < 14
 
 
 @pytest.mark.parametrize("kind", ["cut", "cut-in", "cut-out", "pause", "kill", "power", "wipe"])
@@ -44,7 +46,7 @@ def test_sites_that_feed_each_other_read_a_slow_origin_once(tmp_path):
     assert all(12 < each < 13.5 for each in relayed)
 
 
-@pytest.mark.parametrize("kind", ["cut", "pause", "power", "wipe"])
+@pytest.mark.parametrize("kind", ["cut", "cut-in", "cut-out", "pause", "kill", "power", "wipe"])
 def test_a_site_that_is_fed_by_another_goes_on_after_its_fault(tmp_path, kind):
     near, far = waits(tmp_path, two_sites(), [*BURSTS, fault(1, kind, "site:far", 20)], "weightline")
     assert 3 < near < 3.3 and 30 < far < 40

@@ -126,3 +126,14 @@ async def test_keeping_to_a_share_of_the_cores_is_not_reported_as_a_slow_link(ri
     await until(is_explained)
     await machine.finish(fetch, model)
     assert time.monotonic() - began_at > 0.25  # No core moves these bytes in 5 ms.
+
+
+@pytest.mark.parametrize("limited", [0, 1], ids=["sender", "receiver"])
+async def test_all_threads_draw_on_one_share_of_the_cores(rig: Rig, limited: int) -> None:
+    model = await rig.publish({"w": noise(32 * 2**20)})
+    holder, machine = machines = [await rig.machine(transfer_cores=0.5) for _ in range(2)]
+    holder.hold(model)
+    began_at = time.monotonic()
+    machines[limited].transfers.context.cores.book(10**9)
+    await machine.get(model, via(holder))
+    assert time.monotonic() - began_at > 1.9
