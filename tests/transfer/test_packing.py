@@ -73,7 +73,7 @@ async def test_a_source_that_packs_wrongly_costs_only_time(
     send, lies = Outlet.send, []
 
     def send_and_lie(outlet: Outlet, file: StoredFile, end: int) -> None:
-        if Path(file._paths[0]) != bad.path(model.digest("w")):
+        if Path(file.paths[0]) != bad.path(model.digest("w")):
             send(outlet, file, end)
         else:
             send(outlet, file, outlet.index + 1)

@@ -35,6 +35,14 @@ class Share(Data):
     digests: tuple[str, ...]
 
 
+class Hop(Data):
+    """How one file is made from those of the release before. All are named by their digests."""
+
+    target: FileEntry
+    delta: str
+    bases: tuple[str, ...]
+
+
 class Manifest(Data):
     """A version's files, with their sizes and hashes."""
 
@@ -46,6 +54,8 @@ class Manifest(Data):
     """The empty ones, sorted. They are no part of a version's identity."""
     shares: tuple[Share, ...] = ()
     """A saved version has none."""
+    hops: tuple[Hop, ...] = ()
+    """What these files make, if they are a delta's."""
 
     @property
     def bytes(self) -> int:

@@ -5,7 +5,7 @@ as it receives.
 """
 
 from weightline.records.base import Data
-from weightline.records.manifests import Share
+from weightline.records.manifests import Hop, Share
 
 MAX_STRIPES = 32
 TINY_BYTES = 512 * 1024
@@ -88,6 +88,14 @@ class FetchPlan(Data):
 
     def route(self, stripe: int) -> Route:
         return self.routes[stripe % len(self.routes)] if self.routes else Route()
+
+
+class Recipe(Data):
+    """How a fetch makes its files from others on the same machine."""
+
+    hops: tuple[Hop, ...]
+    cold: tuple[str, ...] = ()
+    """The digests of the bases that are not known to be in memory."""
 
 
 class StripeState(Data, array_like=True):

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 
 from weightline.common.config import AgentConfig
+from weightline.common.rate_limiter import RateLimiter
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials
 from weightline.origin.store import Origin
@@ -44,6 +45,10 @@ class TransferContext:
         self.outbound = Direction(config, inbound=False)
         self.take_blocks: Callable[[int], None] = lambda count: None
         """Called before so many bytes may be written, and may wait. What was not written is given back."""
+        self.disk_reads = RateLimiter(config.disk_bytes_per_s)
+        self.rebuilt_bytes = 0
+        self.unrebuilt_bytes = 0
+        """Those that a delta should have given, and did not."""
         self.served = ServedFiles()
         self.source_streams: set[Stream] = set()
         """The open connections on which this machine reads from peers."""

@@ -22,6 +22,7 @@ from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.dialing import prefetch
 from weightline.transfer.files import Handle, StoredFile
+from weightline.transfer.rebuild import Rebuild
 from weightline.transfer.routing import ORIGIN
 from weightline.transfer.stripe_events import Observed
 from weightline.transfer.stripe_fetcher import StripeFetcher
@@ -42,6 +43,7 @@ LAGGING_S = 0.5
 MAX_UNREACHABLE = 8
 """The most unreachable peers that a fetch reports, which keeps a report small."""
 _SLOW_DISK = Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
+_SLOW_REBUILD = Reason(Code.STALLED, "waiting for this machine's disk while it rebuilds", "slow_disk")
 _CHECKING = Keepalive(
     reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"), slow=True
 )
@@ -51,8 +53,15 @@ class Fetch:
     """One version's fetch: its stripes and its write-back. Use it from the event loop."""
 
     def __init__(
-        self, context: TransferContext, others: set["Fetch"], manifest: Manifest, targets: Mapping[str, Path]
+        self,
+        context: TransferContext,
+        others: set["Fetch"],
+        manifest: Manifest,
+        targets: Mapping[str, Path],
+        rebuild: Rebuild | None = None,
     ) -> None:
+        self._rebuild = rebuild
+        """Until it has ended, no source is asked for anything."""
         self._context = context
         self._others = others
         self._manifest = manifest
@@ -98,6 +107,11 @@ class Fetch:
         now = time.monotonic()
         if (checked := self._copy.checked_bytes) is not None:
             return CopyWork(self._version, Phase.VERIFYING, checked, self._total_bytes)
+        done_bytes = self._total_bytes - sum(self._copy.stripes.lacking_bytes)
+        if rebuild := self._rebuild:
+            rate = float(round(rebuild.rebuilt_bytes / max(now - rebuild.began_at, 1e-3)))
+            reason = _SLOW_REBUILD if now > self._copy.advanced_at + REASON_AFTER_S else None
+            return CopyWork(self._version, Phase.FETCHING, done_bytes, self._total_bytes, rate, reason)
         machines = [fetcher.machine for fetcher in self._fetchers]
         reading = filter(None, (machine.reading for machine in machines))
         sources = tuple(sorted({each.name if isinstance(each, Peer) else each for each in reading}))
@@ -110,7 +124,7 @@ class Fetch:
         return CopyWork(
             self._version,
             Phase.FETCHING,
-            self._total_bytes - sum(self._copy.stripes.lacking_bytes),
+            done_bytes,
             self._total_bytes,
             float(round(bytes_per_s)),
             self._stall_reason(sources, now),
@@ -156,6 +170,12 @@ class Fetch:
     async def _work(self) -> None:
         writing = asyncio.create_task(self._ending_on_failure(self._write_back.run()))
         await self._ending_on_failure(self._prepare())
+        if self._rebuild:
+            rebuilding = partial(self._rebuild.run, self._copy, self._manifest, self._stop)
+            await self._ending_on_failure(self._context.pool.run(rebuilding, self._stop))
+            # Their patience with a missing plan counts from now.
+            self._rebuild = None
+            self._halt_fetchers()
         while not (self._stop.is_set() or self._copy.complete):
             if self._stop_fetchers.is_set():
                 self._make_fetchers()
@@ -252,6 +272,8 @@ class Fetch:
             return Keepalive(reason=self._failure.reason)
         if self._copy.checked_bytes is not None:
             return _CHECKING
+        if self._rebuild:
+            return Keepalive(advancing=time.monotonic() < self._copy.advanced_at + REASON_AFTER_S)
         fetchers = self._fetchers
         keepalive = fetchers[stripe % len(fetchers)].machine.explain(time.monotonic())
         return replace(keepalive, slow=any(fetcher.machine.is_slow for fetcher in fetchers))

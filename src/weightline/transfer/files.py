@@ -67,7 +67,7 @@ class StoredFile:
         self.chunk_count = -(-entry.bytes // entry.chunk_bytes)
         self.handle: Handle | None = None
         """The store's open file, if any. Opening the path instead would break the store's lease on it."""
-        self._paths = paths
+        self.paths = paths
         self._load_chunk_list = load_chunk_list
         self._native: NativeFile | None = None
 
@@ -93,7 +93,7 @@ class StoredFile:
     def chunk_list_bytes(self) -> bytes:
         chunk_list = SPARE.run(self._load_chunk_list)
         if len(chunk_list) != self.piece_bytes(CHUNK_LIST):
-            raise OSError(errno.EIO, "its chunk list has the wrong size", self._paths[-1])
+            raise OSError(errno.EIO, "its chunk list has the wrong size", self.paths[-1])
         return chunk_list
 
     def read_with(self, read: Callable[[Place], T]) -> T:
@@ -114,8 +114,11 @@ class StoredFile:
         else:
             count = self._with_descriptor(os.O_RDONLY, os.preadv, *place)
         if count != len(into):
-            raise OSError(errno.EIO, "it has the wrong size", self._paths[-1])
+            raise OSError(errno.EIO, "it has the wrong size", self.paths[-1])
         return into
+
+    def read_range(self, offset: int, length: int) -> bytes:
+        return self._with_descriptor(os.O_RDONLY, os.pread, length, offset)
 
     def matches(self, index: int, data: Buffer) -> bool:
         if index == CHUNK_LIST:
@@ -141,10 +144,10 @@ class StoredFile:
         return SPARE.run(open_and_use)
 
     def _at_path(self, use: Callable[..., T], *arguments: Any) -> T:
-        for path in self._paths[:-1]:
+        for path in self.paths[:-1]:
             with unless_moved():
                 return use(path, *arguments)
-        return use(self._paths[-1], *arguments)
+        return use(self.paths[-1], *arguments)
 
 
 class ArrivingFile(StoredFile):
@@ -169,7 +172,7 @@ class ArrivingFile(StoredFile):
         return bool(self._native and self._native.writers)
 
     def place(self) -> Place:
-        return Place(self.handle or self._paths[0])
+        return Place(self.handle or self.paths[0])
 
     def holds(self, index: int) -> bool:
         return bool(self._map[index - CHUNK_LIST])

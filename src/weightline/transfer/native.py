@@ -40,6 +40,8 @@ _SIGNATURES = {
     "outlet_follow": "- pp",
     "outlet_wait": "- p",
     "outlet_send": "i pppi",
+    "rebuilder_run": "i ppppii",
+    "rebuilder_close": "- p",
     "codec_fastest": "i ",
     "codec_pack": "i ipipi",
     "codec_unpack": "i ipipi",

@@ -21,6 +21,8 @@ class ServedFiles:
         self.whole: dict[str, StoredFile] = {}
         self._arriving: dict[str, tuple[ArrivingFile, ...]] = {}
         """The files being fetched, by digest. Two fetches may fill the same file, each at its own path."""
+        self.expected: frozenset[str] = frozenset()
+        """The files that will be rebuilt here once their deltas have come."""
         self.exchange = Exchange()
 
     def withdraw(self, digest: str) -> None:

@@ -9,7 +9,7 @@ from weightline.common.config import AgentConfig
 from weightline.net.network import Network
 from weightline.records.crossings import Flow
 from weightline.records.manifests import FileEntry, Manifest
-from weightline.records.plans import FetchPlan
+from weightline.records.plans import FetchPlan, Recipe
 from weightline.records.sites import ORIGIN
 from weightline.transfer.border.gateway import Gateway
 from weightline.transfer.border.visits import Ask, Visits
@@ -18,6 +18,7 @@ from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import SPARE
 from weightline.transfer.fetch import Fetch
 from weightline.transfer.files import Handle, StoredFile
+from weightline.transfer.rebuild import Rebuild
 from weightline.transfer.upload import Uploads
 
 __all__ = ["Fetch", "Transfers"]
@@ -92,12 +93,15 @@ class Transfers:
         plan: FetchPlan | None,
         urgent: bool,
         handles: Mapping[str, Handle] | None = None,
+        recipe: Recipe | None = None,
     ) -> Fetch:
         """Fills `targets`, by digest. Chunks that they hold already are kept if they are right.
 
-        A target in `handles` is read and written only through that, until the fetch is closed.
+        A target in `handles` is read and written only through that, until the fetch is closed. The files
+        that a `recipe` reads must be on offer.
         """
-        fetch = Fetch(self.context, self._fetches, manifest, targets)
+        rebuild = Rebuild(self.context, recipe, self._suspect) if recipe and recipe.hops else None
+        fetch = Fetch(self.context, self._fetches, manifest, targets, rebuild)
         fetch.update(plan, urgent)
         fetch.start(handles or {})
         return fetch

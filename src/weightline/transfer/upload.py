@@ -51,6 +51,7 @@ PIPELINED_S = 0.02
 """A request that comes this soon after a refusal was queued behind it, and has waited long enough."""
 _DIGEST = re.compile("[0-9a-f]{64}")
 _ABSENT = Keepalive(absent=True)
+_EXPECTED = Keepalive(reason=Reason(Code.STALLED, "its source is waiting for a delta to rebuild it from"))
 _YIELDING = Keepalive(
     reason=Reason(Code.STALLED, "its source is busy with a transfer that a start waits for")
 )
@@ -225,7 +226,8 @@ class Upload:
                 self._refused_at = now
                 return None
             if now >= outlet.quiet_until:
-                self._keep_alive(_YIELDING if yielding else file.explain(index) if file else _ABSENT)
+                lacking = _EXPECTED if request.digest in self._context.served.expected else _ABSENT
+                self._keep_alive(_YIELDING if yielding else file.explain(index) if file else lacking)
             if yielding:
                 time.sleep(KEEPALIVE_S)
                 outlet.starved_s += time.monotonic() - now

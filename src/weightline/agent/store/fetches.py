@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from weightline.records.manifests import Manifest
-from weightline.records.plans import FetchPlan
+from weightline.records.plans import FetchPlan, Recipe
 from weightline.records.reports import CopyWork
 from weightline.transfer.files import Handle
 from weightline.transfer.service import Fetch, Transfers
@@ -24,6 +24,7 @@ class Fetches:
         plan: FetchPlan | None,
         urgent: bool,
         handles: Mapping[str, Handle],
+        recipe: Recipe | None = None,
     ) -> None:
         self._name = manifest.version
         self._by_tree: dict[str, Fetch] = {}
@@ -35,6 +36,7 @@ class Fetches:
                 self._plan_of(tree.version, plan),
                 urgent,
                 {digest: handle for digest, handle in handles.items() if digest in digests},
+                recipe,
             )
 
     def update(self, plan: FetchPlan | None, urgent: bool) -> None:
