@@ -29,6 +29,9 @@ class Referee(CommitChecker):
         self._pins: set[tuple[str, int, str, int]] = set()
         self._told_to_stop: set[str] = set()
         self._distrusted: set[str] = set()
+        self._stopping: set[str] = set()
+        self.adopted: dict[str, str] = {}
+        """The latest start of each server that has had several."""
 
     def reported(self, report: Report) -> None:
         for held in report.holdings:
@@ -48,7 +51,8 @@ class Referee(CommitChecker):
         assert now - since < 10, f"{start.name} showed no progress and no reason for 10 s"
 
     def check_servers(self, machine: str) -> None:
-        for name, server in self.agents[machine].servers.items():
+        for launched_as, server in self.agents[machine].servers.items():
+            name = self.adopted.get(launched_as, launched_as)
             assert self.placed_on.get(name) == machine, f"{name} runs on {machine} without being placed there"
             if member := server.start.member:
                 peers = [self.placed_on.get(member_id(member.group, r)) for r in range(len(member.hosts))]
@@ -77,13 +81,26 @@ class Referee(CommitChecker):
         if new.state is State.QUEUED or new.group:
             return
         pin = new.name, new.attempt, new.machine, new.incarnation
-        assert pin in self._pins, f"{new.name} was placed without a pin"
+        if new.launched_as and not old:
+            self._check_adoption(new)
+        assert pin in self._pins or new.launched_as, f"{new.name} was placed without a pin"
         if new.state is State.RUNNING:
-            assert new.name in self.agents[new.machine].launches, (
+            assert new.server_id in self.agents[new.machine].launches, (
                 f"{new.name} is running but was never launched"
             )
         if new.state is State.STOPPING:
             self._told_to_stop.add(new.name)
+            self._stopping.add(new.name)
+
+    def _check_adoption(self, start: Start) -> None:
+        before = self.ended[self.adopted.get(start.server_id, start.server_id)]
+        assert before.state is State.LOST and before.name not in self._stopping, f"{before.name} was to stop"
+        assert (before.machine, before.gpus, before.deployment) == (
+            start.machine,
+            start.gpus,
+            start.deployment,
+        )
+        self.adopted[start.server_id] = start.name
 
     def check_end(self, start: Start) -> None:
         super().check_end(start)

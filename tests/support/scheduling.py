@@ -164,7 +164,12 @@ class Fleet:
             self.scheduler.hear(
                 Inventory(name, incarnation, next(self._sequence), tuple(copies), "/"), self.now
             )
-        self.report(name, *holdings)
+        self.report(name, *holdings, *self._reprieved(name))
+
+    def _reprieved(self, machine: str) -> list[Holding]:
+        """The lost servers that it has yet to be told to stop."""
+        lost = [self.ended[name] for name in self.catalog.machines[machine].reprieves]
+        return [replace(self._holding(start), deployment=start.deployment) for start in lost]
 
     def _holding(self, start: Start) -> Holding:
         if start.state is State.QUEUED:

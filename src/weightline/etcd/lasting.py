@@ -93,7 +93,8 @@ class Setting(Data, order=True):
 def release_digest(deployment: Deployment | None) -> str:
     if deployment is None:
         return ""
-    return blake3(json.encode((deployment.spec, deployment.canary), order="sorted")).hexdigest(16)
+    release = replace(deployment.spec, priority=0, preemptible=False)
+    return blake3(json.encode((release, deployment.canary), order="sorted")).hexdigest(16)
 
 
 _Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting)

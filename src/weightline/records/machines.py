@@ -83,6 +83,14 @@ class Duty(StrEnum):
     DRAINING = "draining"
 
 
+class Reprieve(StrEnum):
+    """What becomes of a lost start's server if its machine is heard again."""
+
+    DRAIN = "drain"
+    ADOPT = "adopt"
+    """Or else it drains, if its deployment has no use for it any more."""
+
+
 class Machine(Data, tag="machine"):
     name: str
     spec: MachineSpec
@@ -109,6 +117,8 @@ class Machine(Data, tag="machine"):
     """The id of the last deadline that it announced itself, so that a repeat undoes no `uncordon`."""
     resumes: Duty | None = None
     """Its duty if it boots again after that deadline. None if an operator has drained it."""
+    reprieves: dict[str, Reprieve] = {}
+    """Those of `lost` whose servers are not to be stopped yet. It needs format 3."""
 
 
 class Inventory(Data, tag="inventory"):
@@ -161,6 +171,8 @@ class Enrolment(Data, tag="enrolment"):
     """
     forgotten_in: int = 0
     """The generation in which it was last forgotten. That revokes any key that a restore had lost, too."""
+    reprieves: dict[str, Reprieve] = {}
+    """Kept with `lost`."""
 
     @property
     def is_awaited(self) -> bool:

@@ -260,6 +260,13 @@ class Start(Data, tag="start"):
     """The GPUs that it gets once preemptible starts have left them. Until then it is queued, with none."""
     yields_to: str | None = None
     """The start for which it is being preempted. While it is `running`, that can still be called off."""
+    launched_as: str | None = None
+    """The lost start whose server it has adopted. It needs level 3."""
+
+    @property
+    def server_id(self) -> str:
+        """The id by which its machine knows its server."""
+        return self.launched_as or self.name
 
     @property
     def booked_gpus(self) -> tuple[int, ...]:

@@ -101,6 +101,8 @@ class StartView(View):
     preemptible: bool = False
     site: str | None = None
     """The site that runs it. It is null in a cluster that has no name."""
+    launched_as: str | None = None
+    """The `lost` start whose server it has adopted."""
 
 
 class StartsBody(Body):

@@ -93,6 +93,7 @@ def _coverage(history: History) -> Entry:
         ),
         "runs of several chunks from peers": len(history.of["long_run"]),
         "servers that snooped": len(history.of["snoop"]),
+        "servers adopted after a death": sum(history.server_of(one) != one for one in history.sightings),
         "servers that fell ill": len(history.of["unwell"]),
         "stuck rolls, by whether the count was seen kept": Counter(
             one["kept"] for one in history.of["stuck_roll"]

@@ -100,8 +100,8 @@ def stuck_start(history: History) -> Iterator[Violation]:
                 continue
             shown = list(run)
             due, last = shown[0].at + (STOPPING_S if state == "stopping" else 0), shown[-1]
-            if state == "running" and name in history.reads:
-                due = max(due, history.reads[name][-1]["at"] + READ_PERIOD_S)
+            if state == "running" and (reads := history.reads.get(history.server_of(name))):
+                due = max(due, reads[-1]["at"] + READ_PERIOD_S)
             faults = [one for one in history.troubles[last.start["machine"]] if one["action"] not in HARMLESS]
             troubled = unavailable + [(one["began"], one["at"] + SETTLING_S) for one in faults]
             if last.sent - due > LIMIT_S and max(gaps(due, last.sent, troubled)) > LIMIT_S:

@@ -45,7 +45,7 @@ def ended_without_cause(history: History) -> Iterator[Violation]:
         elif end.state == "stopped":
             # Only a request stops a queued start; a drain moves it.
             placed = end.start["placed_at"] is not None
-            latest = min(end.at, sigterms.get(name, end.at) + CLOCK_ERROR_S)
+            latest = min(end.at, sigterms.get(history.server_of(name), end.at) + CLOCK_ERROR_S)
             excused = (
                 (end.start["deployment"] and _may_be_replaced(history, end))
                 or (end.start.get("preemptible") and (end.start["reason"] or {}).get("cause") == "preempted")
@@ -108,7 +108,7 @@ def _may_fail(history: History, end: Sighting) -> bool:
         return True
     if has_run and end.start["runtime"] == "pin":
         return history.suffered(machine, known_from, ended_by, RESTARTED)
-    if has_run and name in history.launches:
+    if has_run and history.server_of(name) in history.launches:
         return _was_killed(history, end, ended_by)
     causes = RESTARTED | SPARE_SERVERS
     if _code(end) == "disk_error":
@@ -121,7 +121,7 @@ def _may_fail(history: History, end: Sighting) -> bool:
 
 def _was_killed(history: History, end: Sighting, ended_by: float) -> bool:
     """The death of one of an agent's children may end only the servers that ran under it."""
-    name, machine = end.start["id"], end.start["machine"]
+    name, machine = history.server_of(end.start["id"]), end.start["machine"]
     launched_at = history.launches[name][0]["at"]
     # On separate machines the record does not say which those were.
     causes = RESTARTED if history.of["boot"] else RESTARTED - {"kill_child"}

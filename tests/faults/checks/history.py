@@ -149,6 +149,7 @@ class History:
         for sightings in self.sightings.values():
             sightings.sort(key=lambda sighting: sighting.at)
         self.sightings = dict(self.sightings)
+        self.unwell |= {start for start in self.sightings if self.server_of(start) in self.unwell}
         posts = sorted(self.calls("POST /v1/starts"), key=lambda call: call["sent"])
         self.requests = by([call | {"key": call["body"]["key"]} for call in posts], "key")
         self.asked_at = {
@@ -164,6 +165,10 @@ class History:
         self.doubtful = set(filter(self._outlived_a_lost_write, self.sightings))
         """The starts for which `restore` or `accept-loss` gave up promise 3."""
         self.certain = {start: seen for start, seen in self.sightings.items() if start not in self.doubtful}
+
+    def server_of(self, start: str) -> str:
+        """The id under which its server makes its notes."""
+        return self.sightings[start][0].start.get("launched_as") or start
 
     def _outlived_a_lost_write(self, start: str) -> bool:
         sightings = self.sightings[start]

@@ -91,7 +91,7 @@ def launch_without_placement(history: History) -> Iterator[Violation]:
 def running_without_server(history: History) -> Iterator[Violation]:
     for start, sightings in history.sightings.items():
         running = next((one for one in sightings if one.state == "running"), None)
-        reads = history.reads.get(start)
+        reads = history.reads.get(history.server_of(start))
         if running and running.start["runtime"] == "pin":
             continue
         if running and (not reads or reads[0]["at"] > running.at + CLOCK_ERROR_S):
@@ -121,16 +121,14 @@ def running_unpinned(history: History) -> Iterator[Violation]:
 
 def _may_be_damaged(history: History, running: Sighting, at: float) -> bool:
     """Its machine had damage, and its server's next read does not show that this copy was spared."""
-    reads = history.reads.get(running.start["id"], [])
+    reads = history.reads.get(server := history.server_of(running.start["id"]), [])
     later = [read for read in reads if read["began"] > at + CLOCK_ERROR_S]
     if later and later[0].get("private"):
         # Its server reads a private copy, so only the suite's own note shows whether this one was hit.
         return any(
             one["machine"] == running.start["machine"]
             and running.start["version"] in one.get("copies", ())
-            and history.launches[running.start["id"]][0]["at"] - LAUNCH_TAKES_S
-            < one["at"]
-            < at + CLOCK_ERROR_S
+            and history.launches[server][0]["at"] - LAUNCH_TAKES_S < one["at"] < at + CLOCK_ERROR_S
             for one in history.of["damage"]
         )
     if later and not any(one["digest"] in later[0]["files"].values() for one in history.of["damage"]):
@@ -140,11 +138,10 @@ def _may_be_damaged(history: History, running: Sighting, at: float) -> bool:
 
 def freed_while_alive(history: History) -> Iterator[Violation]:
     """Only `lost` may be said of a start whose server still runs."""
-    for start, reads in history.reads.items():
-        ended = next(
-            (one for one in history.sightings.get(start, []) if one.state in ("stopped", "failed")), None
-        )
-        if ended and reads[-1]["began"] > ended.at + CLOCK_ERROR_S:
+    for start, sightings in history.sightings.items():
+        reads = history.reads.get(history.server_of(start))
+        ended = next((one for one in sightings if one.state in ("stopped", "failed")), None)
+        if ended and reads and reads[-1]["began"] > ended.at + CLOCK_ERROR_S:
             yield Violation("freed_while_alive", f"{ended}, but its server read at {reads[-1]['began']:.2f}")
 
 

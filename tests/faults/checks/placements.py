@@ -125,6 +125,17 @@ def launched_twice(history: History) -> Iterator[Violation]:
             yield Violation("launched_twice", str(launches))
 
 
+def adopted_wrongly(history: History) -> Iterator[Violation]:
+    """Only a deployment's lost server gets a new start, and that is where the server runs."""
+    for start, (first, *_) in history.certain.items():
+        earlier = history.certain.get(server, []) if (server := history.server_of(start)) != start else []
+        for one in (one for one in earlier if one.stage == ENDED or one.sent > first.at):
+            is_same = all(one.start[key] == first.start[key] for key in ("machine", "gpus", "deployment"))
+            if not (is_same and one.state == "lost" and first.start["deployment"]):
+                yield Violation("adopted_wrongly", f"{first} has the server of {one}")
+                break
+
+
 def gpu_used_twice(history: History) -> Iterator[Violation]:
     for launch in history.of["launch"]:
         if launch["clashes"]:
@@ -233,6 +244,7 @@ CHECKS = [
     key_broken,
     refusal_had_effect,
     launched_twice,
+    adopted_wrongly,
     gpu_used_twice,
     gpu_booked_twice,
     stream_broken,

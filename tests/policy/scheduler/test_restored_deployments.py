@@ -6,10 +6,10 @@ from msgspec.structs import replace
 from tests.support.deployments import chat, crash, deployed
 from tests.support.scheduling import Fleet
 from weightline.controller.recovery import _commands_for
-from weightline.etcd.lasting import Enrolled, Lasting
+from weightline.etcd.lasting import Enrolled, Lasting, release_digest
 from weightline.policy.scheduler.machines import is_unheard
 from weightline.records import commands
-from weightline.records.machines import Enrolment
+from weightline.records.machines import Duty, Enrolment
 from weightline.records.reports import Holding, Phase
 from weightline.records.starts import StartSpec, State
 
@@ -168,3 +168,29 @@ def test_a_machine_that_comes_back_after_a_restore_and_then_dies_counts_as_heard
     fleet.silence("later")
     fleet.run(40)
     assert fleet.catalog.machines["later"].dead and not is_unheard(fleet.catalog, "later")
+
+
+def test_a_priority_that_was_changed_since_the_backup_makes_nothing_stale():
+    fleet, late = restored()
+    today = replace(chat(fleet).spec, priority=5)
+    assert release_digest(replace(chat(fleet), spec=today)) == release_digest(chat(fleet))
+    held = Holding("s-today", 1, today, (0,), Phase.READY, deployment="chat")
+    fleet.restore(late)
+    fleet.report(late, held)
+    fleet.submit(commands.AdoptServers(late, (held,)))
+    fleet.run(5)
+    crash(fleet, *fleet.running())
+    fleet.run(30)
+    assert not chat(fleet).stale and len(fleet.running("a:1")) == 1
+
+
+def test_a_replica_that_is_found_after_a_change_of_priority_is_of_the_same_release():
+    fleet, late = restored()
+    fleet.submit(commands.SetDuty(tuple(fleet.catalog.machines), Duty.CORDONED))
+    fleet.scale("a:1", 1)
+    fleet.run(20)
+    held = Holding("s-today", 1, StartSpec("a:1", 1, priority=5), (0,), Phase.READY, deployment="chat")
+    fleet.restore(late)
+    fleet.report(late, held)
+    fleet.submit(commands.AdoptServers(late, (held,)))
+    assert [start.spec for start in fleet.running()] == [chat(fleet).spec]

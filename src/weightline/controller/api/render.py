@@ -89,6 +89,7 @@ class Renderer:
             start.spec.priority,
             start.spec.preemptible,
             site=start.site or self.site,
+            launched_as=start.launched_as,
         )
 
     def _remote_start(self, start: Start) -> views.StartView:

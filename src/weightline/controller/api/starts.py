@@ -134,8 +134,8 @@ async def read_logs(api: Api, id: str, query: LogsQuery) -> views.Logs:
     if query.rank >= len(start.machines):
         message = f"{id} has no rank {query.rank}; its highest is {len(start.machines) - 1}"
         raise WeightlineError(Code.BAD_REQUEST, message)
-    machine, server = start.machines[query.rank], member_id(id, query.rank) if start.group else id
-    answer = await api.core.ask(machine, ReadLogs(server, query.max_bytes))
+    server = member_id(start.server_id, query.rank) if start.group else start.server_id
+    answer = await api.core.ask(machine := start.machines[query.rank], ReadLogs(server, query.max_bytes))
     if answer.refusal:
         raise WeightlineError.of(answer.refusal)
     return views.Logs(id, machine, answer.text)

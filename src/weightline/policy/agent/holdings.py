@@ -91,7 +91,7 @@ class Holdings:
 
     def obey(self, orders: Orders) -> None:
         self._ordered = {start.name: start for start in orders.starts}
-        self._lost = set(orders.machine.lost)
+        self._lost = set(orders.machine.lost) - orders.machine.reprieves.keys()
         restored, self._generation = self._generation not in (0, orders.generation), orders.generation
         self._inherit_pins()
         self.pods.obey(orders)

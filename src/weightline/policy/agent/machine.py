@@ -8,6 +8,7 @@ from msgspec import structs
 
 from weightline.policy.agent import events, line
 from weightline.policy.agent.actions import Action, ActionQueue, AnswerVerify
+from weightline.policy.agent.aliases import Aliases
 from weightline.policy.agent.beneath import Beneath
 from weightline.policy.agent.custodian import Custodian
 from weightline.policy.agent.deadlines import Deadlines
@@ -83,6 +84,7 @@ class AgentState:
         self.holdings = Holdings(self._actions_due)
         self.deadlines = Deadlines(self.holdings, self._actions_due, settings.default_runtime)
         self._container_checks = self.holdings.pods.container_checks
+        self._aliases = Aliases()
         self.generation = 0
         self.incarnation = 0
         self._position = (0, 0)
@@ -159,7 +161,7 @@ class AgentState:
             self.incarnation,
             0,
             *self._position,
-            holdings=tuple(self.holdings.report(self.model_dir, work)),
+            holdings=self._aliases.outward(self.holdings.report(self.model_dir, work)),
             work=work,
             resident=tuple(copy.version for copy in copies if self.verifier.is_resident(copy)),
             caches=self._caches,
@@ -257,7 +259,7 @@ class AgentState:
                 if (event.generation, event.revision) >= max(self._position, (self.generation, 0)):
                     self._position = (event.generation, event.revision)
                     self._guided_from = min(self._guided_from, now + GUIDANCE_WAIT_S)
-                    self.holdings.obey(event)
+                    self.holdings.obey(event := self._aliases.inward(event))
                     self.deadlines.obey(event, now)
                     self._obey_leases(event, now)
             case Guidance():

@@ -90,10 +90,11 @@ class Lifecycle:
                 continue
             for rival in rivals:
                 self._starts.unassign(rival, Reason(Code.NO_CAPACITY, "an adopted server holds its GPUs"))
+            known = cache.state.deployments.get(held.deployment or "")
             cache.write(
                 Start(
                     held.start_id,
-                    held.spec,
+                    held.spec.ranked_as(known.spec) if known and not known.restored else held.spec,
                     State.PLACED,
                     cache.now,
                     machine.name,

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.records.machines import Duty, Enrolment, Machine
+from weightline.records.levels import LEVEL
+from weightline.records.machines import Duty, Enrolment, Machine, Reprieve
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Phase, Presence
+from weightline.records.reports import Presence
 from weightline.records.starts import Start, State
 
 SUSPICION_PATIENCE = 3
@@ -150,7 +151,11 @@ class Liveness:
         else:
             self._undecided.pop(name, None)
         self._planner.set_silent(name, silent)
-        on_duty = machine is not None and machine.duty is Duty.ACTIVE and not machine.set_aside_until
+        on_duty = (
+            machine is not None
+            and machine.duty is Duty.ACTIVE
+            and not (machine.set_aside_until or machine.lost)
+        )
         usable = alive and reconciled and on_duty and not silent and name not in self._unconfirmed
         if usable != (name in self.usable):
             _set_member(self.usable, name, usable)
@@ -158,11 +163,13 @@ class Liveness:
 
     def overdue(self) -> list[Machine]:
         """Death takes this controller's own judgement too, since the machine may have come back unheard."""
-        return [
-            self._cache.state.machines[name]
-            for name in self._undecided
-            if self._presence.get(name) is Presence.SILENT and self.silent_for(name, self._dead_after_s)
-        ]
+        silent = (name for name in self._undecided if self._presence.get(name) is Presence.SILENT)
+        due = {name: self._cut_off_with(name) for name in silent if self.silent_for(name, self._dead_after_s)}
+        # They die together, or the first death would tell the rest of a group to stop.
+        while early := [name for name, others in due.items() if not due.keys() >= others]:
+            for name in early:
+                del due[name]
+        return [self._cache.state.machines[name] for name in due]
 
     def declare_dead(self, machine: Machine, why: str) -> None:
         """Gives up on a machine.
@@ -173,9 +180,10 @@ class Liveness:
         lost = [
             start for start in cache.state.starts_on[machine.name].values() if start.state is not State.QUEUED
         ]
+        machine = replace(machine, reprieves=self._reprieves(machine, lost))
         for start in lost:
             cache.end(start, State.LOST, Reason(Code.MACHINE_DEAD, f"machine {machine.name} {why}"))
-        lost_ids = machine.lost + tuple(start.name for start in lost)
+        lost_ids = machine.lost + tuple(start.server_id for start in lost)
         cache.write(
             replace(machine, dead=True, dead_revision=cache.revision, lost=lost_ids, set_aside_until=0.0)
         )
@@ -191,15 +199,25 @@ class Liveness:
             if self.is_silent(name) and not cache.state.starts_on[name]:
                 machines.remove(cache, name)
 
-    def revive_if_reconciled(self, machine: Machine) -> None:
-        """Clears `dead` and `lost` once the agent knows of them and the lost servers are gone."""
-        report = self._cache.report_of(machine)
-        if report is None or report.revision <= machine.dead_revision or self.is_silent(machine.name):
-            return
-        if not any(
-            held.start_id in machine.lost and held.phase is not Phase.EXITED for held in report.holdings
-        ):
-            self._cache.write(replace(machine, dead=False, dead_revision=0, lost=()))
+    def _reprieves(self, machine: Machine, lost: list[Start]) -> dict[str, Reprieve]:
+        """An operator who gives up a machine that is heard means its servers to stop."""
+        if self._cache.format < LEVEL or machine.spec.level < LEVEL:
+            return {}
+        reprieves = machine.reprieves | {
+            start.server_id: Reprieve.ADOPT if _is_staying_replica(start) else Reprieve.DRAIN
+            for start in lost
+            if not start.serves_an_outside_server(machine.spec.default_runtime)
+            and (start.state is not State.STOPPING or start.drain_s)
+        }
+        is_heard = self._presence.get(machine.name) is Presence.HEARD
+        return dict.fromkeys(reprieves, Reprieve.DRAIN) if is_heard else reprieves
+
+    def _cut_off_with(self, machine: str) -> set[str]:
+        """The machines of its deployments' groups that are silent as a whole."""
+        state = self._cache.state
+        members = (start for start in state.starts_on[machine].values() if start.member)
+        groups = (state.replica_of(member).machines for member in filter(_is_staying_replica, members))
+        return {name for names in groups if self._undecided.keys() >= set(names) for name in names}
 
     def _enrolment_changed(self, old: Enrolment | None, new: Enrolment | None) -> None:
         if either := new or old:
@@ -232,6 +250,10 @@ class Liveness:
         if new and after and before != after:
             self._said_silent.setdefault(after, set()).add(new.name)
             self.review(after)
+
+
+def _is_staying_replica(start: Start) -> bool:
+    return start.deployment is not None and start.state in (State.PLACED, State.RUNNING)
 
 
 def _silent_machine(start: Start | None) -> str | None:

@@ -9,7 +9,7 @@ from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.commands import DeclareDead, DrainBy, EnrolMachine, ForgetMachines, SetDuty
 from weightline.records.levels import LEVEL, require_format
-from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine
+from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine, Reprieve
 from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
@@ -95,6 +95,7 @@ def forget(cache: SchedulerCache, command: ForgetMachines) -> None:
         if known := state.enrolments.get(name):
             enrolment = _revoke(_revoke(known, known.credential, cache.now), known.released_key, cache.now)
             enrolment = replace(enrolment, credential=None, released_key="", unheard=False, duty=Duty.ACTIVE)
+            enrolment = replace(enrolment, reprieves=dict.fromkeys(enrolment.reprieves, Reprieve.DRAIN))
             if not command.only_credential:
                 enrolment = replace(enrolment, forgotten_in=cache.generation)
             if enrolment != known:
@@ -163,6 +164,6 @@ def remove(cache: SchedulerCache, name: str) -> None:
     """Drops a machine's records. Its enrolment keeps what must still hold if the machine comes back."""
     machine, enrolment = cache.state.machines.get(name), cache.state.enrolments.get(name)
     if machine and enrolment and (machine.lost or machine.duty is not Duty.ACTIVE):
-        cache.write(replace(enrolment, lost=machine.lost, duty=machine.duty))
+        cache.write(replace(enrolment, lost=machine.lost, reprieves=machine.reprieves, duty=machine.duty))
     cache.write(Deletion(Inventory, name))
     cache.write(Deletion(Machine, name))

@@ -96,7 +96,7 @@ class Registrations:
     def _returning(self, command: RegisterAgent) -> Machine:
         """A machine with no record. If it had lost starts, it is dead until it shows that they are gone."""
         enrolment = self._cache.state.enrolments[command.machine]
-        self._cache.write(replace(enrolment, lost=(), duty=Duty.ACTIVE))
+        self._cache.write(replace(enrolment, lost=(), reprieves={}, duty=Duty.ACTIVE))
         return Machine(
             command.machine,
             command.spec,
@@ -105,6 +105,7 @@ class Registrations:
             duty=enrolment.duty,
             dead=bool(enrolment.lost),
             lost=enrolment.lost,
+            reprieves=enrolment.reprieves,
         )
 
     def _check_successor(self, known: Machine, spec: MachineSpec, taken: bool) -> None:

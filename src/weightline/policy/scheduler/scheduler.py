@@ -25,6 +25,7 @@ from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.pods import Pods, as_planned
 from weightline.policy.scheduler.preemption import Preemptions
 from weightline.policy.scheduler.registration import Registrations
+from weightline.policy.scheduler.returns import Returns
 from weightline.policy.scheduler.rulings import Rulings
 from weightline.policy.scheduler.settings import SchedulerSettings
 from weightline.policy.scheduler.starts import Starts
@@ -92,6 +93,7 @@ class Scheduler:
         self._custodies = Custodies(cache, self.planner, self.liveness)
         self._waiting = Waiting(cache, self._starts, self.liveness, self._custodies, settings.stall_timeout_s)
         self._lifecycle = Lifecycle(cache, self._starts, self._waiting, self._faulty)
+        self._returns = Returns(cache, self._starts, self._lifecycle, self.liveness)
         self._pods = Pods(cache, self.planner, self._starts)
         self._rulings = Rulings(cache)
         self._drains = Drains(cache)
@@ -141,6 +143,7 @@ class Scheduler:
         self.planner.lead(now)
         self._custodies.lead()
         self._waiting.lead()
+        self._returns.lead()
         self.anywhere.lead()
         self._groups.lead()
         self._deployments.lead()
@@ -352,7 +355,7 @@ class Scheduler:
                     cache.write(inventory)
             for name in due:
                 if name in known and (known[name].dead or known[name].lost):
-                    self.liveness.revive_if_reconciled(known[name])
+                    self._returns.review(name)
                 if name in known:
                     self._lifecycle.reconcile(known[name])
                     self._deadlines.review(name)
@@ -368,6 +371,7 @@ class Scheduler:
         self._swept_at = cache.now
         for machine in self.liveness.overdue():
             self.liveness.declare_dead(machine, "stopped answering and was declared dead")
+        self._returns.sweep()
         self._preemptions.sweep()
         self._reconcile_machines()
         self._waiting.sweep()

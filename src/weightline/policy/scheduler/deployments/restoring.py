@@ -42,7 +42,8 @@ def check_guesses(context: Context, deployment: Deployment) -> Deployment:
         return start.state in (State.PLACED, State.RUNNING) and any(map(context.cache.report_of, machines))
 
     guessed = tuple(name for name in deployment.guessed if name in replicas)
-    stale = deployment.stale or any(s.spec != deployment.target and is_heard(s) for s in replicas.values())
+    others = (each for each in replicas.values() if each.spec.ranked_as(deployment.spec) != deployment.target)
+    stale = deployment.stale or any(map(is_heard, others))
     for name in guessed if stale else ():
         if replicas[name].state is not State.STOPPING:
             context.starts.stop(replicas[name])

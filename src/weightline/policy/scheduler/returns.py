@@ -1,0 +1,137 @@
+"""Machines that are heard again after they were declared dead, and the servers that still run on them.
+
+Routers that were cut off with such a machine still use its servers, so none is stopped at once. A
+deployment's is adopted, and the deployment then drains whatever it has too much of. Any other has its drain.
+An end is final, so an adopted server gets a new start. The machine takes work once no lost server is left.
+"""
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler import roster
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.lifecycle import DRAIN_S, Lifecycle
+from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.starts import Starts
+from weightline.records.machines import Reprieve
+from weightline.records.names import version_of
+from weightline.records.reports import Holding, Phase
+from weightline.records.starts import State, member_id
+
+AWAIT_MEMBERS_S = 15.0
+"""How long a group's server waits for the group's other machines to come back too."""
+_SERVING = (Phase.STARTING, Phase.READY)
+
+
+class Returns:
+    def __init__(
+        self, cache: SchedulerCache, starts: Starts, lifecycle: Lifecycle, liveness: Liveness
+    ) -> None:
+        self._cache, self._machines = cache, cache.state.machines
+        self._starts, self._lifecycle, self._liveness = starts, lifecycle, liveness
+        self._back_since: dict[str, float] = {}
+        """Those that are heard, and have a reprieve. A new leader begins their drains again."""
+
+    def lead(self) -> None:
+        self._back_since.clear()
+
+    def sweep(self) -> None:
+        for name in list(self._back_since):
+            self.review(name)
+
+    def review(self, name: str) -> None:
+        since_s = self._back_since.pop(name, self._cache.working_now_s)
+        if (lost := self._lost_servers(name)) is None:
+            return
+        for held in lost.values():
+            if replica := self._adoptable(name, held):
+                self._adopt(replica)
+        machine, back_s = self._machines[name], self._cache.working_now_s - since_s
+        if lost.keys().isdisjoint(machine.lost):
+            self._cache.write(replace(machine, dead=False, dead_revision=0, lost=(), reprieves={}))
+            return
+        reprieves = {
+            server: reprieve
+            for server, reprieve in machine.reprieves.items()
+            if server in lost and back_s < self._length_s(lost[server], reprieve)
+        }
+        if reprieves != machine.reprieves:
+            self._cache.write(replace(machine, reprieves=reprieves))
+        if reprieves:
+            self._back_since[name] = since_s
+
+    def _lost_servers(self, name: str) -> dict[str, Holding] | None:
+        """None until the machine is heard, and its agent knows that it was declared dead."""
+        if (machine := self._machines.get(name)) is None or self._liveness.is_silent(name):
+            return None
+        if (report := self._cache.report_of(machine)) is None or report.revision <= machine.dead_revision:
+            return None
+        lost = set(machine.lost)
+        return {h.start_id: h for h in report.holdings if h.start_id in lost and h.phase is not Phase.EXITED}
+
+    def _length_s(self, held: Holding, reprieve: Reprieve) -> float:
+        deployment = self._cache.state.deployments.get(held.deployment or "")
+        drain_s = (deployment.limits.drain_s if deployment else DRAIN_S) if held.phase is Phase.READY else 0.0
+        return max(drain_s, AWAIT_MEMBERS_S) if held.member and reprieve is Reprieve.ADOPT else drain_s
+
+    def _adoptable(self, machine: str, held: Holding) -> dict[str, Holding]:
+        """All servers of its replica, by machine and in order of rank. It is adopted whole or not at all."""
+        ids, replica = {machine: held.start_id}, {}
+        if member := held.member:
+            ids = {name: member_id(member.group, rank) for rank, name in enumerate(member.machines)}
+        for name, server in ids.items() if self._is_of_use(held) else ():
+            found = (self._lost_servers(name) or {}).get(server)
+            if found is None or found.phase not in _SERVING:
+                return {}
+            if self._machines[name].reprieves.get(server) is not Reprieve.ADOPT:
+                return {}
+            if any(
+                set(each.booked_gpus) & set(found.gpus) for each in self._cache.state.starts_on[name].values()
+            ):
+                return {}
+            replica[name] = found
+        return replica
+
+    def _is_of_use(self, held: Holding) -> bool:
+        """Its deployment may have been deleted meanwhile, and the name used for something else."""
+        state = self._cache.state
+        if (deployment := state.deployments.get(held.deployment or "")) is None:
+            return False
+        versions = [state.versions.get(version_of(name)) for name in held.spec.versions]
+        releases = (deployment.spec, *(release.spec for release in deployment.history))
+        is_known = deployment.restored or held.spec.whole.ranked_as(deployment.spec) in releases
+        return is_known and all(each and not (each.purged or each.barred) for each in versions)
+
+    def _adopt(self, servers: dict[str, Holding]) -> None:
+        cache, head = self._cache, next(iter(servers.values()))
+        ranking = cache.state.deployments[head.deployment or ""].spec
+        launched_as = head.member.group if head.member else head.start_id
+        replica = replace(
+            self._starts.new(head.spec.whole.ranked_as(ranking), head.deployment),
+            state=State.PLACED,
+            placed_at=cache.now,
+            launched_as=launched_as,
+            decisions=(f"its machine came back from the dead, and still ran the server of {launched_as}",),
+        )
+        for name, held in servers.items():
+            machine = self._machines[name]
+            lost = tuple(each for each in machine.lost if each != held.start_id)
+            reprieves = {each: kind for each, kind in machine.reprieves.items() if each != held.start_id}
+            cache.write(replace(machine, dead=False, lost=lost, reprieves=reprieves))
+            member = held.member and replace(held.member, group=replica.name)
+            start = replace(
+                replica,
+                name=member_id(replica.name, member.rank) if member else replica.name,
+                spec=held.spec.ranked_as(ranking),
+                machine=name,
+                attempt=held.attempt,
+                gpus=held.gpus,
+                incarnation=machine.incarnation,
+                model_dir=held.model_dir,
+                member=member,
+                launched_as=held.start_id,
+            )
+            cache.write(start)
+            if all(each.phase is Phase.READY for each in servers.values()):
+                self._lifecycle.run(replace(start, reason=held.reason), held)
+        if head.member:
+            roster.form(cache, replica)

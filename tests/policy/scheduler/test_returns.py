@@ -1,0 +1,125 @@
+"""A machine that comes back from the dead keeps its deployments' servers, and drains the others."""
+
+import pytest
+
+from tests.support.deployments import change
+from tests.support.scheduling import Fleet
+from weightline.records import commands
+from weightline.records.starts import Start, StartSpec, State
+
+DEAD_AFTER_S = 30
+
+
+def cut_off(spare: int = 0, size: int = 1, replicas: int = 2) -> tuple[Fleet, list[Start]]:
+    """The machines of all replicas fell silent one after another, and are dead."""
+    fleet = Fleet(0, dead_after_s=DEAD_AFTER_S)
+    fleet.upgrade_agents()
+    for index in range(replicas * size + spare):
+        fleet.join(f"m{index}")
+    fleet.publish("a:1", "a:2")
+    fleet.scale(StartSpec("a:1", machines=size), replicas, drain_s=10)
+    fleet.run(5)
+    before = list(fleet.catalog.starts_of_deployment["chat"].values())
+    for name in (name for start in before for name in start.machines):
+        fleet.silence(name)
+        fleet.run(1)
+    fleet.run(4 * DEAD_AFTER_S)
+    assert all(fleet.latest(start).state is State.LOST for start in before)
+    return fleet, before
+
+
+def heal(fleet: Fleet, gap_s: float = 0.25) -> None:
+    for name in sorted(fleet.silent):
+        fleet.restore(name)
+        fleet.run(gap_s)
+
+
+def adopted(fleet: Fleet) -> dict[str | None, State]:
+    replicas = fleet.catalog.starts_of_deployment["chat"].values()
+    return {start.launched_as: start.state for start in replicas if start.launched_as}
+
+
+def reprieved(fleet: Fleet) -> int:
+    return sum(len(machine.reprieves) for machine in fleet.catalog.machines.values())
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_servers_that_nothing_has_replaced_go_on_under_new_ids(size, fails_over):
+    fleet, before = cut_off(size=size)
+    change(fleet, priority=3)
+    if fails_over:
+        fleet.fail_over()
+    heal(fleet, gap_s=3)
+    fleet.run(30)
+    assert adopted(fleet) == {start.name: State.RUNNING for start in before}
+    assert not any(machine.dead or machine.lost for machine in fleet.catalog.machines.values())
+
+
+def test_a_server_is_adopted_as_often_as_it_is_lost():
+    fleet, before = cut_off()
+    heal(fleet)
+    fleet.silence(*fleet.catalog.machines)
+    fleet.run(2 * DEAD_AFTER_S)
+    assert not adopted(fleet)
+    heal(fleet)
+    assert adopted(fleet) == {start.name: State.RUNNING for start in before}
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_surplus_has_its_drain(size):
+    fleet, before = cut_off(spare=2 * size, size=size)
+    serving = fleet.running()
+    heal(fleet)
+    fleet.run(8)
+    assert adopted(fleet) == {start.name: State.STOPPING for start in before}
+    assert all(start.stop_at for start in fleet.catalog.starts.values() if start.launched_as)
+    fleet.run(5)
+    assert list(fleet.catalog.starts.values()) == serving
+
+
+def test_a_release_that_was_changed_meanwhile_rolls_within_its_limits():
+    fleet, _ = cut_off()
+    change(fleet, version="a:2", max_unavailable=1)
+    heal(fleet)
+    counts = []
+    fleet.run(60, lambda: counts.append(len(fleet.running())))
+    assert min(counts) == 1 and len(fleet.running("a:2")) == 2
+
+
+@pytest.mark.parametrize("is_set_anew", [False, True])
+def test_the_servers_of_a_deleted_deployment_only_drain(is_set_anew):
+    fleet, _ = cut_off()
+    fleet.submit(commands.DeleteDeployment("chat"))
+    if is_set_anew:
+        fleet.scale("a:2", 2)
+    heal(fleet)
+    fleet.run(3)
+    assert reprieved(fleet) == 2 and not fleet.catalog.starts
+    fleet.run(5)
+    assert not reprieved(fleet) and len(fleet.running("a:2")) == 2 * is_set_anew
+
+
+def test_a_part_of_a_group_is_not_adopted():
+    fleet, (group,) = cut_off(size=2, replicas=1)
+    fleet.restore(group.machines[0])
+    fleet.run(20)
+    assert not fleet.catalog.machines[group.machines[0]].lost
+    heal(fleet, gap_s=20)
+    assert not adopted(fleet) and fleet.running()
+
+
+@pytest.mark.parametrize("how", ["stopped", "declared dead while heard"])
+def test_an_operators_stop_is_not_undone(how):
+    fleet, _ = cut_off(replicas=1)
+    heal(fleet)
+    (start,) = fleet.running()
+    if how == "stopped":
+        fleet.silence("m0")
+        fleet.submit(commands.StopStarts((start.name,)))
+    fleet.submit(commands.DeclareDead(("m0",)))
+    heal(fleet)
+    fleet.run(8)
+    assert reprieved(fleet) == 1 and not fleet.catalog.starts
+    fleet.run(5)
+    assert not adopted(fleet) and len(fleet.running()) == 1
