@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tests.support.fake_agent import Chore, FakeAgent
 from weightline.policy.agent import events
 from weightline.records.guidance import Guidance, Wants
+from weightline.records.loads import Wanted
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
@@ -27,6 +28,7 @@ class Scene:
         self.manifests: dict[str, Manifest] = {}
         self.lost: tuple[str, ...] = ()
         self.unmountable: dict[str, Reason] = {}
+        self.attachments: dict[str, tuple[Wanted, ...]] = {}
         self.wants = Wants()
         self.inventory: tuple[str, ...] = ()
         self.report = Report("m0", 0, 0, 0, 0)
@@ -55,7 +57,16 @@ class Scene:
         self.agent.tell(events.ManifestsArrived(tuple(self.manifests.values())))
         machine = Machine("m0", SPEC, self.incarnation, "", lost=self.lost)
         starts = tuple(self.starts.values())
-        self.agent.tell(Orders(self.generation, self._revision, machine, starts, self.unmountable))
+        self.agent.tell(
+            Orders(
+                self.generation,
+                self._revision,
+                machine,
+                starts,
+                self.unmountable,
+                attachments=self.attachments,
+            )
+        )
 
     def want(self, *fetch: Manifest, **wants: object) -> None:
         self.manifests |= {manifest.version: manifest for manifest in fetch}

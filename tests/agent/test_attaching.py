@@ -10,10 +10,12 @@ import pytest
 
 from tests.support.confined import either_user, home, needs_root, shell
 from tests.support.launcher import Launcher, launcher
+from weightline.records.loads import MAIN, Wanted
 from weightline.records.reasons import WeightlineError
 
 __all__ = ["home"]
 MODELS = "/dev/shm/weightline/models"
+HOOKS = {"on_attach": {"command": ["true"]}, "on_load": {"command": ["true"]}, "stop_grace": 600}
 OBEDIENT = """
 import ctypes, mmap, os, sys
 def map_alone(path):
@@ -34,7 +36,7 @@ for line in orders:
 def obedient(home: Path, *wrapper: str) -> dict[str, dict[str, object]]:
     os.mkfifo(home / "orders")
     command = [*wrapper, sys.executable, "-c", OBEDIENT, f"{home}/orders"]
-    return {"r": {"command": command, "ready": {"stdout": "ready"}}}
+    return {"r": {"command": command, "ready": {"stdout": "ready"}, **HOOKS}}
 
 
 async def ask(agent: Launcher, start: str, code: str) -> str:
@@ -46,6 +48,12 @@ async def ask(agent: Launcher, start: str, code: str) -> str:
     return output.splitlines()[-1].removeprefix("> ")
 
 
+async def take(agent: Launcher, start: str, version: str) -> None:
+    """The copy of the launch goes by a reload."""
+    agent.add_copy("m:2")
+    await (agent.move(start, Wanted(MAIN, "m:2", 1)) if version == "m:1" else agent.detach(start, version))
+
+
 async def stays_pending(task: asyncio.Task[None]) -> bool:
     return not (await asyncio.wait([task], timeout=0.3))[0]
 
@@ -55,13 +63,13 @@ async def test_a_copy_comes_read_only_to_one_server_and_goes_again(home, wrapper
     async with launcher(home, obedient(home, *wrapper) | {"other": shell("true")}) as agent:
         start, other = await agent.run("r"), await agent.run("other")
         agent.add_copy("team/adapter:1", w="weights")
-        for _ in range(2):
-            folder = await agent.servers.attach(start, "team/adapter:1")
-            assert await agent.servers.attach(start, "team/adapter:1") == folder == f"{MODELS}/team+adapter@1"
+        for serial in range(2):
+            folder = await agent.attach(start, "team/adapter:1", serial)
+            assert await agent.attach(start, "team/adapter:1", serial) == folder == f"{MODELS}/team+adapter@1"
             assert await ask(agent, start, f"open('{folder}/w').read()") == "weights"
             assert await ask(agent, start, f"open('{folder}/w', 'a')") == "Read-only file system"
             assert os.listdir(f"/proc/{agent.server(other).pid}/root{MODELS}") == ["m@1"]
-            await agent.servers.detach(start, "team/adapter:1")
+            await agent.detach(start, "team/adapter:1", serial)
             assert await ask(agent, start, f"os.listdir('{MODELS}')") == "['m@1']"
 
 
@@ -69,13 +77,14 @@ async def test_a_copy_comes_read_only_to_one_server_and_goes_again(home, wrapper
 async def test_a_copy_is_taken_only_once_its_files_are_closed_even_if_the_agent_restarts(home, version):
     async with launcher(home, runtimes := obedient(home)) as agent:
         on_machine = agent.add_copy(version, w="weights")
-        folder = await agent.servers.attach(start := await agent.run("r"), version)
+        start = await agent.run("r")
+        folder = f"{MODELS}/m@1" if version == "m:1" else await agent.attach(start, version)
         await ask(agent, start, f"(file := open('{on_machine if version == 'm:1' else folder}/w')).name")
-        first = asyncio.create_task(agent.servers.detach(start, version))
+        first = asyncio.create_task(take(agent, start, version))
         assert await stays_pending(first)
         first.cancel()
     async with launcher(home, runtimes) as agent:
-        again = asyncio.create_task(agent.servers.detach(start, version))
+        again = asyncio.create_task(take(agent, start, version))
         assert await stays_pending(again)
         assert await ask(agent, start, "file.read(), file.close()") == "('weights', None)"
         await again
@@ -95,24 +104,24 @@ async def test_a_copy_is_not_taken_while_a_wrapper_has_a_mount_of_it_that_the_ke
         agent.add_copy("m:1", w="weights")
         start, folder = await agent.run("r"), f"{MODELS}/m@1" if mounts == "true" else "own"
         await ask(agent, start, f"(file := open('{folder}/w')).name")
-        detaching = asyncio.create_task(agent.servers.detach(start, "m:1"))
+        detaching = asyncio.create_task(take(agent, start, "m:1"))
         assert await stays_pending(detaching)
         await agent.stop(start)
         await detaching
 
 
 async def test_a_cache_folder_does_not_pass_for_the_copy_that_it_is_named_after(home):
-    async with launcher(home, {"r": shell("true", "{cache_dir}")}) as agent, asyncio.timeout(60):
-        await agent.servers.detach(start := await agent.run("r"), "m:1")
-        assert os.listdir(f"/proc/{agent.server(start).pid}/root{MODELS}") == []
+    async with launcher(home, {"r": shell("true", "{cache_dir}", **HOOKS)}) as agent, asyncio.timeout(60):
+        await take(agent, start := await agent.run("r"), "m:1")
+        assert os.listdir(f"/proc/{agent.server(start).pid}/root{MODELS}") == ["m@2"]
 
 
 async def test_a_mapping_holds_a_copy_until_its_server_ends(home):
     async with launcher(home, obedient(home)) as agent:
         agent.add_copy("later:1", w="weights")
-        folder = await agent.servers.attach(start := await agent.run("r"), "later:1")
+        folder = await agent.attach(start := await agent.run("r"), "later:1")
         await ask(agent, start, f"map_alone('{folder}/w')")
-        detaching = asyncio.create_task(agent.servers.detach(start, "later:1"))
+        detaching = asyncio.create_task(agent.detach(start, "later:1"))
         assert await stays_pending(detaching)
         await agent.stop(start)
         await detaching
@@ -124,10 +133,10 @@ async def test_hundreds_come_and_go_at_once(home):
         for version in versions:
             agent.add_copy(version, w=version)
         start = await agent.run("r")
-        folders = await asyncio.gather(*(agent.servers.attach(start, version) for version in versions))
+        folders = await asyncio.gather(*(agent.attach(start, version) for version in versions))
         root = f"/proc/{agent.server(start).pid}/root"
         assert [Path(f"{root}{folder}/w").read_text() for folder in folders] == versions
-        await asyncio.gather(*(agent.servers.detach(start, version) for version in versions))
+        await asyncio.gather(*(agent.detach(start, version) for version in versions))
         assert await ask(agent, start, f"os.listdir('{MODELS}')") == "['m@1']"
 
 
@@ -137,12 +146,11 @@ async def test_what_cannot_be_attached_says_why(home):
         agent.add_copy("later:1")
         for runtime, version, words in (
             ("r", "absent:1", "No such file"),
-            ("boxed", "later:1", "no further copy"),
-            ("checksum", "later:1", "no further copy"),
+            ("boxed", "later:1", "without `on_attach`"),
             ("pin", "later:1", "no running server"),
         ):
             with pytest.raises(WeightlineError, match=words):
-                await agent.servers.attach(await agent.run(runtime), version)
+                await agent.attach(await agent.run(runtime), version)
 
 
 @needs_root

@@ -409,8 +409,8 @@ async def test_servers_that_the_last_release_launched_are_adopted(home, keeper):
         agent.server(orphaned).parent().kill()
         await agent.next(orphaned, ServerExited)
         assert is_gone(worker)
-        with pytest.raises(WeightlineError, match="no further copy"):
-            await agent.servers.attach(serving, "m:1")
+        with pytest.raises(WeightlineError, match="without `on_attach`"):
+            await agent.attach(serving, "m:1")
         agent.servers.release_reads(serving)
         await agent.stop(serving)
         await agent.stop(pin)

@@ -10,10 +10,13 @@ from functools import partial
 from itertools import count
 from random import Random
 
+from msgspec.structs import replace
+
 from tests.support.fake_disk import FakeDisk, File, Weights
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
-from weightline.policy.agent.holdings import UNLAUNCHED
+from weightline.policy.agent.pins import UNLAUNCHED
 from weightline.policy.footprint import Room, stored_list_bytes
+from weightline.records.loads import HOOK_FAILED, HOOK_REFUSED, MAIN, Goal, Load, LoadKey, Step, Wanted
 from weightline.records.machines import Inventory
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.orders import Orders
@@ -30,11 +33,12 @@ LOADINGS = {
     "engine": events.Loading.EARLY,
     "cached": events.Loading.EARLY,
     "held": events.Loading.EARLY,
+    "prestart": events.Loading.EARLY,
     "pin": events.Loading.CACHED,
     "direct": events.Loading.DIRECT,
 }
 
-CACHE_ONLY = frozenset({"cached", "pin"})
+CACHE_ONLY = frozenset({"cached", "pin", "prestart"})
 """Of the others, only `held` has its direct reads held."""
 
 Chore = Callable[[], object]
@@ -47,6 +51,15 @@ def manifest_of(version: str, **sizes: int) -> Manifest:
 
 
 @dataclass
+class ServerLoad:
+    asked: Wanted
+    files: dict[str, File]
+    unconfirmed: bool
+    step: Step = Step.WAITING
+    reason: Reason | None = None
+
+
+@dataclass
 class Server:
     start: Start
     files: dict[str, File]
@@ -55,10 +68,19 @@ class Server:
     ready: bool = False
     stopping: bool = False
     killed: bool = False
+    loads: dict[LoadKey, ServerLoad] = field(default_factory=dict)
+    """In the order of their last requests."""
 
     @property
     def has_wrong_bytes(self) -> bool:
         return any(file.content == Weights(len(file.content), None) for file in self.files.values())
+
+
+def _adoption(server: Server) -> events.Adoption:
+    loads = (events.FoundLoad(x.asked, x.step, x.reason, x.unconfirmed) for x in server.loads.values())
+    return events.Adoption(
+        server.start, None, READY_TIMEOUT_S, unconfirmed=server.unconfirmed, loads=tuple(loads)
+    )
 
 
 @dataclass
@@ -73,6 +95,11 @@ class FakeAgent:
     servers: dict[str, Server] = field(default_factory=dict)
     pins: dict[str, Start] = field(default_factory=dict)
     """The records of pins whose server is not launched. Like servers, they outlive the agent."""
+    prestarted: dict[str, Server] = field(default_factory=dict)
+    """The processes that have no weights yet."""
+    hooks: list[tuple[str, Wanted]] = field(default_factory=list)
+    """Each run of one in a live server, with its start."""
+    hook_fails: Callable[[Wanted], bool] = lambda _: False
     pod_pins: dict[str, events.PodPin] = field(default_factory=dict)
     deleted_under_mounts: frozenset[str] = frozenset()
     mounts: dict[str, tuple[str, dict[str, File]]] = field(default_factory=dict)
@@ -107,7 +134,7 @@ class FakeAgent:
     def __post_init__(self) -> None:
         self._moments = count()
         self._rotted_at: dict[File, int] = {}
-        self._arrived_at: dict[str, int] = {}
+        self._arrived_at: dict[object, int] = {}
         self.restart()
 
     def restart(self) -> None:
@@ -136,18 +163,19 @@ class FakeAgent:
         self._squeezed: set[File] = set()
         """Files that lost their pages while they were fetched."""
         self._scans: list[int] = []
-        self.tell(events.RuntimesLoaded(LOADINGS, frozenset({None}), CACHE_ONLY))
+        self.tell(events.RuntimesLoaded(LOADINGS, frozenset({None}), CACHE_ONLY, frozenset({"prestart"})))
         self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted(), self.deleted_under_mounts))
-        alive = self.servers.values()
-        adopted = tuple(
-            events.Adoption(s.start, None, READY_TIMEOUT_S, unconfirmed=s.unconfirmed) for s in alive
-        )
-        self.tell(events.Booted(adopted, pins=tuple(self.pins.values())))
+        adopted = tuple(map(_adoption, self.servers.values()))
+        waiting = tuple(each.start for each in self.prestarted.values())
+        self.tell(events.Booted(adopted, pins=tuple(self.pins.values()), prestarted=waiting))
+        for process in self.prestarted.values():
+            process.ready = False
         for start_id in [start_id for start_id, server in self.servers.items() if server.ready]:
             self.tell(events.ServerReady(start_id))
 
     def lose_power(self, rng: Random, survival: float = 0.5) -> None:
         self.servers.clear()
+        self.prestarted.clear()
         self.pins.clear()
         self.mounts.clear()
         self.locked.clear()
@@ -159,6 +187,8 @@ class FakeAgent:
         launched, doubtful = [], []
         for start in event.starts if isinstance(event, Orders) else ():
             self._arrived_at.setdefault(start.name, next(self._moments))
+            for wanted in event.wanted_by(start):
+                self._arrived_at.setdefault((start.name, wanted.key), next(self._moments))
         for action in self.state.handle(event, self.clock()):
             match action:
                 case actions.Inspect():
@@ -185,6 +215,19 @@ class FakeAgent:
                     launched.append(self._launch(action.start))
                     self.servers[action.start.name].unconfirmed = action.unconfirmed
                     assert action.unconfirmed or not self._old_rot(action.start.name), "launched unchecked"
+                case actions.MoveLoad():
+                    self._move(action, event)
+                case actions.ForgetLoad():
+                    load = self.servers[action.start_id].loads.pop(action.load)
+                    assert load.step is Step.GONE or (load.step, action.load[0]) == (Step.LOADED, MAIN)
+                case actions.BeginPrestart():
+                    self._assert_gpus_free(action.start)
+                    self.prestarted[action.start.name] = Server(action.start, {})
+                case actions.EndPrestart():
+                    self.prestarted[action.start_id].stopping = True
+                case actions.ReleaseReads(load=tuple()):
+                    assert not self._old_rot(action.start_id, action.load), "direct reads of a rotten load"
+                    self.servers[action.start_id].loads[action.load].unconfirmed = False
                 case actions.ReleaseReads():
                     assert not self._old_rot(action.start_id), "direct reads were let onto a rotten disk"
                     self.servers[action.start_id].unconfirmed = False
@@ -263,7 +306,67 @@ class FakeAgent:
             for start_id, server in self.servers.items()
             if ((server.killed or not self.ignores_sigterm) if server.stopping else not server.ready)
         )
-        return [*servers, *[self._lock_pages] * bool(self._to_lock)]
+        busy = (name for name, each in self.prestarted.items() if each.stopping or not each.ready)
+        prestarts = (partial(self._turn_prestart, name) for name in busy)
+        return [*servers, *prestarts, *self.hook_chores(), *[self._lock_pages] * bool(self._to_lock)]
+
+    def hook_chores(self) -> list[Chore]:
+        return [
+            partial(self._turn_load, server, load)
+            for server in self.servers.values()
+            if server.loads and not server.stopping
+            if (
+                load := next(
+                    (x for x in server.loads.values() if x.step not in (x.asked.goal, Step.GONE)), None
+                )
+            )
+        ]
+
+    def _turn_prestart(self, start_id: str) -> None:
+        if self.prestarted[start_id].stopping:
+            return self.end_prestart(start_id)
+        self.prestarted[start_id].ready = True
+        return self.tell(events.Prestarted(start_id, 1.0))
+
+    def end_prestart(self, start_id: str) -> None:
+        del self.prestarted[start_id]
+        self.tell(events.PrestartEnded(start_id, Reason(Code.SERVER_EXITED, "it exited")))
+
+    def _move(self, order: actions.MoveLoad, event: events.Event) -> None:
+        loads, wanted = self.servers[order.start_id].loads, order.wanted
+        files = self.disk.files(layout.copy_path(wanted.version))
+        if wanted.goal is not Goal.GONE:
+            assert isinstance(event, events.Inspected)
+            assert files and {*files.values()} <= {*map(self.disk.find, event.sound)}, "given unchecked"
+        load = loads[wanted.key] = loads.pop(wanted.key, None) or ServerLoad(wanted, files, False)
+        load.asked, load.unconfirmed, load.reason = wanted, order.unconfirmed, load.reason or order.failure
+        assert order.unconfirmed or not self._old_rot(order.start_id, wanted.key), "given on rot"
+
+    def _turn_load(self, server: Server, load: ServerLoad) -> None:
+        start_id, wanted = server.start.name, load.asked
+        has_hook = wanted.goal is Goal.LOADED or load.step is Step.LOADED
+        if has_hook:
+            assert (start_id, wanted) not in self.hooks, "a hook ran twice"
+            self.hooks.append((start_id, wanted))
+        if wanted.goal is Goal.LOADED and wanted.name:
+            loaded = (key[0] for key, other in server.loads.items() if other.step is Step.LOADED)
+            assert wanted.name not in loaded, "two attachments of one name"
+        if not (has_hook and self.hook_fails(wanted)):
+            load.step = Step(wanted.goal)
+        elif wanted.goal is Goal.LOADED and wanted.name:
+            load.step, load.reason = Step.GONE, Reason(Code.NOT_READY, "on_attach refused it", HOOK_REFUSED)
+        else:
+            return self.tell(
+                events.ServerTrouble(start_id, Reason(Code.NOT_READY, "a hook failed", HOOK_FAILED), True)
+            )
+        if load.step is Step.LOADED and wanted.name == MAIN:
+            server.start = replace(server.start, spec=server.start.spec.of_copy(wanted.version))
+            server.files = self._files_of(server.start)
+        return self.tell(events.LoadMoved(start_id, Load(*wanted.key, load.step, load.reason)))
+
+    def _assert_gpus_free(self, start: Start) -> None:
+        users = *self.servers.values(), *self.prestarted.values()
+        assert not any({*start.gpus} & {*user.start.gpus} for user in users), "GPU taken"
 
     def _lock_pages(self) -> None:
         order = self._to_lock.pop(0)
@@ -275,6 +378,7 @@ class FakeAgent:
 
     def end_server(self, start_id: str) -> None:
         del self.servers[start_id]
+        self.hooks = [run for run in self.hooks if run[0] != start_id]
         self.tell(events.ServerExited(start_id, Reason(Code.SERVER_EXITED, "it exited")))
 
     def corrupt(self, digest: str, silently: bool = False) -> None:
@@ -317,10 +421,13 @@ class FakeAgent:
     def _locked_files(self) -> set[File]:
         return set().union(*self.locked.values())
 
-    def _old_rot(self, start_id: str) -> set[File]:
+    def _old_rot(self, start_id: str, load: LoadKey | None = None) -> set[File]:
         """The files of a server that does not check them, and that had rotted before its start came."""
-        server, arrived_at = self.servers[start_id], self._arrived_at.get(start_id, -1)
-        files = server.files.values() if server.start.spec.runtime else ()
+        server, arrived_at = (
+            self.servers[start_id],
+            self._arrived_at.get((start_id, load) if load else start_id, -1),
+        )
+        files = (server.loads[load] if load else server).files.values() if server.start.spec.runtime else ()
         return {file for file in files if self._rotted_at.get(file, arrived_at) < arrived_at}
 
     def _assert_shielded(self, report: Report) -> None:
@@ -329,6 +436,9 @@ class FakeAgent:
             if is_offered and holding.start_id in self.servers and (rot := self._old_rot(holding.start_id)):
                 assert holding.spec.runtime in {"held", *CACHE_ONLY}, "a direct reader was offered on rot"
                 assert rot <= self.rotten & self._locked_files(), "a server was offered on unlocked rot"
+            for load in holding.loads:
+                if load.step is Step.LOADED and (rot := self._old_rot(holding.start_id, load.key)):
+                    assert rot <= self.rotten & self._locked_files(), "a load was offered on unlocked rot"
 
     def _lose_proof(self, file: File) -> None:
         """What the agent counts as resident gets none of the grace of a recent hash."""
@@ -358,7 +468,8 @@ class FakeAgent:
 
     def _launch(self, start: Start) -> events.ServerLaunched:
         assert start.name not in self.launches, "launched twice"
-        assert not any({*start.gpus} & {*server.start.gpus} for server in self.servers.values()), "GPU taken"
+        assert start.spec.runtime != "prestart" or self.prestarted.pop(start.name).ready
+        self._assert_gpus_free(start)
         files = self._files_of(start)
         manifests = [self.state.store.usage.copies[version].manifest for version in start.spec.versions]
         assert files.keys() == {f"{layout.copy_path(m.version)}/{f.path}" for m in manifests for f in m.files}
@@ -411,6 +522,11 @@ class FakeAgent:
         assert max(sum(f.entry.bytes for f in kept), self.state.memory.used_bytes) <= self.memory_bytes
         for server in self.servers.values():
             assert self._files_of(server.start) == server.files, "pin broken"
+            for load in (each for each in server.loads.values() if each.step is not Step.GONE):
+                is_past = load.asked.name == MAIN and load.step is Step.LOADED
+                assert is_past or self.disk.files(layout.copy_path(load.asked.version)) == load.files, (
+                    "pin broken"
+                )
         for version, files in self.mounts.values():
             assert self.disk.files(layout.copy_path(version)) == files, "mounted copy changed"
 

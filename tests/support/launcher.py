@@ -11,12 +11,16 @@ import psutil
 import tomli_w
 from msgspec import convert
 
+from weightline.agent.launcher.keeper_record import MODELS
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
 from weightline.common.config import AgentConfig
-from weightline.policy.agent import events, layout
+from weightline.policy.agent import actions, events, layout
+from weightline.records.loads import Goal, Load, Step, Wanted
+from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
+from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
 PATIENCE_S = 60.0
@@ -92,6 +96,31 @@ class Launcher:
             await asyncio.sleep(0)
         self.servers.stop(start)
         await self.next(start, events.ServerExited)
+
+    async def move(self, start: str, wanted: Wanted, unconfirmed: bool = False) -> Load | None:
+        self.servers.move_load(actions.MoveLoad(start, wanted, unconfirmed))
+        return await self.moved(start, wanted)
+
+    async def moved(self, start: str, wanted: Wanted) -> Load | None:
+        """Waits until the load has reached its goal or failed. None if the server ends first."""
+
+        def reached() -> Load | None:
+            loads = (event.load for event in self.seen(start, events.LoadMoved))
+            return next(
+                (x for x in loads if x.key == wanted.key and x.step in (wanted.goal, Step.GONE)), None
+            )
+
+        await until(lambda: reached() or self.seen(start, events.ServerExited))
+        return reached()
+
+    async def attach(self, start: str, version: str, serial: int = 1) -> str:
+        """Returns where the server sees the copy."""
+        if reason := (await self.move(start, Wanted(copy_folder(version), version, serial))).reason:
+            raise WeightlineError.of(reason)
+        return f"{MODELS}/{copy_folder(version)}"
+
+    async def detach(self, start: str, version: str, serial: int = 1) -> None:
+        await self.move(start, Wanted(copy_folder(version), version, serial, Goal.GONE))
 
     def seen(self, start: str, kind: type[T]) -> list[T]:
         return [event for event in self.events if isinstance(event, kind) and event.start_id == start]

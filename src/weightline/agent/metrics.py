@@ -15,7 +15,7 @@ Sample = tuple[str, str, float | dict[str, float]]
 
 
 def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[Sample]:
-    phases = Counter(hold.phase for hold in state.holdings.holds.values())
+    phases = Counter(hold.phase for _, hold in state.holdings.starts())
     work = Counter(work.phase for work in (*state.store.work(), *state.verifier.work()))
     yield "connected", "Whether a controller has accepted this agent", connected
     yield "disk_cap_bytes", "The cap on the agent's directory", state.settings.disk_cap_bytes

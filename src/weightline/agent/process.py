@@ -17,7 +17,7 @@ from weightline.agent import kept, kernel, metrics
 from weightline.agent.deadline_files import DeadlineFiles
 from weightline.agent.host import default_memory_bytes, hardware_facts, hardware_id, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
-from weightline.agent.launcher.runtimes import CHECKSUM, RuntimesWatcher
+from weightline.agent.launcher.runtimes import CHECKSUMS, RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
 from weightline.agent.passages import Passages
 from weightline.agent.pods.service import PodService
@@ -256,7 +256,16 @@ class Agent:
                 copy = self._state.store.usage.copies[start.spec.copy]
                 self._servers.launch(start, copy.manifest, copy.staged, action.unconfirmed)
             case actions.ReleaseReads():
-                self._servers.release_reads(action.start_id)
+                self._servers.release_reads(action.start_id, action.load)
+            case actions.MoveLoad(wanted=wanted):
+                held = self._state.store.usage.copies.get(wanted.version)
+                self._servers.move_load(action, held.manifest if held else None)
+            case actions.ForgetLoad():
+                self._servers.forget_load(action.start_id, action.load)
+            case actions.BeginPrestart():
+                self._servers.begin_prestart(action.start)
+            case actions.EndPrestart():
+                self._servers.end_prestart(action.start_id)
             case actions.StopServer():
                 self._servers.stop(action.start_id, action.reason)
             case actions.KillServer():
@@ -364,9 +373,10 @@ class Agent:
         runtimes = self._watcher.runtimes
         names = {None: self._config.default_runtime or ""} | {name: name for name in runtimes}
         loadings = {key: runtimes[name].loading for key, name in names.items() if name in runtimes}
-        self_checking = frozenset(key for key in names if names[key] == CHECKSUM)
+        self_checking = frozenset(key for key in names if names[key] in CHECKSUMS)
         cache_only = frozenset(key for key in loadings if runtimes[names[key]].direct_io is False)
-        self._emit(events.RuntimesLoaded(loadings, self_checking, cache_only))
+        prestarting = frozenset(key for key in loadings if runtimes[names[key]].prestart)
+        self._emit(events.RuntimesLoaded(loadings, self_checking, cache_only, prestarting))
 
     def _samples(self) -> list[metrics.Sample]:
         return list(metrics.samples(self._state, self._transfers.fetched_bytes, self._link.welcomed))
@@ -390,6 +400,9 @@ class Agent:
                 name for name, each in self._watcher.runtimes.items() if "cache_dir" not in each.placeholders
             ),
             runtime_digests={name: runtime.digest for name, runtime in self._watcher.runtimes.items()},
+            abilities={
+                name: each.abilities for name, each in self._watcher.runtimes.items() if each.abilities
+            },
             default_runtime=config.default_runtime,
             labels=config.labels,
             level=LEVEL,

@@ -9,6 +9,9 @@ from weightline.records.reasons import Reason
 MAIN = ""
 """The name of the server's own weights, which go through `on_load`. Any other is an attachment's."""
 
+HOOK_REFUSED, HOOK_FAILED, STILL_IN_USE = "hook_refused", "hook_failed", "still_in_use"
+"""Causes: the server declined an attachment; it was stopped over a hook; it keeps a detached copy."""
+
 LoadKey = tuple[str, str, int]
 
 
@@ -31,7 +34,7 @@ class Goal(OpenEnum):
 
 
 class Wanted(Data):
-    """An order for one load. A load that the orders leave out stays as it is, as a server does."""
+    """An order for one load. One that the orders leave out stays, as a server does, if its hook has begun."""
 
     name: str
     version: str

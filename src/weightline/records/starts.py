@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from weightline.records.base import Data, OpenEnum
 from weightline.records.limits import MAX_SPEC_BYTES
 from weightline.records.loads import Wanted
-from weightline.records.names import PART_MARK, copy_name, shown
+from weightline.records.names import PART_MARK, copy_name, part_of, shown, version_of
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.versions import Terms
 
@@ -30,6 +30,8 @@ PIN_RUNTIMES = ("pin", "pin-direct")
 
 The second is for one that reads past the page cache.
 """
+CACHE = "cache"
+"""The further version of this name fills `{cache_dir}`."""
 UNKILLABLE, DAEMON_NOT_STOPPED = "unkillable", "daemon_not_stopped"
 LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
 """The causes in a start's reason while its server has ended, and what is left of it holds the GPUs."""
@@ -85,6 +87,9 @@ class StartSpec(Data):
         if not self.with_versions:
             return (main,)
         return tuple(dict.fromkeys((main, *self.with_versions.values())))
+
+    def of_copy(self, copy: str) -> "StartSpec":
+        return replace(self, version=version_of(copy), part=part_of(copy))
 
     def for_rank(self, rank: int, terms: Terms) -> "StartSpec":
         """What one member asks for. Parts fit only the number of machines that they were cut for."""

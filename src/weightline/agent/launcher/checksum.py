@@ -1,7 +1,7 @@
 """The built-in `checksum` server: it reads every file, checks it against the manifest, and says "ready".
 
 Hundreds start at once, so it imports next to nothing. Its standard input has the manifest. Its argument,
-if any, is where the copy lies until it is committed.
+if any, is where the copy lies until it is committed. As a hook it gets a version too, and only checks.
 """
 
 import marshal
@@ -12,6 +12,8 @@ import time
 
 from blake3 import blake3
 
+STARTUP = "WEIGHTLINE_STARTUP_S"
+"""Only a prestarted server has it. It stands for an engine's own start-up."""
 _BYTES_PER_THREAD = 128 * 1024 * 1024
 
 Entry = tuple[str, int, int, str]
@@ -19,6 +21,17 @@ Entry = tuple[str, int, int, str]
 
 
 def main() -> None:
+    if sys.argv[2:]:
+        return print(f"loaded {sys.argv[2]}: {_check()}")
+    if STARTUP in os.environ:
+        time.sleep(float(os.environ[STARTUP]))
+    print("ready for its weights" if STARTUP in os.environ else f"ready: {_check()}", flush=True)
+    os.chdir("/")
+    while True:
+        time.sleep(86_400)
+
+
+def _check() -> str:
     files: list[Entry] = marshal.loads(open(0, "rb").read())  # noqa: SIM115
     try:
         os.chdir(sys.argv[1])
@@ -34,9 +47,7 @@ def main() -> None:
         faults = list(map(_fault, files))
     if any(faults):
         raise SystemExit("; ".join(filter(None, faults)))
-    print(f"ready: {len(files)} files, {total} bytes, every checksum matches", flush=True)
-    while True:
-        time.sleep(86_400)
+    return f"{len(files)} files, {total} bytes, every checksum matches"
 
 
 def _fault(entry: Entry) -> str | None:

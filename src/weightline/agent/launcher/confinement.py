@@ -55,19 +55,23 @@ def confine(exposure: Exposure, environment: dict[str, str]) -> view.Upkeep:
     Its parent has called `begin_mounts`, and stays in those mounts.
     """
     mask = os.umask(0o022)  # A server that gives up root must still reach its folders.
-    builder = view.Builder(exposure, environment)
-    upkeep = builder.build()
+    upkeep = view.Builder(exposure, environment).build()
     os.umask(mask)
+    enter(upkeep)
+    return upkeep
+
+
+def enter(upkeep: view.Upkeep) -> None:
+    """Moves a child of the server's parent into the root that has been built. Raises OSError."""
     check("unshare", libc.unshare(_CLONE_NEWIPC))
     mounting.begin_mounts()
     mounting.change_root(view.STAGE)
-    for path in builder.sealed:
+    for path in upkeep[3]:
         mounting.make_read_only(path)
     # So that a copy which comes later reaches a wrapper that makes mounts of its own.
     mounting.mount(None, "/", None, mounting.REC | mounting.SHARED)
     os.chdir(SCRATCH)
     _drop_capabilities()
-    return upkeep
 
 
 def _drop_capabilities() -> None:

@@ -42,8 +42,8 @@ _Step = tuple[int, int, int, int]
 class Hold:
     """Applies to this thread, and to the threads and processes that it starts from now on."""
 
-    def __init__(self, on_first_held: "Callable[[], None]") -> None:
-        """Raises OSError if this machine cannot do it."""
+    def __init__(self, on_change: "Callable[[bool], None]") -> None:
+        """`on_change` hears whether any call is being held. Raises OSError if this machine cannot do it."""
         system = os.uname()
         release = tuple(
             int(part) for part in system.release.replace("-", ".").split(".")[:2] if part.isdigit()
@@ -64,25 +64,27 @@ class Hold:
                 break
         self.listener = check("seccomp", listener)
         """It is readable when `take` has a call to take."""
-        self._held: list[int] | None = []
-        self._on_first_held = on_first_held
+        self._held: list[int] = []
+        self._on_change = on_change
 
-    def take(self) -> None:
+    def take(self, must_hold: bool) -> None:
+        """A filter cannot be removed, so calls also come when they may go on at once."""
         notice = (ctypes.c_uint64 * 10)()
         if libc.ioctl(self.listener, ctypes.c_ulong(_RECEIVE), notice) < 0:
             return  # The caller has been interrupted or killed.
-        if self._held is None:
+        if not must_hold:
             self._let_go(notice[0])
         else:
             self._held.append(notice[0])
             if len(self._held) == 1:
-                self._on_first_held()
+                self._on_change(True)
 
     def release(self) -> None:
-        """A filter cannot be removed, so later calls still come, and go on at once."""
-        held, self._held = self._held, None
-        for call in held or ():
+        held, self._held = self._held, []
+        for call in held:
             self._let_go(call)
+        if held:
+            self._on_change(False)
 
     def _let_go(self, call: int) -> None:
         libc.ioctl(self.listener, ctypes.c_ulong(_SEND), (ctypes.c_uint64 * 3)(call, 0, _CONTINUE << 32))
@@ -94,7 +96,7 @@ def can_hold() -> bool:
 
     def attempt() -> None:
         try:
-            os.close(Hold(lambda: None).listener)
+            os.close(Hold(lambda _: None).listener)
             worked.append(True)
         except OSError:
             return

@@ -36,13 +36,17 @@ from weightline.agent.launcher.keeper_record import (
     add_notes,
     read_record,
 )
-from weightline.agent.launcher.upkeep import Upkeeper
+from weightline.agent.launcher.upkeep import keep_up
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     import signal
+    from collections.abc import Callable
 
+    from weightline.agent.launcher.hook_calls import HookCaller
+    from weightline.agent.launcher.loader import Loader
     from weightline.agent.launcher.private_copy import PrivateCopy
+    from weightline.agent.launcher.view import Upkeep
 else:
     # `signal` only wraps these in enums, which takes a fifth of a keeper's start.
     import _signal as signal
@@ -131,7 +135,10 @@ class _Parent:
         self._failure = b""
         self._private: PrivateCopy | None = None
         self._hold: Hold | None = None
-        self._upkeeper: Upkeeper | None = None
+        self._root: Upkeep | None = None
+        self._needs_loader = False
+        self._loader: Loader | None = None
+        self._hooks: HookCaller | None = None
 
     def run(self) -> None:
         if self._launch_spec.private_copy:
@@ -154,12 +161,18 @@ class _Parent:
             signal.signal(number, lambda *_: None)
         self._upkeep = kernel.memfd_create("upkeep")
         trouble = self._prepare() if self._launch_spec.exposure else None
-        self._server = os.fork() or _become_server(
-            self._launch_spec, stdout, stderr, failed, self._upkeep, trouble
+        spec = self._launch_spec
+        self._server = os.fork() or _become(
+            spec.command,
+            spec.environment,
+            (spec.stdin, stdout, stderr),
+            lambda: self._confine(trouble),
+            failed,
         )
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
-        for descriptor in (stdout, stderr, failed):
+        for descriptor in (stdout, failed):
             os.close(descriptor)
+        self._stderr = stderr
         self._pipes = [self._stdout, stderr_end, self._outcome]
         self._heed_agent()
         while self._reap():
@@ -177,16 +190,47 @@ class _Parent:
             if not self._private:
                 mounting.begin_mounts()
             if self._launch_spec.holds_direct_reads:
-                self._hold = Hold(lambda: _tell(self._record, reads_wait=True))
+                self._hold = Hold(lambda waits: _tell(self._record, reads_wait=waits))
         except OSError as error:
             return error
         return None
 
+    def _confine(self, trouble: OSError | None) -> None:
+        """It runs in a child: first the server, which builds the root, and later each command of a hook."""
+        spec = self._launch_spec
+        if trouble:
+            raise trouble
+        if self._root:
+            confinement.enter(self._root)
+        elif spec.exposure:
+            root = confinement.confine(Exposure(**spec.exposure), spec.environment)
+            os.write(self._upkeep, marshal.dumps(root))
+
     def _heed_agent(self) -> None:
-        if self._hold and self._reader.read()[1].unconfirmed is False:
+        notes = self._reader.read()[1]
+        if self._hold and not notes.must_hold:
             self._hold.release()
-        if self._upkeeper:
-            self._upkeeper.wake()
+        if self._loader:
+            self._loader.wake()
+        elif notes.requests and self._needs_loader:
+            self._needs_loader = False
+            self._in_thread(self._load, "cannot give the server a copy")
+
+    def _load(self) -> None:
+        # Most keepers do without these.
+        from weightline.agent.launcher.hook_calls import HookCaller
+        from weightline.agent.launcher.loader import Loader, Mounts
+
+        def become(command: list[str], stdin: bytes, output: int) -> int:
+            streams = stdin, output, output
+            return _become(command, self._launch_spec.environment, streams, lambda: self._confine(None))
+
+        self._hooks = HookCaller(become, self._stderr)
+        mounts = Mounts(self._root[2] if self._root else None, self._private)
+        self._loader = Loader(
+            self._launch_spec, mounts, self._hooks, self._record, lambda **notes: _tell(self._record, **notes)
+        )
+        self._loader.run()
 
     def _wait(self) -> None:
         log = self._log
@@ -201,7 +245,7 @@ class _Parent:
                 if signal.SIGUSR1 in numbers:
                     self._heed_agent()
             elif self._hold and pipe == self._hold.listener:
-                self._hold.take()
+                self._hold.take(self._reader.read()[1].must_hold)
             elif pipe == log.receipts:
                 log.take_receipt()
                 if not log.writer_alive:
@@ -223,6 +267,8 @@ class _Parent:
                     _tell(self._record, status=self._status)
                     self._kill_at = self._kill_at or time.monotonic() + self._launch_spec.stop_grace_s
                     self._signal_all(signal.SIGTERM)
+                elif self._hooks:
+                    self._hooks.reaped(ended[0], os.waitstatus_to_exitcode(ended[1]))
         except ChildProcessError:
             return False
         return True
@@ -241,6 +287,8 @@ class _Parent:
                 os.kill(-1, number)
             elif self._status is None:
                 os.kill(self._server, number)
+            elif self._hooks and self._hooks.process:
+                os.kill(self._hooks.process, number)
         except ProcessLookupError:
             return
 
@@ -250,31 +298,33 @@ class _Parent:
             self._pipes.remove(pipe)
             has_begun = pipe == self._outcome and not data
             is_ready = has_begun and not self._launch_spec.ready_text
-            if has_begun and (upkeep := os.pread(self._upkeep, os.fstat(self._upkeep).st_size, 0)):
-                self._look_after_root(upkeep)
+            if has_begun:
+                self._look_after_root()
         else:
             self._log.add(data)
             is_ready = pipe == self._stdout and self._completes_ready_text(data)
         if is_ready:
             self._ready_by = time.monotonic() + _LOG_WAIT_S
 
-    def _look_after_root(self, upkeep: bytes) -> None:
-        """Keeps the server confined or kills it. That may wait for a disk, so it takes a thread."""
-        if self._private:
-            self._private.give_up_once_committed()
-        upkeeper = self._upkeeper = Upkeeper(
-            marshal.loads(upkeep), self._private, self._record, lambda **notes: _tell(self._record, **notes)
-        )
+    def _look_after_root(self) -> None:
+        if upkeep := os.pread(self._upkeep, os.fstat(self._upkeep).st_size, 0):
+            root = self._root = marshal.loads(upkeep)
+            if self._private:
+                self._private.give_up_once_committed()
+            self._in_thread(lambda: keep_up(*root[:2]), "cannot keep the server confined")
+        self._needs_loader = True
+        self._heed_agent()
+
+    def _in_thread(self, work: "Callable[[], None]", failure: str) -> None:
+        """For what may wait for a disk. If it fails, the server is killed."""
 
         def give_up(error: Exception) -> None:
-            self._failure = f"cannot keep the server confined, so it was killed: {error}\n".encode(
-                errors="replace"
-            )
+            self._failure = f"{failure}, so it was killed: {error}\n".encode(errors="replace")
             self._signal_all(signal.SIGKILL)
 
         def keep() -> None:
             try:
-                upkeeper.run()
+                work()
             except Exception as error:
                 give_up(error)
 
@@ -291,8 +341,12 @@ class _Parent:
         return self._unmatched is None
 
 
-def _become_server(
-    launch_spec: LaunchSpec, stdout: int, stderr: int, failed: int, upkeep: int, trouble: OSError | None
+def _become(
+    command: list[str],
+    environment: dict[str, str],
+    streams: tuple[bytes, int, int],
+    confine: "Callable[[], None]",
+    failed: int | None = None,
 ) -> int:
     """Never returns. `failed` gets a byte if the program could not be run, and otherwise just closes."""
     failure = _CANNOT_CONFINE
@@ -304,26 +358,23 @@ def _become_server(
             if int(score.read()) < 0:
                 score.write(b"0")
         stdin = kernel.memfd_create("stdin")
-        os.pwrite(stdin, launch_spec.stdin, 0)
-        for number, descriptor in enumerate((stdin, stdout, stderr)):
+        os.pwrite(stdin, streams[0], 0)
+        for number, descriptor in enumerate((stdin, *streams[1:])):
             os.dup2(descriptor, number)
-        if trouble:
-            raise trouble
-        if launch_spec.exposure:
-            exposure = Exposure(**launch_spec.exposure)
-            os.write(upkeep, marshal.dumps(confinement.confine(exposure, launch_spec.environment)))
-        failure = f"cannot run {launch_spec.command[0]}"
+        confine()
+        failure = f"cannot run {command[0]}"
         confinement.prctl(confinement.PR_SET_PDEATHSIG, signal.SIGKILL)
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGPIPE, signal.SIGXFSZ):
             signal.signal(number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
-        os.execvpe(launch_spec.command[0], launch_spec.command, launch_spec.environment)
+        os.execvpe(command[0], command, environment)
     except Unhideable as error:
         os.write(2, f"{error}\n".encode(errors="replace"))
     except Exception as error:
         os.write(2, f"{failure}: {getattr(error, 'strerror', error)}\n".encode(errors="replace"))
     finally:
-        os.write(failed, b"!")
+        if failed is not None:
+            os.write(failed, b"!")
         os._exit(CANNOT_LAUNCH)
 
 

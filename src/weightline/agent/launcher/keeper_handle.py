@@ -33,7 +33,7 @@ class Keeper:
     def __init__(self, pid: int, session: int, record: int, wakeups: int) -> None:
         self.session = session
         """A keeper leads a session, which its server's processes inherit."""
-        self.notes = Notes(requests={}, answers={}, pins={})
+        self.notes = Notes()
         self.parent: int | None = None
         """The process from which all the server's processes descend, once it is known."""
         self._handles = [kernel.pidfd_open(pid)]
@@ -66,7 +66,7 @@ class Keeper:
         ended.register(self._handles[0])
         return None if ended.poll(0) and session_of(self.session) is not None else self.session
 
-    def tell_next_agent(self, **notes: bool | bytes) -> None:
+    def tell_next_agent(self, **notes: bool | bytes | float) -> None:
         with suppress(OSError):
             add_notes(self._record, **notes)
 

@@ -30,6 +30,43 @@ Bind = tuple[tuple[str, ...], str, bool]
 
 The folder is at the first of the paths that exists, since a staged copy may be committed at any moment.
 """
+Mount = tuple[str, str]
+"""A copy's name under MODELS, and its folder on the machine."""
+Key = tuple[str, str, int]
+"""A load's name, version and serial. The name of the server's own weights is empty."""
+Call = dict[str, "Any"]
+"""One run of a hook, as `ServerHooks.call` gives it."""
+
+
+class Stage:
+    """How far a keeper has taken a load. STAGED, LOADED and GONE are also the goals."""
+
+    STAGED, LOADING, LOADED, UNLOADING, GONE = "staged", "loading", "loaded", "unloading", "gone"
+    SWAPPING, FREEING = "swapping", "freeing"
+    """It waits for the server to let go: of the weights that this load replaces, or of its own copy."""
+    BROKEN = "broken"
+    """Nobody knows what the server has, so it gets no further hook."""
+
+
+class Request(SimpleNamespace):
+    """What an agent last asked for a load."""
+
+    turn: int
+    goal: str
+    copy: Mount
+    load: "Call | None" = None
+    unload: "Call | None" = None
+    failure: bytes = b"null"
+    """The `Reason` why an agent has taken it back, for the next agent."""
+    has_served: bool = False
+    """An agent has found the server ready after this reload."""
+
+
+class Progress:
+    def __init__(self, stage: str, failure: str | None, is_overdue: bool) -> None:
+        self.stage, self.failure = stage, failure
+        self.is_overdue = is_overdue
+        """The server should have let go by now."""
 
 
 class Exposure(SimpleNamespace):
@@ -62,7 +99,10 @@ class LaunchSpec(SimpleNamespace):
     confinement: "tuple[str, list[str], list[Bind], int] | None" = None
     """What an agent of release 0.6.0 gives instead: the store, hidden paths, binds and scratch limit."""
     holds_direct_reads: bool = False
-    """Until the note `unconfirmed` is False."""
+    """For as long as the notes say `must_hold`."""
+    main_copy: Mount | None = None
+    """None for a prestarted process, which gets all its copies with its first load."""
+    further_copies: tuple[Mount, ...] = ()
     ready_text: bytes
     stop_grace_s: float
     files: str
@@ -84,19 +124,27 @@ class Notes(SimpleNamespace):
     ready: bool = False
     """The server has printed its `ready_text`, or has begun to run if it has none."""
     has_served: bool = False
-    """An agent has found the server ready. Agents write only this note and the next four."""
+    """An agent has found the server ready. Agents write only this note and the next seven."""
     unconfirmed: bool | None = None
     """The disk beneath its copies has yet to be read. An agent of 0.6.0 did not say."""
     unhealthy: bool = False
     """Its latest health check failed."""
     stop_reason: bytes | None = None
     """Why an agent stopped it, if that fails its start."""
-    requests: dict[str, tuple[int, str, bool]]
-    """By a copy's name under MODELS: a serial number, its folder, and whether it is to be there."""
-    answers: dict[str, tuple[int, str | None]]
-    """By the same name: the last request that is done with, and why it failed if it did."""
+    start_up_s: float | None = None
+    """How long a prestarted process took until it could be given weights."""
+    launched: bytes | None = None
+    """For a prestarted process: what takes the place of its `adoption` from its first load on."""
+    requests: "dict[Key, dict[str, Any]]"
+    """The fields of each load's `Request`."""
+    unread: dict[Key, bool]
+    """The loads beneath whose copies the disk has yet to be read."""
+    progress: dict[Key, tuple[str, str | None, bool]]
+    """The arguments of each load's `Progress`. An agent deletes it along with the request."""
+    serves: str | None = None
+    """The copy that the latest `on_load` has left the server with."""
     reads_wait: bool = False
-    """A direct read of the server's has been held."""
+    """A direct read of the server's is being held."""
     pins: "dict[str, tuple[bytes, bool, bool] | None]"
     """The entries of a pin book, by start. Agents write these too."""
     stopped: bool = False
@@ -109,6 +157,20 @@ class Notes(SimpleNamespace):
     """One of the keeper's own processes was killed."""
     write_error: str | None = None
     """The copy failed to reach the disk, so the server never started."""
+
+    def __init__(self) -> None:
+        super().__init__(requests={}, unread={}, progress={}, pins={})
+
+    @property
+    def must_hold(self) -> bool:
+        return self.unconfirmed is not False or bool(self.unread)
+
+    @property
+    def is_held(self) -> bool:
+        return self.reads_wait and self.must_hold
+
+    def stage_of(self, key: Key) -> str | None:
+        return self.progress[key][0] if key in self.progress else None
 
 
 def add_notes(descriptor: int, **notes: object) -> None:
@@ -127,7 +189,7 @@ class Reader:
     def read(self) -> tuple[LaunchSpec | bytes | None, Notes]:
         """The record is plain bytes for a pin, and None if it is empty or half written."""
         if not isinstance(self._record, LaunchSpec):  # Nothing else is sure to stay as it is.
-            self._record, self._offset, self._notes = None, 0, Notes(requests={}, answers={}, pins={})
+            self._record, self._offset, self._notes = None, 0, Notes()
         begun_at, size = self._offset, os.fstat(self._descriptor).st_size
         content = io.BytesIO(os.pread(self._descriptor, max(0, size - begun_at), begun_at))
         try:
@@ -143,7 +205,9 @@ class Reader:
             return
         for name, value in part.items():
             if isinstance(value, dict):
-                vars(self._notes).setdefault(name, {}).update(value)
+                (entries := vars(self._notes).setdefault(name, {})).update(value)
+                for key in (key for key, entry in value.items() if entry is None):
+                    del entries[key]
             else:
                 setattr(self._notes, name, value)
 

@@ -2,7 +2,7 @@
 
 import marshal
 import os
-import re
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from weightline.agent.launcher.checksum import Entry
 from weightline.agent.launcher.gpus import order_variable
+from weightline.agent.launcher.hooks import ServerHooks
 from weightline.agent.launcher.keeper_record import (
     DIR_VARIABLE,
     SCRATCH,
@@ -20,12 +21,23 @@ from weightline.agent.launcher.keeper_record import (
     Bind,
     Exposure,
     LaunchSpec,
+    Mount,
 )
 from weightline.agent.launcher.mount_table import within
+from weightline.agent.launcher.placeholders import PLAIN_WORD, fill
 from weightline.agent.launcher.processes import MEMBER_VARIABLE, START_VARIABLE
-from weightline.agent.launcher.runtimes import BUILT_IN, CHECKSUM, MIN_GRACE_S, OF_GROUPS, WITH, Runtime, fill
+from weightline.agent.launcher.runtimes import (
+    BUILT_IN,
+    CHECKSUMS,
+    MIN_GRACE_S,
+    OF_GROUPS,
+    OF_PLACED_STARTS,
+    WITH,
+    Runtime,
+)
 from weightline.common.config import JOIN_TOKEN_NAME, AgentConfig, OriginAccess
 from weightline.common.light_python import light_python
+from weightline.policy.agent import layout
 from weightline.records.base import Data
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
@@ -84,14 +96,16 @@ class Launched(Data):
     clean_up: CleanUp | None = None
     by_bus: bool = False
     """The agent told it to number GPUs as nvidia-smi does."""
-    follows_notes: bool = False
-    """Its keeper acts on an agent's notes, unlike that of an unconfined server or of release 0.6.0."""
+    is_confined: bool = False
     holds_reads: bool = False
     """It cannot read past the page cache before the agent has confirmed its copies."""
     listens: bool = True
     """It is expected to open its port, unlike most members of a group."""
     head_port: int = 0
     """If that is on this machine."""
+    hooks: ServerHooks | None = None
+    prestarted_at: float | None = None
+    """By the monotonic clock, if it was begun with no weights."""
 
 
 class Allotment(NamedTuple):
@@ -110,8 +124,9 @@ class Allotment(NamedTuple):
     """Where the main version lies until it is committed, if its write-back has not ended."""
     by_bus: bool = False
     may_hold_reads: bool = False
-    """Its copies are unconfirmed, and this machine can hold direct reads."""
+    """It has unconfirmed copies or may be given some, and this machine can hold direct reads."""
     head_port: int = 0
+    probe_address: str = ""
 
 
 class LaunchSpecBuilder:
@@ -147,9 +162,10 @@ class LaunchSpecBuilder:
         start: Start,
         name: str,
         runtime: Runtime,
-        manifest: Manifest,
+        manifest: Manifest | None,
         given: Allotment,
     ) -> tuple[Launched, LaunchSpec]:
+        """A prestarted process needs no manifest."""
         # The built-in servers only read, so they also run where the kernel allows no namespaces.
         confined = name not in BUILT_IN
         folders = {
@@ -161,7 +177,8 @@ class LaunchSpecBuilder:
         seen_at = {}
         for key, (path, private) in folders.items():
             source = (given.staged, path) if given.staged and key == start.spec.copy else (path,)
-            binds += [(source, target, key == "cache_dir") for target in (path, f"{SERVER_HOME}/{private}")]
+            if key == "cache_dir" or not runtime.prestart:
+                binds += [(source, each, key == "cache_dir") for each in (path, f"{SERVER_HOME}/{private}")]
             # A daemon is outside the server's namespace, and knows only the machine's own paths.
             seen_at[key] = f"{SERVER_HOME}/{private}" if confined and not runtime.daemon else path
         values = self._values(start, name, runtime, given, seen_at)
@@ -170,7 +187,8 @@ class LaunchSpecBuilder:
             **order_variable(given.by_bus),
             "PYTHONUNBUFFERED": "1",
             **{
-                f"WEIGHTLINE_{key.upper()}": str(value) for key, value in self._of_group(start, given).items()
+                f"WEIGHTLINE_{key.upper()}": str(value)
+                for key, value in self._of_group(start, given.head_port).items()
             },
             **{variable: fill(value, values) for variable, value in runtime.env.items()},
             "WEIGHTLINE_MODEL_DIR": seen_at[start.spec.copy],
@@ -181,6 +199,10 @@ class LaunchSpecBuilder:
             START_VARIABLE: start.replica_id,
             **({MEMBER_VARIABLE: start.name} if start.member else {}),
         }
+        if runtime.prestart:
+            withheld = {f"WEIGHTLINE_{key.upper()}" for key in (*OF_PLACED_STARTS, "model_dir")}
+            environment = {key: value for key, value in environment.items() if key not in withheld}
+            environment[MEMBER_VARIABLE] = start.name
         ready_text = runtime.ready.stdout if start.rank == 0 or runtime.ready.ranks != "head" else None
         launched = Launched(
             start,
@@ -195,14 +217,19 @@ class LaunchSpecBuilder:
             given.devices,
             given.cache_dir,
             by_bus=given.by_bus,
-            follows_notes=confined,
+            is_confined=confined,
             holds_reads=given.may_hold_reads
             and confined
             and not runtime.daemon
             and runtime.direct_io is None,
             listens=start.rank == 0 or runtime.ready.ranks == "all",
             head_port=0 if start.rank else given.head_port,
+            prestarted_at=time.monotonic() if runtime.prestart else None,
         )
+        if hooks := runtime.hooks:
+            where = self._config.host, given.probe_address, given.port or 0, launched.listens
+            texts = {key: str(value) for key, value in values.items()}
+            launched = replace(launched, hooks=ServerHooks(hooks, texts, (*runtime.params,), *where))
         if daemon := runtime.daemon:
             stop, check = (
                 [fill(word, values) for word in words or ()] for words in (daemon.stop, daemon.check)
@@ -225,6 +252,8 @@ class LaunchSpecBuilder:
             stdin=b"",
             exposure=vars(exposure) if confined else None,
             holds_direct_reads=launched.holds_reads,
+            main_copy=None if runtime.prestart else mount_of(self._root, start.spec.copy),
+            further_copies=tuple(mount_of(self._root, copy) for copy in start.spec.with_versions.values()),
             ready_text=(ready_text or "").encode(),
             stop_grace_s=runtime.stop_grace_s,
             files=given.log_files,
@@ -232,13 +261,22 @@ class LaunchSpecBuilder:
             stale_files=given.stale_files,
             needs_clean_up=daemon is not None,
         )
-        if given.staged and confined:
-            launch_spec.private_copy = given.staged, given.copies[manifest.version], _entries(manifest)
-        if name == CHECKSUM:
+        if manifest and given.staged and confined:
+            launch_spec.private_copy = given.staged, given.copies[manifest.version], entries_of(manifest)
+        if name in CHECKSUMS:
             # It hashes every byte that it reads, so it needs no private copy.
             launch_spec.command = [*self._checksum, *filter(None, [given.staged])]
-            launch_spec.stdin = marshal.dumps(_entries(manifest))
+            launch_spec.stdin = marshal.dumps(entries_of(manifest) if manifest else [])
         return launched, launch_spec
+
+    def placed(self, launched: Launched, start: Start, head_port: int) -> Launched:
+        """A prestarted process's, once its start has been placed."""
+        if hooks := launched.hooks:
+            known = {key: str(value) for key, value in self._of_group(start, head_port).items()}
+            hooks = replace(
+                hooks, values=hooks.values | {key: known[key] for key in known.keys() - hooks.params}
+            )
+        return replace(launched, start=start, hooks=hooks, head_port=0 if start.rank else head_port)
 
     def _values(
         self, start: Start, name: str, runtime: Runtime, given: Allotment, seen_at: dict[str, str]
@@ -247,7 +285,7 @@ class LaunchSpecBuilder:
         if unknown := spec.params.keys() - runtime.params.keys():
             raise WeightlineError(Code.UNKNOWN_PARAM, f"the runtime {name} has no param {min(unknown)!r}")
         for param in sorted(runtime.params_in_scripts & spec.params.keys()):
-            if not re.fullmatch(r"[\w./:@,+-]*", spec.params[param]):
+            if not PLAIN_WORD.fullmatch(spec.params[param]):
                 message = f"{name} puts the param {param} in a script, so it may hold only a plain word"
                 raise WeightlineError(Code.UNKNOWN_PARAM, message, "unsafe_param")
         further = {WITH + key: seen_at[version] for key, version in spec.with_versions.items()}
@@ -266,16 +304,16 @@ class LaunchSpecBuilder:
             "version": spec.version,
             "deployment": start.deployment or spec.version.rpartition(":")[0],
             "machine": self._config.name,
-            **self._of_group(start, given),
+            **self._of_group(start, given.head_port),
             **further,
             **runtime.params,
             **spec.params,
         }
 
-    def _of_group(self, start: Start, given: Allotment) -> dict[str, object]:
+    def _of_group(self, start: Start, head_port: int) -> dict[str, object]:
         """A replica of one machine is a group of one, so the same runtime serves any number."""
-        hosts = start.member.hosts if start.member else (self._config.host,)
-        values = start.rank, len(hosts), hosts[0], given.head_port, ",".join(hosts)
+        hosts = (start.member and start.member.hosts) or (self._config.host,)
+        values = start.rank, max(len(hosts), start.spec.machines or 1), hosts[0], head_port, ",".join(hosts)
         return dict(zip(OF_GROUPS, values, strict=True))
 
 
@@ -285,5 +323,9 @@ def _cloud_key_files(origin: OriginAccess) -> list[str | None]:
     return [*files, os.path.expanduser(_GCLOUD_KEY)] if origin.url.startswith("gs://") else files
 
 
-def _entries(manifest: Manifest) -> list[Entry]:
+def mount_of(root: Path, copy: str) -> Mount:
+    return copy_folder(copy), f"{root}/{layout.copy_path(copy)}"
+
+
+def entries_of(manifest: Manifest) -> list[Entry]:
     return [(file.path, file.bytes, file.chunk_bytes, file.digest) for file in manifest.files]

@@ -20,7 +20,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 START_VARIABLE = "WEIGHTLINE_START_ID"
 MEMBER_VARIABLE = "WEIGHTLINE_MEMBER_ID"
-"""A member's own id. Its START_VARIABLE is its replica's."""
+"""The id of a member, whose START_VARIABLE is its replica's, or of a prestarted process, which has none."""
 RECORD_VARIABLE = "WEIGHTLINE_CHARTER_FD"
 """Tells a keeper the descriptor of its record."""
 OWNER_VARIABLE = "WEIGHTLINE_AGENT_HOME"

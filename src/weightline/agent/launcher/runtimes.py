@@ -4,26 +4,30 @@ import hashlib
 import logging
 import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta, field, json
 from msgspec.structs import replace
 
+from weightline.agent.launcher.checksum import STARTUP
 from weightline.agent.launcher.commands import code_in, container_client, mount_read_only
+from weightline.agent.launcher.hooks import HOOK_PLACEHOLDERS, ON_ATTACH, ON_DETACH, ON_LOAD, Hook
 from weightline.agent.launcher.keeper_record import SERVER_HOME
 from weightline.agent.launcher.mount_table import within
+from weightline.agent.launcher.placeholders import PLACEHOLDER, fill, seconds
 from weightline.common.config import Config, FilePath, Size, load
+from weightline.common.light_python import light_python
 from weightline.common.threads import poll
 from weightline.policy.agent.events import Loading
+from weightline.records.loads import Ability
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import PIN_RUNTIMES
-from weightline.records.units import parse_seconds
 
 log = logging.getLogger(__name__)
 
-CHECKSUM = "checksum"
+CHECKSUMS = CHECKSUM, CHECKSUM_PRESTART = "checksum", "checksum-prestart"
 PIN_ONLY, PIN_DIRECT = PIN_RUNTIMES
 OF_GROUPS = ("rank", "machines", "head_host", "head_port", "hosts")
 """These are variables too."""
@@ -43,9 +47,11 @@ PLACEHOLDERS = (
 )
 WITH = "with."
 MIN_GRACE_S = 10.0
+ATTACH_TIMEOUT_S = 120.0
+OF_PLACED_STARTS = {"start_id", "rank", "head_host", "head_port", "hosts"}
+"""The placeholders that a prestarted process does not get. Its hooks do."""
 _NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment", *OF_GROUPS}
 """Runtimes written for earlier releases may have params of these names, which then take their place."""
-_PLACEHOLDER = re.compile(r"(?<!\$)\{([A-Za-z_][\w.-]*)\}")
 _LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
 _LOOK_EVERY_S = 0.5
 
@@ -97,6 +103,10 @@ class Runtime(Config, kw_only=True):
     ones; turn it on where each entry's key covers all that it depends on (journal/inherited-caches.md)."""
     direct_io: bool | None = None
     """Whether its servers read past the page cache. Without it they may, and such reads are held at first."""
+    on_attach: Hook | None = None
+    on_detach: Hook | None = None
+    on_load: Hook | None = None
+    prestart: bool = False
 
     def __post_init__(self) -> None:
         if isinstance(self.command, str):
@@ -107,7 +117,7 @@ class Runtime(Config, kw_only=True):
             raise ValueError(f"`stop_grace` must be at least {MIN_GRACE_S:g} s")
         if taken := (self.params.keys() & PLACEHOLDERS) - _NEW_PLACEHOLDERS:
             raise ValueError(f"the agent itself sets {{{min(taken)}}}, so it cannot be a param")
-        if misplaced := self.env.keys() & {"ready_timeout", "unhealthy_timeout", "stop_grace", "direct_io"}:
+        if misplaced := self.env.keys() & {*self.__struct_fields__}:
             raise ValueError(f"`{min(misplaced)}` is a key of the runtime; move it above the `env` table")
         for path in self.expose:
             if within(SERVER_HOME, os.path.normpath(path)):
@@ -115,29 +125,54 @@ class Runtime(Config, kw_only=True):
                     f"`expose` cannot take {path} whole; name what is needed in it, or end with /*"
                 )
         for command in self._commands():
-            if self.params.keys() & _PLACEHOLDER.findall(str(command[0])):
+            if self.params.keys() & PLACEHOLDER.findall(str(command[0])):
                 raise ValueError("the program cannot be a param, or any client could choose what runs")
         if self.ready.http and not self.uses_port:
             raise ValueError("`ready.http` needs {port} in `command` or `env`")
         for word in self._words():
-            self._refuse_slips(word)
+            self._refuse_slips(word, PLACEHOLDERS)
+        self._check_hooks()
+
+    @property
+    def hooks(self) -> dict[str, Hook]:
+        """By key, each with its time limit in seconds."""
+        defaults = {
+            ON_ATTACH: (self.on_attach, min(ATTACH_TIMEOUT_S, self.ready_timeout_s)),
+            ON_DETACH: (self.on_detach, self.stop_grace_s),
+            ON_LOAD: (self.on_load, self.ready_timeout_s),
+        }
+        return {
+            key: replace(hook, timeout=seconds("timeout", hook.timeout or default_s))
+            for key, (hook, default_s) in defaults.items()
+            if hook
+        }
+
+    @property
+    def abilities(self) -> tuple[Ability, ...]:
+        needs = {
+            Ability.ATTACH: self.on_attach,
+            Ability.RELOAD: self.on_load,
+            Ability.PRESTART: self.prestart,
+        }
+        return tuple(ability for ability, is_given in needs.items() if is_given)
 
     @property
     def ready_timeout_s(self) -> float:
-        return _seconds("ready_timeout", self.ready_timeout)
+        return seconds("ready_timeout", self.ready_timeout)
 
     @property
     def unhealthy_timeout_s(self) -> float:
-        return _seconds("unhealthy_timeout", self.unhealthy_timeout)
+        return seconds("unhealthy_timeout", self.unhealthy_timeout)
 
     @property
     def stop_grace_s(self) -> float:
-        return _seconds("stop_grace", self.stop_grace)
+        return seconds("stop_grace", self.stop_grace)
 
     @property
     def placeholders(self) -> set[str]:
         """The names in braces that it uses, other than its params."""
-        return {name for word in self._words() for name in _PLACEHOLDER.findall(word)} - self.params.keys()
+        words = *self._words(), *self._words_of_hooks()
+        return {name for word in words for name in PLACEHOLDER.findall(word)} - self.params.keys()
 
     @property
     def further_versions(self) -> tuple[str, ...]:
@@ -149,7 +184,7 @@ class Runtime(Config, kw_only=True):
         """The params that stand in the script of a command like `sh -c`, where their text would be code."""
         params = re.compile("|".join(re.escape(f"{{{name}}}") for name in self.params) or "(?!)")
         code = (word for command in self._commands() for word in code_in([*map(str, command)], params))
-        return {name for word in code for name in _PLACEHOLDER.findall(word)} & self.params.keys()
+        return {name for word in code for name in PLACEHOLDER.findall(word)} & self.params.keys()
 
     @property
     def loading(self) -> Loading:
@@ -166,6 +201,7 @@ class Runtime(Config, kw_only=True):
     def own_words(self) -> list[str]:
         """Its command and `env` with the defaults of its params, since what a start gives exposes nothing."""
         words = [*map(str, self.command), *map(str, self.env.values())]
+        words += [str(word) for hook in self.hooks.values() for word in hook.command or ()]
         return [fill(word, self.params) for word in words] + [
             word for word in words if fill(word, self.params) != word
         ]
@@ -177,34 +213,61 @@ class Runtime(Config, kw_only=True):
     @property
     def digest(self) -> str:
         """A hash of whatever would make a server run differently. Time limits are left out."""
-        definition = json.encode(
-            (self.command, self.params, self.env, *filter(None, [self.expose])), order="sorted"
-        )
+        hooks = {key: replace(hook, timeout=None) for key, hook in self.hooks.items()}
+        later = self.expose, self.on_load is not _CHECK and hooks, self.prestart
+        definition = json.encode((self.command, self.params, self.env, *filter(None, later)), order="sorted")
         return hashlib.sha256(definition).hexdigest()[:12]
 
     def _commands(self) -> Iterator[tuple[Word, ...]]:
+        yield from self._own_commands()
+        yield from (tuple(hook.command) for hook in self.hooks.values() if hook.command)
+
+    def _own_commands(self) -> Iterator[tuple[Word, ...]]:
         yield tuple(self.command)
         if self.daemon:
             yield from filter(None, (self.daemon.stop, self.daemon.check))
 
     def _words(self) -> Iterator[str]:
-        for words in (*self._commands(), self.env.values()):
+        for words in (*self._own_commands(), self.env.values()):
             yield from map(str, words)
 
-    def _refuse_slips(self, word: str) -> None:
+    def _words_of_hooks(self) -> Iterator[str]:
+        return (
+            word for hook in (self.on_attach, self.on_detach, self.on_load) if hook for word in hook.words()
+        )
+
+    def _check_hooks(self) -> None:
+        used = {name for word in self._words() for name in PLACEHOLDER.findall(word)} - self.params.keys()
+        for key, hook in self.hooks.items():
+            if self.daemon:
+                raise ValueError(f"a container cannot be given a further copy, so remove `{key}`")
+            if hook.http and "port" not in used:
+                raise ValueError(f"`{key}.http` needs {{port}} in `command` or `env`")
+        if self.on_detach and not self.on_attach:
+            raise ValueError("`on_detach` needs `on_attach`")
+        if self.prestart and not self.on_load:
+            raise ValueError("`prestart` needs `on_load`, through which the process gets its weights")
+        if self.prestart and (unknown := used & OF_PLACED_STARTS):
+            raise ValueError(f"a prestarted process has no {{{min(unknown)}}} yet; pass it in `on_load`")
+        for word in self._words_of_hooks():
+            self._refuse_slips(word, (*HOOK_PLACEHOLDERS, *PLACEHOLDERS))
+
+    def _refuse_slips(self, word: str, placeholders: tuple[str, ...]) -> None:
         """Refuses mistyped placeholders.
 
         In JSON or a script, braces count as one only if they hold a misspelling of a known name.
         """
-        known = (*PLACEHOLDERS, *self.params)
+        known = (*placeholders, *self.params)
         is_code = re.search(r"""[\s"'(;]""", _LOOKS_LIKE_PLACEHOLDER.sub("", word))
         for match in _LOOKS_LIKE_PLACEHOLDER.finditer(word):
             name = match[0][1:-1]
             if name in known or re.fullmatch(rf"{re.escape(WITH)}[\w.-]+", name):
                 continue
             meant = [each for each in known if _letters(each) == _letters(name)]
-            if not is_code or (meant and not name.isupper() and meant[0] not in OF_GROUPS):
-                fix = f"give it a default in `params`, or use one of {', '.join(PLACEHOLDERS)}, {WITH}NAME"
+            if not is_code or (
+                meant and not name.isupper() and meant[0] not in (*OF_GROUPS, *HOOK_PLACEHOLDERS)
+            ):
+                fix = f"give it a default in `params`, or use one of {', '.join(placeholders)}, {WITH}NAME"
                 fix = f"did you mean {{{meant[0]}}}?" if meant else fix
                 raise ValueError(f"{match[0]} is not a placeholder; {fix}")
 
@@ -213,30 +276,20 @@ def _letters(name: str) -> str:
     return re.sub(r"[\W_]", "", name).lower()
 
 
-def _seconds(key: str, value: float | str) -> float:
-    try:
-        return parse_seconds(value)
-    except WeightlineError as error:
-        raise ValueError(f"`{key}`: {error}") from None
-
-
 class _RuntimesFile(Config, kw_only=True):
     runtimes: dict[str, Runtime] = {}
 
 
+_CHECK = Hook(command=(*light_python("weightline.agent.launcher.checksum", "blake3"), "{dir}", "{version}"))
+_CHECKSUM = Runtime(command=(CHECKSUM,), ready=Readiness(stdout="ready"), on_attach=_CHECK, on_load=_CHECK)
 BUILT_IN = {
-    CHECKSUM: Runtime(command=(CHECKSUM,), ready=Readiness(stdout="ready")),
+    CHECKSUM: _CHECKSUM,
+    CHECKSUM_PRESTART: replace(
+        _CHECKSUM, prestart=True, params={"startup_s": 0}, env={STARTUP: "{startup_s}"}
+    ),
     PIN_ONLY: Runtime(command=(PIN_ONLY,), direct_io=False),
     PIN_DIRECT: Runtime(command=(PIN_DIRECT,), direct_io=True),
 }
-
-
-def fill(template: object, values: Mapping[str, object]) -> str:
-    """Fills in placeholders.
-
-    It makes one pass, so a value is never searched for placeholders. Other braces, as in JSON or code, stay.
-    """
-    return _PLACEHOLDER.sub(lambda match: str(values.get(match[1], match[0])), str(template))
 
 
 def load_runtimes(path: Path | str | None) -> dict[str, Runtime]:
@@ -246,7 +299,10 @@ def load_runtimes(path: Path | str | None) -> dict[str, Runtime]:
         raise WeightlineError(
             Code.BAD_CONFIG, f"{path}: the runtime {min(taken)} is built in; use another name"
         )
-    return BUILT_IN | {name: _guard_container(runtime) for name, runtime in defined.items()}
+    try:
+        return BUILT_IN | {name: _guard_container(runtime) for name, runtime in defined.items()}
+    except ValueError as error:
+        raise WeightlineError(Code.BAD_CONFIG, f"{path}: {error}") from None
 
 
 def _guard_container(runtime: Runtime) -> Runtime:

@@ -10,6 +10,7 @@ from math import inf
 from pathlib import Path
 
 from msgspec import DecodeError, json
+from msgspec.structs import replace
 
 from weightline.agent.launcher import ports, processes
 from weightline.agent.launcher.caches import Caches
@@ -17,29 +18,29 @@ from weightline.agent.launcher.direct_reads import can_hold
 from weightline.agent.launcher.exit_reasons import KEEPER_KILLED, TOLD_TO_STOP
 from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.launcher.keeper_handle import Keeper, NewKeeper
-from weightline.agent.launcher.keeper_record import MODELS, PIN_BOOK, LaunchSpec
+from weightline.agent.launcher.keeper_record import PIN_BOOK, LaunchSpec
 from weightline.agent.launcher.launch_records import DAEMON
-from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder
+from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder, mount_of
 from weightline.agent.launcher.pin_book import Entry, PinBook
 from weightline.agent.launcher.runtimes import BUILT_IN, Runtime, RuntimesWatcher
+from weightline.agent.launcher.server_loads import cannot_load
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
 from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
-from weightline.records.machines import copy_folder
+from weightline.policy.agent.actions import MoveLoad
+from weightline.records.loads import LoadKey
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Meeting
-from weightline.records.starts import PIN_RUNTIMES, Start
+from weightline.records.starts import CACHE, PIN_RUNTIMES, Start
 
 log = logging.getLogger(__name__)
 
 PREPARE_AFTER_S = (0.5, 2.5)
 """How long after a fetch has begun its keeper is started, so as not to slow that beginning."""
 MAX_SPARE_KEEPERS = 8
-CACHE = "cache"
-"""The further version of this name fills `{cache_dir}`."""
 _STRAYS_WAIT_S = 3.0
 
 
@@ -49,7 +50,7 @@ class _Preparation:
 
     task: asyncio.Task[None] = field(init=False)
     held: ExitStack = field(default_factory=ExitStack)
-    listen: str = ""
+    addresses: ports.Addresses = field(default=ports.Addresses("", ""))
     cache: str | None = None
 
 
@@ -80,6 +81,8 @@ class Servers:
         self._head_ports: dict[str, ports.Port] = {}
         """Set aside from a pin of rank 0 until its launch."""
         self._supervisors: dict[str, Supervisor] = {}
+        self._prestarted: dict[str, tuple[Launched, ExitStack]] = {}
+        """The processes that await their launch, and what they hold."""
         self._devices: dict[str, tuple[str, ...]] = {}
         """The GPUs of every start that runs and has any."""
         self._book = PinBook(self._new_keeper, tasks)
@@ -134,17 +137,21 @@ class Servers:
         for supervisor, (keeper, launched, held) in zip(supervisors, found, strict=True):
             log.info("adopted the server of %s", launched.start.name)
             self._supervise(supervisor, keeper, launched, held)
-            notes = keeper.notes
+            if supervisor.awaits_launch:
+                continue
+            notes, start = keeper.notes, launched.start
+            start = replace(start, spec=start.spec.of_copy(notes.serves)) if notes.serves else start
             unconfirmed = not notes.has_served if notes.unconfirmed is None else notes.unconfirmed
             facts = *self._facts(launched), supervisor.trouble, unconfirmed
-            adopted.append(events.Adoption(launched.start, *facts))
+            adopted.append(events.Adoption(start, *facts, supervisor.loads.found(), launched.holds_reads))
         trouble = daemon_not_stopped("its keeper has gone")
         adopted += [events.Adoption(each.start, None, inf, trouble=trouble) for each in self._orphans]
         adopted += [events.Adoption(each.start, *self._facts(each), None, owed) for each, owed in serverless]
         pins = {name: start for name, (start, _) in self._pins_before.items()}
         for name, entry in self._book.entries.items():
             pins |= {} if entry.runs else {name: json.decode(entry.content, type=Start)}
-        self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, tuple(pins.values())))
+        prestarted = tuple(launched.start for launched, _ in self._prestarted.values())
+        self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, tuple(pins.values()), prestarted))
         for launched, _ in serverless:
             self._emit(events.ServerReady(launched.start.name))
         self._has_booted = True
@@ -171,13 +178,31 @@ class Servers:
             self._emit(events.MeetingChosen(start.name, start.attempt, self._meeting(start)))
 
     def prepare_launch(self, start: Start) -> None:
-        preparation = self._preparations[start.name] = _Preparation()
-        preparation.task = self._tasks.create_task(self._prepare_launch(start, preparation))
+        self._prepare_then(start, lambda failure: self._emit(events.LaunchPrepared(start.name, failure)))
+
+    def begin_prestart(self, start: Start) -> None:
+        def begin(failure: Reason | None) -> None:
+            try:
+                if not failure:
+                    self._launch(start, None, False, False)
+            except (WeightlineError, OSError) as error:
+                failure = self._failed_launch(start, error)
+            if failure:
+                self._drop_preparation(start.name)
+                self._emit(events.PrestartEnded(start.name, failure))
+
+        self._prepare_then(start, begin)
+
+    def end_prestart(self, start_id: str) -> None:
+        """It has nothing to finish, and another start may be waiting for its GPUs."""
+        if start_id in self._prestarted:
+            self.kill(start_id)
+        else:
+            self._drop_preparation(start_id)
+            self._emit(events.PrestartEnded(start_id, TOLD_TO_STOP))
 
     def discard(self, start_id: str) -> None:
-        if preparation := self._preparations.pop(start_id, None):
-            preparation.task.cancel()
-            preparation.held.close()
+        self._drop_preparation(start_id)
         self._void_pin(start_id)
         self._release_head_port(start_id)
         if keeper := self._take_spare(start_id):
@@ -190,21 +215,22 @@ class Servers:
         direct reads wait for `release_reads`, where the runtime and this kernel allow for that.
         """
         try:
-            launched = self._launch(start, manifest, is_staged, unconfirmed)
+            if start.name in self._prestarted:
+                launched = self._launch_prestarted(start, manifest, unconfirmed)
+            else:
+                launched = self._launch(start, manifest, is_staged, unconfirmed)
         except (WeightlineError, OSError) as error:
             self.discard(start.name)
-            if self.logs.knows(start.name):
-                self._tasks.create_task(self.logs.retire(start.name))
-            self._emit(events.ServerExited(start.name, _cannot_launch(error)))
+            self._emit(events.ServerExited(start.name, self._failed_launch(start, error)))
         else:
             self._emit(events.ServerLaunched(start.name, *self._facts(launched), launched.holds_reads))
             if start.name in self._serverless:
                 self._emit(events.ServerReady(start.name))
 
-    def release_reads(self, start_id: str) -> None:
-        """Says that the disk beneath the start's copies has been read, and is right."""
+    def release_reads(self, start_id: str, load: LoadKey | None = None) -> None:
+        """Says that the disk beneath the start's copies, or the load's, has been read, and is right."""
         if supervisor := self._supervisors.get(start_id):
-            supervisor.note_unconfirmed(False)
+            supervisor.loads.release_reads(load) if load else supervisor.note_unconfirmed(False)
         elif (entry := self._book.entries.get(start_id)) and entry.unconfirmed:
             with suppress(OSError):  # The next agent then reads the disk once more.
                 self._book.put(start_id, entry._replace(unconfirmed=False))
@@ -220,25 +246,25 @@ class Servers:
         if supervisor := self._supervisors.get(start_id):
             supervisor.kill()
 
-    async def attach(self, start_id: str, version: str) -> str:
-        """Mounts a pinned copy into a server, and returns where that sees it. Raises WeightlineError.
+    def move_load(self, order: MoveLoad, manifest: Manifest | None = None) -> None:
+        """Its copy must stay pinned until the load has gone. The built-in hooks need the manifest."""
+        if supervisor := self._supervisors.get(order.start_id):
+            supervisor.loads.move(order, manifest)
+        else:
+            self._emit(
+                events.LoadMoved(order.start_id, cannot_load(order.wanted, "it has no running server"))
+            )
 
-        A repeat does no harm, as after an agent's restart.
-        """
-        if not (supervisor := self._supervisors.get(start_id)):
-            raise WeightlineError(Code.SERVER_EXITED, "it has no running server")
-        await supervisor.set_mounted(name := copy_folder(version), self._folder_of(version), True)
-        return f"{MODELS}/{name}"
-
-    async def detach(self, start_id: str, version: str) -> None:
-        """Takes any copy from a server, and returns once no process of it has a file there open or mapped."""
+    def forget_load(self, start_id: str, load: LoadKey) -> None:
         if supervisor := self._supervisors.get(start_id):
-            await supervisor.set_mounted(copy_folder(version), self._folder_of(version), False)
+            supervisor.loads.forget(load)
 
     def _inherit(self, keeper: Keeper) -> None:
         match keeper.read():
             case LaunchSpec() as launch_spec:
-                self._found.append((keeper, json.decode(launch_spec.adoption, type=Launched)))
+                self._found.append(
+                    (keeper, json.decode(keeper.notes.launched or launch_spec.adoption, type=Launched))
+                )
             case bytes(content) if content == PIN_BOOK:
                 self._books_before.append(keeper)
             case bytes(pin):
@@ -317,8 +343,10 @@ class Servers:
         return port.number
 
     def _may_have_spare(self, start: Start) -> bool:
-        has_server = (start.spec.runtime or self._config.default_runtime) not in PIN_RUNTIMES
-        return has_server and len(self._spares) < MAX_SPARE_KEEPERS
+        name = start.spec.runtime or self._config.default_runtime or ""
+        runtime = self._watcher.runtimes.get(name)
+        is_prestarted = start.name in self._prestarted or (runtime and runtime.prestart)
+        return not (name in PIN_RUNTIMES or is_prestarted) and len(self._spares) < MAX_SPARE_KEEPERS
 
     def _run_serverless(self, start_id: str, held: ExitStack) -> None:
         self._serverless[start_id] = held
@@ -357,17 +385,30 @@ class Servers:
         return name, runtime
 
     def _copies_of(self, start: Start) -> dict[str, str]:
-        return {version: self._folder_of(version) for version in start.spec.versions}
+        return {version: mount_of(self._root, version)[1] for version in start.spec.versions}
 
-    def _folder_of(self, version: str) -> str:
-        return f"{self._root}/{layout.copy_path(version)}"
+    def _prepare_then(self, start: Start, then: Callable[[Reason | None], None]) -> None:
+        async def prepare() -> None:
+            then(await self._prepare_launch(start, preparation))
 
-    async def _prepare_launch(self, start: Start, preparation: _Preparation) -> None:
-        failure = None
+        preparation = self._preparations[start.name] = _Preparation()
+        preparation.task = self._tasks.create_task(prepare())
+
+    def _drop_preparation(self, start_id: str) -> None:
+        if preparation := self._preparations.pop(start_id, None):
+            preparation.task.cancel()
+            preparation.held.close()
+
+    def _failed_launch(self, start: Start, error: WeightlineError | OSError) -> Reason:
+        if self.logs.knows(start.name):
+            self._tasks.create_task(self.logs.retire(start.name))
+        return _cannot_launch(error)
+
+    async def _prepare_launch(self, start: Start, preparation: _Preparation) -> Reason | None:
         try:
             name, runtime = self._runtime_of(start)
-            if "host" in runtime.placeholders:
-                preparation.listen = (await self._host.addresses()).listen
+            if "host" in runtime.placeholders or any(hook.http for hook in runtime.hooks.values()):
+                preparation.addresses = await self._host.addresses()
             if "cache_dir" in runtime.placeholders:
                 filling = start.spec.with_versions.get(CACHE)
                 cache = preparation.cache = self._caches.folder(name, start.spec.version, filling)
@@ -377,18 +418,33 @@ class Servers:
                     self._caches.bequeath(self._caches.folder(name, start.cache_from, filling), cache)
                 await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
         except (WeightlineError, OSError) as error:
-            failure = _cannot_launch(error)
-        self._emit(events.LaunchPrepared(start.name, failure))
+            return _cannot_launch(error)
+        return None
 
-    def _launch(self, start: Start, manifest: Manifest, is_staged: bool, unconfirmed: bool) -> Launched:
+    def _launch_prestarted(self, start: Start, manifest: Manifest, unconfirmed: bool) -> Launched:
+        launched, held = self._prestarted[start.name]
+        if not (supervisor := self._supervisors.get(start.name)):
+            raise WeightlineError(Code.SERVER_EXITED, "its prestarted process has just ended")
+        launched = self._builder.placed(launched, start, self._hold_head_port(start, held))
+        del self._prestarted[start.name]
+        self.discard(start.name)  # The pin's record never outlasts the launch.
+        supervisor.launch(launched, manifest, unconfirmed)
+        log.info("launched %s: %s in its prestarted process", start.name, manifest.version)
+        return launched
+
+    def _launch(
+        self, start: Start, manifest: Manifest | None, is_staged: bool, unconfirmed: bool
+    ) -> Launched:
+        """Without a manifest, it is a prestart."""
         prepared = self._preparations.pop(start.name)
         with prepared.held as held:
             name, runtime = self._runtime_of(start)
             staged = f"{self._root}/{layout.staged_path(start.spec.copy)}" if is_staged else None
-            lacking = {
-                key for key, has in (("host", prepared.listen), ("cache_dir", prepared.cache)) if not has
-            }
-            if lacking & runtime.placeholders or (staged and runtime.loading is not events.Loading.EARLY):
+            has = {"host": prepared.addresses.listen, "cache_dir": prepared.cache}
+            is_unfit = runtime.prestart == bool(manifest) or (
+                staged and runtime.loading is not events.Loading.EARLY
+            )
+            if is_unfit or not all(has[key] for key in has.keys() & runtime.placeholders):
                 raise WeightlineError(Code.UNKNOWN_RUNTIME, f"the runtime {name} has just been changed")
             self._hold_devices(
                 start.name, devices := self.gpus.assign(start.gpus, self._busy_devices()), held
@@ -401,20 +457,27 @@ class Servers:
             given = Allotment(
                 self._copies_of(start),
                 devices,
-                prepared.listen,
+                prepared.addresses.listen,
                 number,
                 prepared.cache,
                 *logs,
                 staged,
                 self.gpus.by_bus,
-                unconfirmed and self._can_hold_reads,
-                self._hold_head_port(start, held) if start.member or name not in BUILT_IN else 0,
+                (unconfirmed or bool(runtime.abilities)) and self._can_hold_reads,
+                self._hold_head_port(start, held)
+                if manifest and (start.member or name not in BUILT_IN)
+                else 0,
+                prepared.addresses.probe or self._config.host,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:
                 self._void_earlier_keeper(start.name)
                 self._book.put(start.name, Entry(json.encode(launched), True, unconfirmed))
                 self._run_serverless(start.name, held.pop_all())
+            elif runtime.prestart:
+                (keeper := self._new_keeper()).release(launch_spec)
+                (supervisor := self._supervisor(keeper, launched)).note_unconfirmed(False)
+                self._supervise(supervisor, keeper, launched, held.pop_all())
             else:
                 keeper = self._spares[start.name] = self._take_spare(start.name) or self._new_keeper()
                 # The pin is always recorded somewhere, and never outlasts the launch.
@@ -424,7 +487,8 @@ class Servers:
                 del self._spares[start.name]
                 (supervisor := self._supervisor(keeper, launched)).note_unconfirmed(unconfirmed)
                 self._supervise(supervisor, keeper, launched, held.pop_all())
-        log.info("launched %s: %s with the runtime %s", start.name, manifest.version, name)
+        verb = "launched" if manifest else "prestarted"
+        log.info("%s %s: %s with the runtime %s", verb, start.name, start.spec.copy, name)
         return launched
 
     async def _prepare_cache(self, start_id: str, cache: str, contents: str | None, limit_s: float) -> None:
@@ -472,17 +536,24 @@ class Servers:
     def _supervise(self, supervisor: Supervisor, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
         start_id = launched.start.name
         self._supervisors[start_id] = supervisor
+        if supervisor.awaits_launch:
+            self._prestarted[start_id] = launched, held
 
         async def until_it_ends() -> None:
             with held:
                 reason = await supervisor.run()
-                if launched.cache_dir and not keeper.notes.has_served:
+                was_needless = supervisor.awaits_launch and reason is KEEPER_KILLED
+                if launched.cache_dir and not (keeper.notes.has_served or was_needless):
                     self._caches.doubt(launched.cache_dir)
             del self._supervisors[start_id]
             log.info("%s ended: %s", start_id, reason.message)
-            self._emit(events.ServerExited(start_id, reason))
+            if not (is_unlaunched := start_id in self._prestarted):
+                self._emit(events.ServerExited(start_id, reason))
             await keeper.close()
             await self.logs.retire(start_id)
+            if is_unlaunched:  # Only now, since its start may begin another process with the same log.
+                del self._prestarted[start_id]
+                self._emit(events.PrestartEnded(start_id, reason))
             if launched.cache_dir:
                 await self._review_caches(trim=True)
 

@@ -19,15 +19,20 @@ from weightline.agent.launcher.exit_reasons import (
     exit_reason,
     write_back_failed,
 )
+from weightline.agent.launcher.hooks import ON_LOAD
 from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import CleanUp, Launched
 from weightline.agent.launcher.ports import ServerNetwork
 from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
+from weightline.agent.launcher.server_loads import FIRST_LOAD, ServerLoads
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
-from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.policy.agent.actions import MoveLoad
+from weightline.records.loads import MAIN, Wanted
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, Reason
 
 log = logging.getLogger(__name__)
 
@@ -60,13 +65,16 @@ class Supervisor:
         self._root = root
         self._logs = logs
         self._emit = emit
+        self._host = host
+        self.loads = ServerLoads(keeper, launched, root, emit)
         port = launched.port if launched.listens else None
         self._probe = Probe(host, port, launched.ready_http) if port else None
         self._has_listened = self._unhealthy = keeper.notes.unhealthy
         self._said_ready = asyncio.Event()
         self._ending = asyncio.Event()
-        self._news = asyncio.Event()
-        self._has_ended = self._said_reads_wait = False
+        self._has_weights = asyncio.Event()
+        self._has_ended = False
+        self._held_for: object = None
         self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
         self._stop_reason = json.decode(noted, type=Reason) if (noted := keeper.notes.stop_reason) else None
 
@@ -79,8 +87,8 @@ class Supervisor:
         return self._stop_reason or self._trouble
 
     @property
-    def _is_held(self) -> bool:
-        return bool(self._keeper.notes.reads_wait) and self._keeper.notes.unconfirmed is not False
+    def awaits_launch(self) -> bool:
+        return self._launched.prestarted_at is not None and not self._keeper.notes.launched
 
     async def first_probe(self) -> None:
         """An adopted server may have hung while no agent ran, so it counts as healthy only if it answers."""
@@ -109,64 +117,49 @@ class Supervisor:
 
     def kill(self) -> None:
         if not self._has_ended:
-            log.warning("killing %s, which has no more time to exit", self._id)
+            if not self.awaits_launch:
+                log.warning("killing %s, which has no more time to exit", self._id)
             self._keeper.kill()
 
-    async def set_mounted(self, name: str, folder: str, wanted: bool) -> None:
-        """Returns once the server has this copy, or no process of it has. Raises WeightlineError."""
-        if not self._launched.follows_notes or self._launched.clean_up:
-            message = "its server was launched in a way that lets it take no further copy; replace it"
-            raise WeightlineError(Code.BAD_REQUEST, message, "cannot_attach")
-        if not self._has_ended:
-            self._keeper.read()
-            serial = self._keeper.notes.requests.get(name, (0,))[0] + 1
-            self._keeper.ask(requests={name: (serial, folder, wanted)})
-        while not self._has_ended:
-            answered, failure = self._keeper.notes.answers.get(name, (0, None))
-            if answered >= serial:
-                if answered > serial and self._keeper.notes.requests[name][2] != wanted:
-                    failure = "a later request has undone it"
-                if failure:
-                    verb = "mount" if wanted else "unmount"
-                    raise WeightlineError(
-                        Code.DISK_ERROR, f"cannot {verb} {folder} for the server: {failure}"
-                    )
-                return
-            self._news.clear()
-            await self._news.wait()
-        if wanted:
-            raise WeightlineError(Code.SERVER_EXITED, "its server has ended")
+    def launch(self, launched: Launched, manifest: Manifest, unconfirmed: bool) -> None:
+        """Gives a prestarted process its weights."""
+        self._launched = self.loads.launched = launched
+        first = MoveLoad(self._id, Wanted(MAIN, launched.start.spec.copy, FIRST_LOAD))
+        self.loads.move(first, manifest, launched=json.encode(launched), unconfirmed=unconfirmed)
 
     async def run(self) -> Reason:
         """Returns how the server ended, once nothing of it is left."""
-        if self._launched.follows_notes and (
-            self._keeper.notes.requests or self._keeper.notes.unconfirmed is False
-        ):
+        if self._launched.holds_reads or self._keeper.notes.requests:
             self._keeper.ask()  # An earlier agent may have died between a note and its signal.
         if self._stop_reason:
             self._emit(events.ServerTrouble(self._id, self._stop_reason, fatal=True))
         async with asyncio.TaskGroup() as tasks:
             watching = tasks.create_task(self._watch())
             explaining = tasks.create_task(self._explain_ending(watching))
+            timing = tasks.create_task(self.loads.watch(self._check_after_reload))
             await self._keeper.follow(self._read_notes)
             self._ending.set()
             watching.cancel()
+            timing.cancel()
             reason = self._exit_reason()
             if reason is KEEPER_KILLED:
                 await processes.kill_strays(self._root, self._id, self._keeper.own_session())
             explaining.cancel()
         self._has_ended = True
-        self._news.set()
         if self._launched.clean_up:
             await clean_up(self._launched.clean_up, self._logs.files(self._id), self._report)
-        return reason
+        return (self.awaits_launch and self._stop_reason) or reason
 
     def _read_notes(self) -> None:
         notes = self._keeper.notes
-        self._news.set()
-        if self._is_held and not self._said_reads_wait:
-            self._said_reads_wait = True
+        if notes.status is None and not (notes.killed or notes.stopped):
+            self.loads.read_notes()
+        held_for, before = notes.is_held and (notes.unconfirmed, *notes.unread), self._held_for
+        self._held_for = held_for
+        if held_for and held_for != before:
             self._emit(events.ReadsWaiting(self._id))
+        if notes.serves:
+            self._has_weights.set()
         if notes.ready:
             self._said_ready.set()
         if notes.status is not None or notes.killed:
@@ -186,7 +179,11 @@ class Supervisor:
 
     async def _watch(self) -> None:
         is_new = not self._keeper.notes.has_served
+        if self.awaits_launch:
+            await self._await_start_up()
         if is_new:
+            if self._launched.prestarted_at is not None:
+                await self._await_weights()
             await self._await_ready()
             log.info("%s is ready", self._id)
             self._keeper.tell_next_agent(has_served=True)
@@ -197,12 +194,48 @@ class Supervisor:
         self._emit(events.ServerReady(self._id, unchecked))
         await self._check_health(unchecked)
 
+    async def _await_start_up(self) -> None:
+        """It can take `on_load` once its port is open. For a command, its ready text also shows that."""
+        launched = self._launched
+        by_post = bool(launched.hooks and launched.hooks.hooks[ON_LOAD].http)
+        port = (
+            Probe(self._host, launched.port, None)
+            if launched.port and (by_post or launched.listens)
+            else None
+        )
+        by_output = not by_post and (launched.ready_on_stdout or not port)
+        while True:
+            took_s = time.monotonic() - (launched.prestarted_at or 0)
+            with suppress(OSError):
+                if (by_output and self._keeper.notes.ready) or (
+                    port and not await port.check(self._keeper.session)
+                ):
+                    break
+            if took_s >= launched.ready_timeout_s:
+                message = f"the server had not started up within {launched.ready_timeout_s:g} s; see its logs"
+                self._stop_reason = Reason(Code.NOT_READY, message)
+                return self.kill()
+            await asyncio.sleep(min(READY_POLL_S, max(0.005, took_s / 20)))
+        if (noted_s := self._keeper.notes.start_up_s) is None:
+            self._keeper.tell_next_agent(start_up_s=took_s)
+        return self._emit(events.Prestarted(self._id, round(noted_s or took_s, 3)))
+
+    async def _await_weights(self) -> None:
+        loading = Reason(Code.NOT_READY, f"its {ON_LOAD} has not ended yet", "loading")
+        patience_s = min(EXPLAIN_AFTER_S, self._launched.ready_timeout_s / 2)
+        while not await _is_set(self._has_weights, patience_s):
+            self._report(None if self.awaits_launch else loading)
+
+    async def _check_after_reload(self) -> Failure | None:
+        self._report_health(failure := await self._check())
+        return failure
+
     async def _await_ready(self) -> None:
         launched = self._launched
         patience_s = min(EXPLAIN_AFTER_S, launched.ready_timeout_s / 2)
         began = time.monotonic()
         if launched.ready_on_stdout or not self._probe:
-            while not await self._has_said_ready(patience_s):
+            while not await _is_set(self._said_ready, patience_s):
                 what = "printed its ready line" if launched.ready_on_stdout else "begun to run"
                 self._report(Reason(Code.NOT_READY, f"the server has not {what} yet", "loading"))
         while failure := await self._check():
@@ -211,12 +244,6 @@ class Supervisor:
                 cause = "loading" if failure.absent else "probe_failed"
                 self._report(Reason(Code.NOT_READY, failure.message, cause))
             await asyncio.sleep(min(READY_POLL_S, max(0.005, waited_s / 20)))
-
-    async def _has_said_ready(self, timeout_s: float) -> bool:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                return await self._said_ready.wait()
-        return False
 
     async def _check(self) -> Failure | None:
         launched = self._launched
@@ -243,7 +270,7 @@ class Supervisor:
             if unchecked:
                 unchecked = False
                 self._emit(events.ServerChecked(self._id))
-            if failure is None or self._is_held:
+            if failure is None or self._keeper.notes.is_held or self.loads.is_reloading:
                 failures, failing_s = 0, 0.0
                 continue
             # A pause of the whole machine is not the server's failure.
@@ -287,6 +314,13 @@ class Supervisor:
             if notes.stopped
             else exit_reason(notes.status, notes.output.decode(errors="replace"))
         )
+
+
+async def _is_set(event: asyncio.Event, timeout_s: float) -> bool:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            return await event.wait()
+    return False
 
 
 async def clean_up(commands: CleanUp, files: str, report: Callable[[Reason], None]) -> None:

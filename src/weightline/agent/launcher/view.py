@@ -31,8 +31,10 @@ _DEVICE_LINKS = {"/dev/ptmx": "pts/ptmx", "/dev/fd": "/proc/self/fd"} | {
     f"/dev/{name}": f"/proc/self/fd/{number}" for number, name in enumerate(("stdin", "stdout", "stderr"))
 }
 
-Upkeep = tuple[list[str], list[str], dict[str, str]]
-"""What is covered, the single files that are shown, and where each copy is mounted besides under MODELS."""
+Upkeep = tuple[list[str], list[str], dict[str, str], list[str]]
+"""What is covered, the single files that are shown, where each copy is mounted besides under MODELS, and the
+mounts that are writable at STAGE and must not be for the server.
+"""
 
 
 class Builder:
@@ -51,8 +53,7 @@ class Builder:
             and not (within(path, SERVER_HOME) or within(path, "/proc"))
         }
         self._made = {""}
-        self.sealed = ["/"]
-        """The mounts that are writable at STAGE, and must not be for the server."""
+        self._sealed = ["/"]
 
     def build(self) -> Upkeep:
         allowed = self._allowed
@@ -87,7 +88,7 @@ class Builder:
         mount("proc", self._make_folder("/proc"), "proc", NOSUID | NODEV | NOEXEC)
         mount(None, f"{STAGE}/proc", None, mounting.PRIVATE)
         files = [path for path, is_folder in allowed.shown.items() if not is_folder]
-        return allowed.covers, files, twins
+        return allowed.covers, files, twins, self._sealed
 
     def _make_folder(self, path: str) -> str:
         if path.rstrip("/") not in self._made:
@@ -103,7 +104,7 @@ class Builder:
 
     def _mount_empty(self, path: str, source: str) -> None:
         mount(source, self._make_folder(path), "tmpfs", NOSUID | NODEV, "mode=755,size=4k")
-        self.sealed.append(path)
+        self._sealed.append(path)
 
     def _give_private(self, path: str) -> None:
         """They are all parts of one file system, so one limit holds for them together."""

@@ -9,6 +9,7 @@ effect at once.
 from weightline.policy.agent.events import PodPin
 from weightline.records.base import Data
 from weightline.records.deadlines import Deadline
+from weightline.records.loads import LoadKey, Wanted
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Reason
@@ -275,6 +276,40 @@ class ReleaseReads(Data):
     """The disk beneath an unconfirmed launch has been found right. A later agent must learn that too."""
 
     start_id: str
+    load: LoadKey | None = None
+    """If it is this load's copy, and not those of the launch."""
+
+
+class MoveLoad(Data):
+    """Has a server's keeper take a load to a goal. Answered by LoadMoved, unless the server ends first.
+
+    An agent that starts while the server lives must find the load, until ForgetLoad.
+    """
+
+    start_id: str
+    wanted: Wanted
+    unconfirmed: bool = False
+    """As for a Launch."""
+    failure: Reason | None = None
+    """Why it is to go, although it is wanted."""
+
+
+class ForgetLoad(Data):
+    start_id: str
+    load: LoadKey
+
+
+class BeginPrestart(Data):
+    """Begins a start's process with no weights. It takes the place of PrepareLaunch.
+
+    Answered by Prestarted, perhaps, and in the end always by PrestartEnded, unless Launch comes first.
+    """
+
+    start: Start
+
+
+class EndPrestart(Data):
+    start_id: str
 
 
 class StopServer(Data):
@@ -352,6 +387,10 @@ Action = (
     | DiscardServer
     | Launch
     | ReleaseReads
+    | MoveLoad
+    | ForgetLoad
+    | BeginPrestart
+    | EndPrestart
     | StopServer
     | KillServer
     | AnnounceLeave

@@ -110,7 +110,7 @@ class Beneath:
         if hold.start.owner:  # A Pod is not ours to offer, so it can only be evicted afterwards.
             return
         if not hold.unconfirmed:
-            self._actions_due.add(ReleaseReads(hold.start.name))
+            self._actions_due.add(ReleaseReads(*hold.address))
             if hold.held_since < inf:
                 hold.deadline += now - hold.held_since
             hold.page_lock, hold.held_since = 0, inf

@@ -57,7 +57,7 @@ class Deadlines:
         if (deadline := self.earliest) is None or now < deadline.at - deadline.sigterm_s(0):
             return
         self._killed &= self._holdings.holds.keys()
-        for name, hold in self._holdings.holds.items():
+        for name, hold in self._holdings.starts():
             if hold.start.serves_an_outside_server(self._default_runtime):
                 continue
             if now >= deadline.at - deadline.sigterm_s(hold.start.rank):

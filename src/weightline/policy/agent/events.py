@@ -9,6 +9,7 @@ from weightline.records.base import Data
 from weightline.records.crossings import Flow
 from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
+from weightline.records.loads import Load, Step, Wanted
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Reason
@@ -47,11 +48,20 @@ class RuntimesLoaded(Data):
     """The runtimes whose servers hash every byte that they read."""
     cache_only: frozenset[str | None] = frozenset()
     """The runtimes that say that their servers never read past the page cache."""
+    prestarting: frozenset[str | None] = frozenset()
 
 
 class CachesFound(Data):
     caches: tuple[tuple[str, str], ...]
     """The runtime and version of each `{cache_dir}` that has something in it."""
+
+
+class FoundLoad(Data):
+    asked: Wanted
+    """As in the last MoveLoad."""
+    step: Step
+    reason: Reason | None = None
+    unconfirmed: bool = False
 
 
 class Adoption(Data):
@@ -65,6 +75,9 @@ class Adoption(Data):
     trouble: Reason | None = None
     unconfirmed: bool = False
     """It was launched so, and no ReleaseReads has followed."""
+    loads: tuple[FoundLoad, ...] = ()
+    """Oldest first."""
+    holds_reads: bool = False
 
 
 class Booted(Data):
@@ -75,6 +88,8 @@ class Booted(Data):
     """By start id: how earlier servers ended, as far as is known."""
     pins: tuple[Start, ...] = ()
     """As earlier agent processes recorded them. None of these has been launched."""
+    prestarted: tuple[Start, ...] = ()
+    """As in each BeginPrestart whose process still lives, and has had no Launch."""
 
 
 class KeptBefore(Data):
@@ -291,6 +306,25 @@ class ReadsWaiting(Data):
     start_id: str
 
 
+class LoadMoved(Data):
+    start_id: str
+    load: Load
+
+
+class Prestarted(Data):
+    """The process can take `on_load`."""
+
+    start_id: str
+    took_s: float
+
+
+class PrestartEnded(Data):
+    """The process and all its descendants are gone, or it could not be begun."""
+
+    start_id: str
+    reason: Reason
+
+
 class ServerReady(Data):
     start_id: str
     unchecked: bool = False
@@ -435,6 +469,9 @@ Event = (
     | LaunchPrepared
     | ServerLaunched
     | ReadsWaiting
+    | LoadMoved
+    | Prestarted
+    | PrestartEnded
     | ServerReady
     | ServerChecked
     | ServerTrouble

@@ -3,6 +3,7 @@
 A pin is a holding in one of PINNING. Its record passes to the next agent process, and proves that the server
 was never launched. Without the record, only the process that granted the pin may launch.
 A Pod's start takes the same path up to its launch, from where `pods` looks after it.
+So does each further copy of a running server, which `loads` looks after.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -23,14 +24,17 @@ from weightline.policy.agent.events import (
     Booted,
     LaunchPrepared,
     MeetingChosen,
+    PrestartEnded,
     ServerExited,
     ServerLaunched,
     ServerTrouble,
 )
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.layout import copy_path
-from weightline.policy.agent.pins import Hold
+from weightline.policy.agent.loads import Loads, reloading, reported
+from weightline.policy.agent.pins import UNLAUNCHED, Hold, LoadHold
 from weightline.policy.agent.pods import Pods
+from weightline.policy.agent.prestarts import Prestarts
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
@@ -38,9 +42,9 @@ from weightline.records.reports import ALIVE, CopyWork, Holding, Phase
 from weightline.records.starts import Start, State
 
 PINNING = ALIVE | {Phase.PINNED}
-UNLAUNCHED = frozenset({Phase.WAITING, Phase.PINNED})
 _SETTLED = {Phase.WAITING: State.QUEUED, Phase.PINNED: State.QUEUED, Phase.READY: State.RUNNING}
 _IN_LINE = Reason(Code.STALLED, "its machine is working through many small versions", "in_line")
+_STARTING_UP = Reason(Code.NOT_READY, "its server is still starting up, and has no weights yet", "loading")
 GPU_WAIT_S = 60.0
 """How long a placed start waits for a server that the scheduler did not know of to leave its GPUs."""
 
@@ -48,15 +52,21 @@ GPU_WAIT_S = 60.0
 class Holdings:
     """Follows the orders for each start, and grants pins and launches once the copies have been checked."""
 
-    def __init__(self, actions_due: ActionQueue) -> None:
+    def __init__(self, actions_due: ActionQueue, is_unsynced: Callable[[str], bool]) -> None:
         self.holds: dict[str, Hold] = {}
         self.pods = Pods(self.holds, actions_due)
+        self.loads = Loads(self.holds, actions_due, self.give_up)
+        self.prestarts = Prestarts(self.holds, actions_due)
+        self._is_unsynced = is_unsynced
         self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
         self._lost: Collection[str] = ()
         self._generation = 0
         self._ended_before: dict[str, Reason] = {}
         self._pins_before: tuple[Start, ...] = ()
+
+    def starts(self) -> list[tuple[str, Hold]]:
+        return [each for each in self.holds.items() if type(each[1]) is Hold]
 
     def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
         return {
@@ -82,12 +92,14 @@ class Holdings:
 
     def boot(self, booted: Booted, now: float) -> None:
         self._ended_before, self._pins_before = booted.ended, booted.pins
+        self.prestarts.adopt(booted.prestarted)
         for server in booted.adopted:
             hold = Hold(server.start, Phase.STARTING, launched=True, trouble=server.trouble)
             hold.unconfirmed = list(hold.pin.versions) if server.unconfirmed else []
             self.holds[server.start.name] = hold
             facts = server.endpoint, server.ready_timeout_s, server.runtime_digest, server.cache_dir
-            self.launched(ServerLaunched(server.start.name, *facts), now)
+            self.launched(ServerLaunched(server.start.name, *facts, server.holds_reads), now)
+            self.loads.adopt(hold, server.loads)
 
     def obey(self, orders: Orders) -> None:
         self._ordered = {start.name: start for start in orders.starts}
@@ -95,7 +107,7 @@ class Holdings:
         restored, self._generation = self._generation not in (0, orders.generation), orders.generation
         self._inherit_pins()
         self.pods.obey(orders)
-        for name, hold in list(self.holds.items()):
+        for name, hold in self.starts():
             start = self._ordered.get(name)
             if hold.phase in ALIVE:
                 # A server is stopped only when the orders say so, and never because they omit its start.
@@ -119,6 +131,7 @@ class Holdings:
                 cause = "the catalog was restored" if restored else "its machine or agent restarted"
                 restarted = Reason(Code.MACHINE_RESTARTED, f"{cause}, and it is not running")
                 self.holds[name] = Hold(start, Phase.EXITED, reason=self._ended_before.get(name, restarted))
+        self.loads.obey(orders)
 
     def _inherit_pins(self) -> None:
         """Takes over earlier agents' pins once the first orders have come.
@@ -145,6 +158,10 @@ class Holdings:
                 and start.state is _SETTLED.get(hold.phase)
                 and (hold.is_in_line or hold.phase is not waiting)
                 and not (hold.unconfirmed or start.owner or name in lost)
+                and (hold.launched or start.spec.runtime not in self.prestarts.runtimes)
+            )
+            and not (
+                type(hold) is LoadHold and hold.phase is Phase.READY and hold.key[0] and not hold.unconfirmed
             )
         ]
 
@@ -166,16 +183,20 @@ class Holdings:
         staged. `unread` says which versions have yet to be read from the disk.
         """
         for hold in holds:
-            if hold.phase is Phase.WAITING:
+            if isinstance(hold, LoadHold):
+                self.loads.checked(hold, unread(hold))
+            elif hold.phase is Phase.WAITING:
                 hold.phase = Phase.PINNED
                 if not hold.start.owner:
                     self._actions_due.add(RecordPin(replace(hold.start, incarnation=incarnation)))
             elif hold.due and hold.start.owner:
                 self.pods.grant(hold)
                 hold.unconfirmed = list(hold.pin.versions)
-            elif hold.due and not self._users_of(hold.start.gpus):
+            elif hold.due and not self._users_of(hold):
                 if hold.launched:
                     raise RuntimeError(f"start {hold.start.name} was about to be launched twice")
+                hold.prestart = self.prestarts.of(hold)
+                self.prestarts.launched(hold)
                 hold.phase, hold.launched, hold.due = Phase.STARTING, True, False
                 hold.reason, hold.trouble, hold.deadline = None, None, inf
                 hold.private_bytes, hold.unconfirmed = private_bytes, unread(hold)
@@ -185,10 +206,12 @@ class Holdings:
         if not (by_version or by_id):
             return
         self.pods.container_checks.failed(by_version)
-        for name, hold in self.holds.items():
+        for name, hold in list(self.holds.items()):
             reasons = (by_id.get(name), *map(by_version.get, hold.pin.versions))
             if (hold.phase is Phase.WAITING or hold.due) and (reason := next(filter(None, reasons), None)):
-                if hold.phase in ALIVE:
+                if isinstance(hold, LoadHold):
+                    self.loads.take_back(hold, reason)
+                elif hold.phase in ALIVE:
                     self.pods.turn_down(hold, reason)
                 else:
                     self._end(hold, Phase.REJECTED, reason)
@@ -216,15 +239,22 @@ class Holdings:
             if event.failure:
                 self._end(hold, Phase.EXITED, event.failure)
 
+    def prestart_ended(self, event: PrestartEnded) -> None:
+        if hold := self.prestarts.ended(event):
+            self._end(hold, Phase.EXITED, event.reason)
+
     def launched(self, event: ServerLaunched, now: float) -> None:
         hold = self.holds[event.start_id]
         hold.endpoint, hold.ready_timeout_s = event.endpoint, event.ready_timeout_s
         hold.runtime_digest, hold.cache_dir = event.runtime_digest, event.cache_dir
         hold.deadline, hold.holds_reads = now + event.ready_timeout_s, event.holds_reads
+        self.loads.review(hold)
 
     def reads_waiting(self, start_id: str, now: float) -> None:
-        if (hold := self.holds.get(start_id)) and hold.unconfirmed:
-            hold.held_since = min(hold.held_since, now)
+        server = self.holds.get(start_id)
+        for hold in (server, *server.loads.values()) if server else ():
+            if hold.unconfirmed:
+                hold.held_since = min(hold.held_since, now)
 
     def ready(self, start_id: str, unchecked: bool, now: float) -> None:
         if (hold := self.holds.get(start_id)) and hold.phase is Phase.STARTING:
@@ -247,6 +277,7 @@ class Holdings:
         if hold.phase is not Phase.STOPPING:
             hold.reason = event.reason
         hold.phase, hold.trouble, hold.damage = Phase.EXITED, None, None
+        self.loads.review(hold)
 
     def advance(
         self,
@@ -266,17 +297,21 @@ class Holdings:
             hold.began_at = min(hold.began_at, now)
             sound = all(map(may_be_sound, hold.pin.versions))
             wrong = next((version for version in hold.pin.versions if version in damaged), None)
-            if hold.phase in ALIVE and hold.start.owner:
+            if isinstance(hold, LoadHold):
+                self.loads.advance(hold, sound, damaged, self._is_unsynced)
+            elif hold.phase in ALIVE and hold.start.owner:
                 self.pods.watch(hold, sound or (blind and not wrong and not self.pods.awaits(hold)))
             elif hold.phase in ALIVE:
                 self._watch(hold, wrong, now)
             elif hold.phase is not Phase.EXITED:
                 self._consider(hold, incarnation, sound, now)
         self.pods.advance(now)
+        if self._generation:
+            self.prestarts.end_needless()
 
     def report(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
         doing = {item.version: item.phase for item in work}
-        for name, hold in self.holds.items():
+        for name, hold in self.starts():
             phase = hold.phase
             if phase is Phase.WAITING:
                 phase = next(filter(None, map(doing.get, hold.pin.versions)), phase)
@@ -293,7 +328,11 @@ class Holdings:
                 phase,
                 endpoint,
                 folder,
-                hold.damage or trouble or hold.reason or (_IN_LINE if hold.is_in_line else None),
+                hold.damage
+                or (hold.loads and reloading(hold))
+                or trouble
+                or hold.reason
+                or (_IN_LINE if hold.is_in_line else None),
                 start.deployment,
                 start.owner,
                 cache_dir=hold.cache_dir,
@@ -301,6 +340,8 @@ class Holdings:
                 unchecked=hold.unchecked,
                 member=start.member if alive else None,
                 meeting=hold.meeting,
+                loads=tuple(reported(hold)) if hold.loads else (),
+                prestart=hold.prestart if hold.launched else self.prestarts.of(hold),
             )
 
     def _watch(self, hold: Hold, damaged: str | None, now: float) -> None:
@@ -336,6 +377,9 @@ class Holdings:
             self._end(
                 hold, Phase.REJECTED, Reason(Code.DISK_ERROR, "the copy was found damaged before launch")
             )
+        is_prestarted = hold.phase in UNLAUNCHED and self.prestarts.applies_to(start) and not hold.prepared
+        if is_prestarted and self.prestarts.wants_one(hold) and not (hold.preparing or self._users_of(hold)):
+            self.prestarts.begin(hold)
         if start.state is State.STOPPING or start.name in self._lost or self.pods.is_abandoned(hold, now):
             self._end(hold, Phase.EXITED, None)
         elif start.state is State.QUEUED:
@@ -349,24 +393,30 @@ class Holdings:
             self._end(hold, Phase.EXITED, hold.reason or stale)
         elif start.owner:
             hold.due = self.pods.awaits(hold)
-        elif not hold.prepared:
+        elif not (hold.prepared or is_prestarted):
             if not hold.preparing:
                 hold.preparing = True
                 self._actions_due.add(PrepareLaunch(start))
-        elif not (users := self._users_of(start.gpus)):
-            hold.due, hold.due_at = True, min(hold.due_at, now)
-            if now >= hold.due_at + EXPLAIN_AFTER_S:
-                message = "its machine is still reading the copy from its disk before the launch"
-                hold.trouble = Reason(Code.STALLED, message, "verifying")
-        else:
+        elif users := self._users_of(hold):
             hold.reason = Reason(Code.NO_CAPACITY, f"its GPUs are still in use by {', '.join(users)}")
             hold.deadline = min(hold.deadline, now + GPU_WAIT_S)
             if now >= hold.deadline:
                 self._end(hold, Phase.EXITED, hold.reason)
+        elif is_prestarted and not self.prestarts.is_up(hold):
+            hold.reason = _STARTING_UP if now >= hold.began_at + EXPLAIN_AFTER_S else None
+        else:
+            hold.due, hold.due_at = True, min(hold.due_at, now)
+            if now >= hold.due_at + EXPLAIN_AFTER_S:
+                message = "its machine is still reading the copy from its disk before the launch"
+                hold.trouble = Reason(Code.STALLED, message, "verifying")
 
-    def _users_of(self, gpus: tuple[int, ...]) -> list[str]:
-        wanted, holds = set(gpus), self.holds.items() if gpus else ()
-        return [name for name, hold in holds if hold.phase in ALIVE and wanted & set(hold.start.gpus)]
+    def _users_of(self, own: Hold) -> list[str]:
+        """The starts whose processes are on its GPUs."""
+        wanted, holds = set(own.start.gpus), self.holds.items() if own.start.gpus else ()
+        servers = [
+            name for name, hold in holds if hold.phase in ALIVE and not wanted.isdisjoint(hold.start.gpus)
+        ]
+        return servers + self.prestarts.users_of(wanted, own)
 
     def _stop(self, hold: Hold, reason: Reason | None) -> None:
         hold.phase, hold.reason, hold.trouble, hold.damage = Phase.STOPPING, reason, None, None

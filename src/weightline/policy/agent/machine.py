@@ -14,11 +14,11 @@ from weightline.policy.agent.custodian import Custodian
 from weightline.policy.agent.deadlines import Deadlines
 from weightline.policy.agent.disk_usage import Stage
 from weightline.policy.agent.events import Loading
-from weightline.policy.agent.holdings import UNLAUNCHED, Holdings
+from weightline.policy.agent.holdings import Holdings
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.needs import Needs
-from weightline.policy.agent.pins import Hold, Pin
+from weightline.policy.agent.pins import UNLAUNCHED, Hold, LoadHold, Pin
 from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Store
 from weightline.policy.agent.verifier import Verifier
 from weightline.records.base import Data
@@ -49,6 +49,8 @@ ROUTINE = (
     events.ServerReady,
     events.ServerExited,
     events.PagesLocked,
+    events.LoadMoved,
+    events.Prestarted,
 )
 """The events that every start causes. They may wait a moment for each other."""
 
@@ -81,7 +83,7 @@ class AgentState:
             self.verifier.disk_bytes_per_s = settings.disk_bytes_per_s
         self._beneath = Beneath(self.store, self.memory, self.verifier, self._actions_due)
         self.custodian = Custodian(self.store, self.verifier, self._actions_due)
-        self.holdings = Holdings(self._actions_due)
+        self.holdings = Holdings(self._actions_due, self.store.is_unsynced)
         self.deadlines = Deadlines(self.holdings, self._actions_due, settings.default_runtime)
         self._container_checks = self.holdings.pods.container_checks
         self._aliases = Aliases()
@@ -256,6 +258,7 @@ class AgentState:
                 self._learn(event.manifests, now)
             case Orders():
                 self._last_named[Orders] = {v for start in event.starts for v in start.spec.versions}
+                self._last_named[Orders].update(w.version for s in event.starts for w in event.wanted_by(s))
                 if (event.generation, event.revision) >= max(self._position, (self.generation, 0)):
                     self._position = (event.generation, event.revision)
                     self._guided_from = min(self._guided_from, now + GUIDANCE_WAIT_S)
@@ -312,6 +315,7 @@ class AgentState:
             case events.RuntimesLoaded():
                 self._loadings = event.loadings
                 self._beneath.self_checking, self._beneath.cache_only = event.self_checking, event.cache_only
+                self.holdings.prestarts.runtimes = event.prestarting
             case events.CachesFound():
                 self._caches = event.caches
             case events.CapChanged():
@@ -331,6 +335,12 @@ class AgentState:
                 self.holdings.prepared(event)
             case events.ServerLaunched():
                 self.holdings.launched(event, now)
+            case events.LoadMoved():
+                self.holdings.loads.moved(event)
+            case events.Prestarted():
+                self.holdings.prestarts.came_up(event)
+            case events.PrestartEnded():
+                self.holdings.prestart_ended(event)
             case events.ServerReady():
                 self.holdings.ready(event.start_id, event.unchecked, now)
             case events.ServerChecked():
@@ -395,7 +405,7 @@ class AgentState:
                 withdrawn = self._withdrawn()
                 # No report may show a pin on a copy that was just withdrawn.
                 self.holdings.advance(
-                    everyone, self.incarnation, self.store.may_be_sound, damaged, blind, now
+                    list(everyone), self.incarnation, self.store.may_be_sound, damaged, blind, now
                 )
             self._reject_hopeless()
         elif now >= self._alone_from:
@@ -450,8 +460,10 @@ class AgentState:
     def _loading(self, pin: Pin) -> Loading:
         if pin.owner:
             return Loading.DIRECT if pin.direct_io else Loading.CACHED
-        spec = self.holdings.holds[pin.id].start.spec
+        spec = (hold := self.holdings.holds[pin.id]).start.spec
         loading = self._loadings.get(spec.runtime, Loading.CACHED)
+        if isinstance(hold, LoadHold) or self.holdings.prestarts.applies_to(hold.start):
+            return max(loading, Loading.CACHED)  # A private copy is made only as a process begins.
         # The agent itself reads a version that fills a cache folder.
         if spec.copy in spec.with_versions.values() or not self._has_room_for_private_copies(spec.copy):
             return max(loading, Loading.CACHED)

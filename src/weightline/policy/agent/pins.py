@@ -4,9 +4,12 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
+from weightline.records.loads import Goal, LoadKey, Prestart, Step
 from weightline.records.reasons import Reason
 from weightline.records.reports import Meeting, Phase
 from weightline.records.starts import Owner, Start
+
+UNLAUNCHED = frozenset({Phase.WAITING, Phase.PINNED})
 
 
 class Pin(NamedTuple):
@@ -20,7 +23,7 @@ class Pin(NamedTuple):
     """Its server bypasses the page cache, so the bytes on the disk are the ones to verify."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Hold:
     """One attempt of one start on this machine. For a Pod, the launch is the grant of its mounts."""
 
@@ -68,11 +71,20 @@ class Hold:
     direct_io: bool = False
     private_bytes: int = 0
     """The memory of its server's private copy, if that was launched before the write-back."""
+    loads: "dict[LoadKey, LoadHold]" = field(default_factory=dict)
+    prestart: Prestart | None = None
+    """Once it is launched, if that was by `on_load`."""
+    prestart_failed: bool = False
     _pin: tuple[Start, Pin] | None = None
 
     @property
     def version(self) -> str:
         return self.start.spec.copy
+
+    @property
+    def address(self) -> tuple[str, LoadKey | None]:
+        """How the launcher knows it."""
+        return self.start.name, None
 
     @property
     def pin(self) -> Pin:
@@ -81,3 +93,28 @@ class Hold:
         if not (known and known[0] is start and known[1].direct_io == self.direct_io):
             known = self._pin = start, Pin(start.name, start.owner, start.spec.versions, self.direct_io)
         return known[1]
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class LoadHold(Hold):
+    """One load of a running server. Its `start` is made up, and names only its copy and the runtime."""
+
+    server: Hold = field(repr=False)
+    key: LoadKey
+    goal: Goal
+    is_ordered: bool = True
+    """The latest orders name it, or none have come yet."""
+    asked: Goal | None = None
+    """What the keeper was last told."""
+    step: Step = Step.WAITING
+    failure: Reason | None = None
+    """Why it has gone or is going, although it was wanted."""
+
+    @property
+    def is_begun(self) -> bool:
+        """Whether the hook that loads it has been asked for, and nothing since."""
+        return self.asked is Goal.LOADED
+
+    @property
+    def address(self) -> tuple[str, LoadKey | None]:
+        return self.server.start.name, self.key

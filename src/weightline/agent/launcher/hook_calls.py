@@ -1,0 +1,91 @@
+"""Runs a runtime's hooks, in the keeper: a POST to the server, or a command that is confined as it is."""
+
+import _thread
+import os
+import select
+import time
+
+from weightline.agent import kernel
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from weightline.agent.launcher.keeper_record import Call
+
+_QUOTED_BYTES = 400
+_RETRY_S = 0.02
+
+
+class Refusal(Exception):
+    """The hook has ended, and has said that it failed."""
+
+
+class HookCaller:
+    def __init__(self, become: "Callable[[list[str], bytes, int], int]", log: int) -> None:
+        """`become` turns a child into a command, with this input and output. `log` is the server's."""
+        self._become, self._log = become, log
+        self._forking = _thread.allocate_lock()
+        self.process: int | None = None
+        self._ended, self._end = os.pipe()
+
+    def call(self, call: "Call") -> bool:
+        """False if it was not for this server. Raises Refusal, or OSError if the outcome is unknown."""
+        if "command" not in call:
+            return _post(call)
+        status, output = self._run(call["command"], call["stdin"])
+        if status:
+            ending = f"exited with status {status}" if status > 0 else f"was ended by signal {-status}"
+            raise (Refusal if status > 0 else OSError)(ending + _quoted(output))
+        return True
+
+    def reaped(self, process: int, status: int) -> None:
+        """The keeper's main thread reaps every child."""
+        with self._forking:
+            if process == self.process:
+                self.process = None
+                os.write(self._end, b"%d" % status)
+
+    def _run(self, command: list[str], stdin: bytes) -> tuple[int, bytes]:
+        """Its output is a file, so that what it leaves running can go on writing."""
+        output, offset, tail = kernel.memfd_create("hook"), 0, b""
+        try:
+            with self._forking:
+                self.process = os.fork() or self._become(command, stdin, output)
+            while True:
+                has_ended = select.select([self._ended], [], [], 0.1)[0]
+                while data := os.pread(output, 1 << 16, offset):
+                    offset, tail = offset + len(data), (tail + data)[-_QUOTED_BYTES:]
+                    os.write(self._log, data)
+                if has_ended:
+                    return int(os.read(self._ended, 16)), tail
+        finally:
+            os.close(output)
+
+
+def _post(call: "Call") -> bool:
+    from http.client import HTTPConnection, HTTPException
+
+    while True:
+        connection = HTTPConnection(*call["address"])
+        try:
+            connection.request("POST", call["path"], call["body"], call["headers"])
+            reply = connection.getresponse()
+            text = reply.read()
+        except ConnectionRefusedError:
+            if not call["must_listen"]:
+                return False
+            time.sleep(_RETRY_S)
+        except (OSError, HTTPException) as error:
+            raise OSError(f"got no answer: {error or type(error).__name__}") from None
+        else:
+            if reply.status // 100 != 2:
+                raise Refusal(f"was answered with {reply.status}{_quoted(text[:_QUOTED_BYTES])}")
+            return True
+        finally:
+            connection.close()
+
+
+def _quoted(output: bytes) -> str:
+    text = "".join(filter(str.isprintable, " ".join(output.decode(errors="replace").split())))
+    return f": {text}" if text else ""

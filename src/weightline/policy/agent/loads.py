@@ -1,0 +1,213 @@
+"""The copies that a running server is given: its attachments, and the weights of a reload.
+
+Each load is a `Hold` of its own, so its copy is fetched, checked, pinned, locked and read beneath just as a
+start's is. It is WAITING until its first check, STARTING from its mount, READY once it may be used, and
+STOPPING until no process has its files. Its hook, like a launch, directly follows a check.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Iterator
+from math import inf
+
+from msgspec.structs import replace
+
+from weightline.policy.agent.actions import ActionQueue, ForgetLoad, MoveLoad
+from weightline.policy.agent.events import FoundLoad, LoadMoved
+from weightline.policy.agent.pins import Hold, LoadHold
+from weightline.records.loads import HOOK_FAILED, MAIN, STILL_IN_USE, Goal, Load, Step, Wanted
+from weightline.records.orders import Orders
+from weightline.records.pods import COPY_DAMAGED
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import ALIVE, Phase
+from weightline.records.starts import Start, StartSpec
+
+_STEPS = list(Step)
+_ONCE_ASKED = {Goal.STAGED: Step.WAITING, Goal.LOADED: Step.LOADING, Goal.GONE: Step.UNLOADING}
+_RELOADING = Reason(Code.NOT_READY, "its server is loading another version", "reloading")
+_IS_A_POD = Reason(Code.BAD_REQUEST, "a Pod can be given no further copy", "cannot_load")
+
+
+class Loads:
+    """Follows the orders for each load. Those that need their copy are in `holds`, beside the starts."""
+
+    def __init__(
+        self, holds: dict[str, Hold], actions_due: ActionQueue, give_up: Callable[[Hold, Reason], None]
+    ) -> None:
+        self._holds = holds
+        self._actions_due = actions_due
+        self._give_up = give_up
+
+    def adopt(self, server: Hold, found: Iterable[FoundLoad]) -> None:
+        for each in found:
+            hold = self._add(server, each.asked)
+            hold.phase = Phase.STOPPING if hold.goal is Goal.GONE else Phase.STARTING
+            hold.asked, hold.step = hold.goal, _ONCE_ASKED[hold.goal]
+            hold.unconfirmed = [hold.version] if each.unconfirmed else []
+            hold.holds_reads = server.holds_reads
+            self._holds[hold.start.name] = hold
+            self.moved(LoadMoved(server.start.name, Load(*hold.key, each.step, each.reason)))
+
+    def obey(self, orders: Orders) -> None:
+        for start in orders.starts:
+            server = self._holds.get(start.name)
+            if server is None or not ((wanted := orders.wanted_by(start)) or server.loads):
+                continue
+            for hold in server.loads.values():
+                hold.is_ordered = False
+            for each in wanted:
+                hold = server.loads.get(each.key) or self._add(server, each)
+                hold.is_ordered = True
+                if each.goal is not Goal.STAGED and hold.goal is not Goal.GONE:
+                    hold.goal = each.goal
+            self.review(server)
+
+    def review(self, server: Hold) -> None:
+        """Call it when the orders have changed, and when the server has been launched or has ended."""
+        for hold in list(server.loads.values()):
+            if (
+                hold.phase is Phase.READY
+                and hold.goal is Goal.LOADED
+                and hold.key[0]
+                and server.phase in ALIVE
+            ):
+                continue
+            if not (hold.is_ordered or hold.is_begun):
+                hold.goal = Goal.GONE
+            if server.phase is Phase.EXITED:
+                hold.asked = None
+                self._end(hold)
+            elif hold.phase is Phase.EXITED:
+                self._end(hold)
+            elif server.start.owner:
+                self.take_back(hold, _IS_A_POD)
+            elif hold.goal is Goal.GONE:
+                self.take_back(hold, None)
+            elif server.phase in ALIVE:
+                self._holds[hold.start.name] = hold
+
+    def checked(self, hold: LoadHold, unread: list[str]) -> None:
+        """Its copy has just been verified. This is the only way to a mount, or to a hook that loads."""
+        if hold.phase is Phase.WAITING and hold.server.holds_reads is not None:
+            hold.phase, hold.unconfirmed, hold.holds_reads = Phase.STARTING, unread, hold.server.holds_reads
+            # A reload needs a look at the old copy first.
+            self._ask(hold, Goal.LOADED if hold.key[0] and _may_load(hold) else Goal.STAGED)
+        elif hold.due and _may_load(hold):
+            self._ask(hold, Goal.LOADED)
+
+    def moved(self, event: LoadMoved) -> None:
+        server, load = self._holds.get(event.start_id), event.load
+        if server is None or (hold := server.loads.get(load.key)) is None or hold.phase not in ALIVE:
+            return
+        hold.step = max(hold.step, load.step, key=_STEPS.index)
+        if load.reason and load.reason.cause == STILL_IN_USE:
+            hold.trouble = load.reason
+            # Any other server is its owner's to stop.
+            if server.start.deployment:
+                message = f"the server was stopped over {load.name}, since {load.reason.message}"
+                self._give_up(server, Reason(Code.NOT_READY, message, HOOK_FAILED))
+        elif load.reason:
+            hold.failure = hold.failure or load.reason
+        if load.step is Step.GONE:
+            self._end(hold)
+        elif load.step is Step.UNLOADING:
+            hold.phase, hold.due = Phase.STOPPING, False
+        elif hold.step is Step.LOADED and hold.ready_at == inf:
+            hold.ready_at = -inf
+            if load.name == MAIN:
+                self._swap(server, hold)
+
+    def advance(
+        self, hold: LoadHold, sound: bool, damaged: Collection[str], is_unsynced: Callable[[str], bool]
+    ) -> None:
+        server, is_main = hold.server, hold.key[0] == MAIN
+        if hold.phase is Phase.WAITING and server.phase is Phase.STOPPING:
+            self._end(hold)
+        elif hold.phase not in ALIVE:
+            return
+        elif hold.version in damaged or not (sound or hold.is_begun):
+            reason = Reason(Code.DISK_ERROR, f"its copy of {hold.version} was found damaged", COPY_DAMAGED)
+            # A direct read that waits for a damaged copy waits for good.
+            if hold.held_since < inf or (is_main and hold.is_begun and hold.phase is Phase.STARTING):
+                self._give_up(
+                    server, replace(reason, message=f"the server was stopped because {reason.message}")
+                )
+            self.take_back(hold, reason)
+        elif is_main and hold.phase is Phase.READY and not hold.unconfirmed:
+            self._end(hold, Step.LOADED)  # The server's own pin has it now.
+        else:
+            # A server's private copy cannot be taken from it before the write-back has ended.
+            hold.due = _may_load(hold) and not (is_main and is_unsynced(server.version))
+
+    def take_back(self, hold: LoadHold, failure: Reason | None) -> None:
+        """A reload that has begun cannot be called off."""
+        if hold.phase in (Phase.STOPPING, Phase.EXITED) or (hold.key[0] == MAIN and hold.is_begun):
+            return
+        hold.failure = failure
+        if hold.phase is Phase.WAITING:
+            self._end(hold)
+        else:
+            hold.phase, hold.reason = Phase.STOPPING, None
+            self._ask(hold, Goal.GONE)
+
+    def _add(self, server: Hold, wanted: Wanted) -> LoadHold:
+        name = " ".join(map(str, (server.start.name, *wanted.key)))
+        spec = StartSpec("", runtime=server.start.spec.runtime).of_copy(wanted.version)
+        start = Start(name, spec, server.start.state, server.start.created_at)
+        hold = LoadHold(start, Phase.WAITING, server=server, key=wanted.key, goal=wanted.goal)
+        server.loads[wanted.key] = hold
+        return hold
+
+    def _ask(self, hold: LoadHold, goal: Goal) -> None:
+        hold.asked, hold.step, hold.due = goal, _ONCE_ASKED[goal], False
+        wanted = Wanted(*hold.key, goal)
+        self._actions_due.add(MoveLoad(hold.server.start.name, wanted, bool(hold.unconfirmed), hold.failure))
+
+    def _swap(self, server: Hold, hold: LoadHold) -> None:
+        """The old copy is unpinned from here on, so nothing of it may stay locked."""
+        server.start = replace(server.start, spec=server.start.spec.of_copy(hold.version))
+        server.private_bytes = server.page_lock = 0
+        for other in list(server.loads.values()):
+            if other is not hold and other.key[0] == MAIN and other.step is Step.LOADED:
+                self._end(other, Step.LOADED)
+
+    def _end(self, hold: LoadHold, step: Step = Step.GONE) -> None:
+        if hold.phase is not Phase.EXITED:
+            hold.phase, hold.step, hold.reason, hold.trouble = Phase.EXITED, step, None, None
+            hold.due = hold.is_in_line = False
+            self._holds.pop(hold.start.name, None)
+        if hold.is_ordered:
+            return
+        del hold.server.loads[hold.key]
+        if hold.asked:
+            self._actions_due.add(ForgetLoad(hold.server.start.name, hold.key))
+
+
+def reported(server: Hold) -> Iterator[Load]:
+    for hold in server.loads.values() if server.phase is not Phase.EXITED else ():
+        if hold.step is not Step.LOADED:
+            yield Load(*hold.key, hold.step, hold.trouble or hold.failure or hold.reason)
+        elif hold.phase is Phase.STARTING or hold.reason:
+            yield Load(*hold.key, Step.LOADING, hold.reason)
+        elif hold.key[0] or hold.is_ordered:
+            yield Load(*hold.key)
+
+
+def reloading(server: Hold) -> Reason | None:
+    """Why the server must get no traffic, from `on_load` until its new copy is as safe as a launch's."""
+    for hold in server.loads.values() if server.phase is Phase.READY else ():
+        if hold.key[0] == MAIN and hold.is_begun and (hold.phase is Phase.STARTING or hold.reason):
+            return hold.reason or _RELOADING
+    return None
+
+
+def _may_load(hold: LoadHold) -> bool:
+    server = hold.server
+    if hold.goal is not Goal.LOADED or hold.is_begun or hold.phase is not Phase.STARTING:
+        return False
+    # An attachment that is on its way out is no obstacle, since the keeper takes requests in order.
+    in_the_way = (Phase.STARTING,) if hold.key[0] == MAIN else (Phase.STARTING, Phase.READY)
+    namesakes = (other for key, other in server.loads.items() if key[0] == hold.key[0])
+    return (
+        server.phase is Phase.READY
+        and not (server.reason or server.damage)
+        and not any(other.is_begun and other.phase in in_the_way for other in namesakes)
+    )
