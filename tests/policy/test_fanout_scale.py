@@ -1,5 +1,6 @@
 """Bounds on the depth of large bursts, and on the connections that a fault changes."""
 
+import sys
 from random import Random
 
 import pytest
@@ -76,3 +77,31 @@ def test_machines_that_join_one_by_one_make_a_bounded_chain_even_for_a_huge_vers
         world.advance(floors / 200)
     world.plan()
     assert world.check() <= 80
+
+
+def test_trees_in_disorder_are_mended_in_steps_of_bounded_work() -> None:
+    """So a new leader finds them if the last one's plans had reached only some of the machines."""
+    world, rng = fleet_of(1_000), Random(1)
+    world.add(1_000)
+    world.step()
+    for name in rng.sample(list(world.feeds), 100):
+        world.feeds[name] = rng.choice(list(world.feeds.values()))
+    world.fanout, calls = Fanout(LINK), [0]
+    plan_in_steps = world.fanout.plan_in_steps
+
+    def count(*_) -> None:
+        calls[-1] += 1
+
+    def counted(*arguments):
+        for step in plan_in_steps(*arguments):
+            calls.append(0)
+            yield step
+
+    world.fanout.plan_in_steps = counted
+    sys.setprofile(count)
+    try:
+        world.plan()
+    finally:
+        sys.setprofile(None)
+    assert max(calls) < 400_000
+    world.check()

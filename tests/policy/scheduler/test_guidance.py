@@ -50,8 +50,8 @@ def test_a_large_swarm_is_planned_over_several_steps_and_told_all_at_once(monkey
     fleet.stuck = set(fleet.catalog.machines)
     fleet.publish("a:1")
     fleet.start("a:1", 30)
-    steps = [fleet.scheduler.step(fleet.now) for _ in range(4)]
-    assert [(len(step.guidance), step.unfinished) for step in steps] == [(0, True)] * 3 + [(30, False)]
+    steps = [fleet.scheduler.step(fleet.now) for _ in range(6)]
+    assert [(len(step.guidance), step.unfinished) for step in steps] == [(0, True)] * 5 + [(30, False)]
     assert all("a:1" in each.plans for each in steps[-1].guidance.values())
 
 
@@ -64,3 +64,23 @@ def test_a_large_swarm_that_keeps_growing_does_not_hold_up_another(monkeypatch):
     for version in ("b:1", "a:1"):
         fleet.scheduler.submit(CreateStarts("key", StartSpec(version), 1), fleet.now)
     assert any("b:1" in each.plans for each in fleet.scheduler.step(fleet.now).guidance.values())
+
+
+def test_a_leader_that_is_behind_reviews_less_but_plans_a_new_start_at_once(monkeypatch):
+    monkeypatch.setattr(guidance, "REST_S_A_FEED", 0.025)
+    planned, plan = [], Fanout.plan_in_steps
+    monkeypatch.setattr(Fanout, "plan_in_steps", lambda *given: planned.append(1) or plan(*given))
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1", "b:1")
+    fleet.start("a:1", 10)
+    reviews = []
+    for behind in (False, True):
+        planned.clear()
+        for _ in range(200):
+            fleet.now += 0.1
+            fleet.scheduler.step(fleet.now, behind)
+        reviews.append(len(planned))
+    assert 0 < 3 * reviews[1] < reviews[0]
+    fleet.scheduler.submit(CreateStarts("key", StartSpec("b:1"), 1), fleet.now)
+    assert any("b:1" in each.plans for each in fleet.scheduler.step(fleet.now, True).guidance.values())

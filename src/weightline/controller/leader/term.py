@@ -188,7 +188,7 @@ class Term:
                 self._waiting.extendleft(reversed(taken[len(outcomes) :]))
                 self.wake()
                 break
-        step = self._scheduler.step(self._clock.now())
+        step = self._scheduler.step(self._clock.now(), behind=bool(self._waiting and taken))
         self._send_guidance(step.guidance)
         if step.unfinished:
             self.wake()

@@ -76,7 +76,7 @@ class _WantsOnly:
     def review(self, name: str) -> None:
         """Does nothing, since simulated fetches have no plan to keep current."""
 
-    def step(self) -> dict[str, Guidance]:
+    def step(self, behind: bool = False) -> dict[str, Guidance]:
         return {
             name: Guidance(0, 0, wants, {}) for name, wants in self._planner.wants(self._clock.now).items()
         }

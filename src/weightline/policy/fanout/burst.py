@@ -8,12 +8,12 @@ data are repaired in place, and are built again only if they overload a rack's u
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Generator, Iterable, Mapping
 from itertools import count
 
 from msgspec.structs import replace
 
-from weightline.policy.fanout.members import Member, Receiver, Tier
+from weightline.policy.fanout.members import Effort, Member, Receiver, Tier
 from weightline.policy.fanout.repair import Repair
 from weightline.policy.fanout.routes import routes_for
 from weightline.policy.fanout.straggler_tracker import StragglerTracker
@@ -78,7 +78,7 @@ class Burst:
         holders: Mapping[str, Peer],
         paused: Collection[str],
         now: float,
-    ) -> None:
+    ) -> Effort:
         """`paused` are receivers whose link a more pressing fetch has taken."""
         gone, turn = [], int(now / TURN_S)
         for name, member in tuple(self.members.items()):
@@ -106,8 +106,9 @@ class Burst:
             if member.turn != turn and member.is_placed and member.is_stranded:
                 member.turn = turn
                 self.unrouted.append(member)
+            yield 1
+        yield from self._take_out(gone)
         for member in gone:
-            self._repair.take_out(member)
             self._routes.pop(member, None)
         self._receivers = [self.members[name] for name in receivers]
         unbegun = (
@@ -115,15 +116,16 @@ class Burst:
         )
         self._paused = {*paused, *unbegun}
 
-    def arrange(self, link_bytes_per_s: float, now: float) -> None:
+    def arrange(self, link_bytes_per_s: float, now: float) -> Effort:
         if self._holder_came:
             self._relieve_origin()
-        newcomers = self._adopt([member for member in self._receivers if not member.is_placed])
-        regrouped = self._review(link_bytes_per_s, now) if now >= self._reviewed_at + REVIEW_EVERY_S else []
+        newcomers = yield from self._adopt([member for member in self._receivers if not member.is_placed])
+        is_due = now >= self._reviewed_at + REVIEW_EVERY_S
+        regrouped = (yield from self._review(link_bytes_per_s, now)) if is_due else []
         if newcomers or regrouped:
-            self._build([*newcomers, *(regrouped or self._tiers_to_merge(len(newcomers)))])
+            yield from self._build([*newcomers, *(regrouped or self._tiers_to_merge(len(newcomers)))])
         if self._repair.touched or self.unrouted:
-            self._repair.finish(self._can_feed, self._tier_bytes / self.stripes / 2)
+            yield from self._repair.finish(self._can_feed, self._tier_bytes / self.stripes / 2)
         if self._repair.touched:
             # A repair changes the stand-ins of everything around it.
             self.unrouted += self._receivers
@@ -138,14 +140,21 @@ class Burst:
             member.peer.name: FetchPlan(self._routes[member], awaited, self.stripes) for member in changed
         }
 
-    def route(self, members: Iterable[Member], now: float) -> None:
+    def route(self, members: Iterable[Member], now: float) -> Effort:
         holders = [member for member in self.members.values() if member.holder]
-        for member, routes in routes_for(members, holders).items():
+        for member, routes in routes_for(members, holders):
             if routes != (old := self._routes.get(member, ())):
                 if [route.peers[:1] for route in routes] != [route.peers[:1] for route in old]:
                     member.placed_at = now
                 self._routes[member] = routes
                 self._unsent.add(member)
+            yield self.stripes
+
+    def sent(self, names: Iterable[str], planned_at: float, now: float) -> None:
+        """Planning can take seconds, and no report can show a move before the machine has been told of it."""
+        for member in map(self.members.__getitem__, names):
+            if member.placed_at == planned_at:
+                member.placed_at = now
 
     def tops(self) -> list[str | None]:
         """By stripe, the reader of the origin that is furthest ahead."""
@@ -209,7 +218,7 @@ class Burst:
         if any(member.holder and self._can_feed(member) for member in self.members.values()):
             self._repair.cut(edges)
 
-    def _adopt(self, unplaced: list[Member]) -> list[Member]:
+    def _adopt(self, unplaced: list[Member]) -> Generator[int, None, list[Member]]:
         """Keeps the connections that machines have already, as after a change of leader. Returns the rest."""
         in_use = {feed.source for member in unplaced for feed in member.stripes}
         running = [
@@ -221,13 +230,15 @@ class Burst:
             tier = self._next_tier(group)
             for member in group:
                 member.tier = tier
-        self._repair.adopt(running)
+        for member in running:
+            self._repair.adopt([member])
+            yield self.stripes // 2
         return [member for member in unplaced if not member.is_placed]
 
-    def _review(self, link_bytes_per_s: float, now: float) -> list[Member]:
+    def _review(self, link_bytes_per_s: float, now: float) -> Generator[int, None, list[Member]]:
         """Acts on the reports. Returns the machines whose trees should be built again."""
         self._reviewed_at = now
-        self.stragglers.judge(self.members.values(), link_bytes_per_s, now)
+        yield from self.stragglers.judge(self.members.values(), link_bytes_per_s, now)
         holders = (member.peer.name for member in self.members.values() if member.holder)
         self._bears_slow_holders = self.is_in_a_site and all(map(self.stragglers.is_slow, holders))
         for member in self.members.values():
@@ -236,21 +247,20 @@ class Burst:
         placed = [member for member in self._receivers if member.is_placed]
         judged = [member for member in placed if self._demotion(member) != member.tier.demotion]
         fit = [member for member in placed if not (member.tier.demotion or self._demotion(member))]
-        for member in judged:
-            self._repair.take_out(member)
+        yield from self._take_out(judged)
         is_due = now >= self._regrouped_at + SETTLE_S
         if is_due and self._crowds_an_uplink(fit):
             self._crowded, self._regrouped_at = True, now
             return placed
         if is_due and not (self._crowded or judged):
-            self._bring_forward(fit, now)
+            yield from self._bring_forward(fit, now)
         if judged or (is_due and self._holders_grew and len(fit) < len(placed)):
             # Slow machines are fed by other slow ones, so each new holder is a better source for them.
             self._holders_grew, self._regrouped_at = False, now
             return [member for member in placed if member.tier.demotion or self._demotion(member)]
         return []
 
-    def _bring_forward(self, fit: list[Member], now: float) -> None:
+    def _bring_forward(self, fit: list[Member], now: float) -> Effort:
         """Machines that had much of the version already get a tier before those that they would wait for."""
         width, lacking = 2 * self._tier_bytes, {member: sum(member.lacking) for member in fit}
         waited_for = {
@@ -268,9 +278,13 @@ class Burst:
             first = min(parent.tier for parent in waited_for)
             limit = max(lacking[parent] for parent in waited_for) - width
             ahead = [member for member in fit if member.tier >= first and lacking[member] < limit]
-            for member in ahead:
-                self._repair.take_out(member)
-            self._build(ahead, first)
+            yield from self._take_out(ahead)
+            yield from self._build(ahead, first)
+
+    def _take_out(self, members: Iterable[Member]) -> Effort:
+        for member in members:
+            self._repair.take_out(member)
+            yield self.stripes
 
     def _tiers_to_merge(self, joining: int) -> list[Member]:
         """The last tiers, if they have barely begun. Starts that trickle in would otherwise form a chain.
@@ -308,7 +322,7 @@ class Burst:
             for tiers in entering.values()
         )
 
-    def _build(self, members: list[Member], before: Tier | None = None) -> None:
+    def _build(self, members: list[Member], before: Tier | None = None) -> Effort:
         """Builds new trees for these members, as a tier after all those of their fitness, or else `before`
         one.
         """
@@ -317,7 +331,8 @@ class Burst:
         for number, group in enumerate(groups):
             tier = Tier(0, before.order - (len(groups) - number) / 1024) if before else self._next_tier(group)
             uplink_slots = round(self._uplink_links / 2 * self.stripes)
-            build_trees(group, self._free_slots(tier), self.stripes, uplink_slots)
+            yield len(self.members) // 4
+            yield from build_trees(group, self._free_slots(tier), self.stripes, uplink_slots)
             for member in group:
                 member.tier = tier
         self.unrouted += members

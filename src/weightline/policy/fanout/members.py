@@ -2,11 +2,16 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple
 
 from weightline.records.base import Data
 from weightline.records.plans import Peer, StripeState
 from weightline.records.reports import CopyWork
+
+
+Effort = Iterator[int]
+"""Work that can be paused. It yields the cost of each piece, in units of about 10 us: one feed's review."""
 
 
 class Tier(NamedTuple):
@@ -51,6 +56,11 @@ class Member:
     disk_bytes_per_s: int = 0
     turn: int = 0
     """Which holders stand in for its sources. It moves on while none of them, nor the origin, feeds it."""
+    heights: list[int] = field(init=False)
+    """By stripe: the most hops from it to a machine that it feeds."""
+
+    def __post_init__(self) -> None:
+        self.heights = [0] * len(self.parents)
 
     @property
     def is_placed(self) -> bool:
@@ -63,9 +73,19 @@ class Member:
     def attach(self, stripe: int, parent: "Member | None") -> None:
         if old := self.parents[stripe]:
             old.children.remove((self, stripe))
+            old._measure(stripe)
         self.parents[stripe] = parent
         if parent:
             parent.children.append((self, stripe))
+            if parent.heights[stripe] <= self.heights[stripe]:
+                parent._measure(stripe)
+
+    def _measure(self, stripe: int) -> None:
+        for member in chain([self], self.ancestors(stripe)):
+            below = [child.heights[stripe] + 1 for child, each in member.children if each == stripe]
+            if (height := max(below, default=0)) == member.heights[stripe]:
+                return
+            member.heights[stripe] = height
 
     def detach(self) -> None:
         for stripe in range(len(self.parents)):
@@ -76,7 +96,7 @@ class Member:
         self.holder, self.tier, self.lacking, self.stripes = True, NO_TIER, [0.0] * len(self.parents), ()
 
     def feeds_in(self, stripe: int) -> bool:
-        return any(each == stripe for _, each in self.children)
+        return self.heights[stripe] > 0
 
     def ancestors(self, stripe: int) -> Iterator["Member"]:
         member = self.parents[stripe]
@@ -85,13 +105,9 @@ class Member:
             member = member.parents[stripe]
 
     def depth(self, stripe: int) -> int:
-        return sum(1 for _ in self.ancestors(stripe))
-
-    def height(self, stripe: int) -> int:
-        """The most hops from it to a machine that it feeds in that stripe."""
-        hops, level = 0, [self]
-        while level := [child for member in level for child, each in member.children if each == stripe]:
-            hops += 1
+        hops, member = 0, self.parents[stripe]
+        while member:
+            hops, member = hops + 1, member.parents[stripe]
         return hops
 
     def subtree_size(self, stripe: int) -> int:

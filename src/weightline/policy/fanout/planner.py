@@ -5,7 +5,7 @@ from functools import partial
 from statistics import mode
 
 from weightline.policy.fanout.burst import Burst
-from weightline.policy.fanout.members import Receiver
+from weightline.policy.fanout.members import Effort, Receiver
 from weightline.records.plans import FetchPlan, Peer, stripe_count
 from weightline.records.versions import Version
 
@@ -92,18 +92,26 @@ class Fanout:
         spares = receivers.keys() - urgent
         paused = {name for others in (self._urgent.values() if spares else ()) for name in spares & others}
         burst.is_fed_from_afar, burst.is_in_a_site = from_afar is not None, self.is_in_a_site
-        burst.observe(receivers, holders, paused, now)
-        at_once = FEEDS_A_STEP // burst.stripes
-        if len(receivers) > at_once:
-            yield None
-        burst.arrange(self._link_bytes_per_s or 0, now)
-        self._best_seen_bytes_per_s = max(self._best_seen_bytes_per_s, burst.stragglers.link_bytes_per_s)
-        unrouted, burst.unrouted = list(dict.fromkeys(burst.unrouted)), []
-        for first in range(0, len(unrouted), at_once):
-            if len(receivers) > at_once:
+        spent = 0
+        for effort in self._work_on(burst, receivers, holders, paused, now):
+            if (spent := spent + effort) >= FEEDS_A_STEP:
+                spent = 0
                 yield None
-            burst.route(unrouted[first : first + at_once], now)
         yield burst.new_plans()
+
+    def _work_on(
+        self,
+        burst: Burst,
+        receivers: Mapping[str, Receiver],
+        holders: Mapping[str, Peer],
+        paused: set[str],
+        now: float,
+    ) -> Effort:
+        yield from burst.observe(receivers, holders, paused, now)
+        yield from burst.arrange(self._link_bytes_per_s or 0, now)
+        self._best_seen_bytes_per_s = max(self._best_seen_bytes_per_s, burst.stragglers.link_bytes_per_s)
+        unrouted, burst.unrouted = dict.fromkeys(burst.unrouted), []
+        yield from burst.route(unrouted, now)
 
     def burst(self, version_name: str) -> Burst:
         return self._bursts[version_name]

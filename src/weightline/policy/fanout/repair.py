@@ -7,8 +7,12 @@ smaller one.
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
+from itertools import cycle, islice
 
-from weightline.policy.fanout.members import NO_TIER, Edge, Member, Tier
+from weightline.policy.fanout.members import NO_TIER, Edge, Effort, Member, Tier
+
+SEARCHED_MEMBERS = 400
+"""Outside its rack, an edge looks for a parent among so many. Those of a larger burst take turns."""
 
 
 def successors(parent: Member) -> dict[Edge, Member | None]:
@@ -24,9 +28,11 @@ def successors(parent: Member) -> dict[Edge, Member | None]:
         # It is in the parent's rack if it can be, so no more crosses an uplink.
         heir = min(orphans, key=lambda each: (_rank((each, stripe)), each.peer.rack != parent.peer.rack))
         found[heir, stripe] = parent.parents[stripe]
-        heights = {child: child.height(stripe) * (child.tier == heir.tier) for child in orphans}
+        heights = {child: child.heights[stripe] * (child.tier == heir.tier) for child in orphans}
         deepest = parent.depth(stripe) + 2 + max(heights.values())
         del heights[heir]
+        if not heights:
+            continue
         paths = {source: [source, *source.ancestors(stripe)] for source in freed}
         depths = {source: len(path) for source, path in paths.items() if heights.keys().isdisjoint(path)}
         for orphan, height in sorted(heights.items(), key=lambda item: item[1]):
@@ -98,7 +104,7 @@ class Repair:
                     self._loose[member, stripe] = None
                     self._follow(member, stripe, [self._reported_source(member, stripe)], member)
 
-    def finish(self, can_feed: Callable[[Member], bool], slack_bytes: float) -> None:
+    def finish(self, can_feed: Callable[[Member], bool], slack_bytes: float) -> Effort:
         """Leaves every edge with a source, nobody overloaded, and one reader of the origin for a stripe.
 
         A parent that is within `slack_bytes` of its child counts as level with it.
@@ -113,12 +119,13 @@ class Repair:
         for member in members if self._loose else ():
             racks.setdefault(member.peer.rack, []).append(member)
         self._deepest = {}
+        in_turn, searched = cycle(members), min(len(members), SEARCHED_MEMBERS)
+        yield len(members)
         while self._loose:
             for edge in sorted(self._loose, key=lambda edge: (edge[0].tier, -edge[0].subtree_size(edge[1]))):
                 child, stripe = edge
-                parent = self._choose(
-                    edge, (racks.get(child.peer.rack, ()), self._free, members), slack_bytes
-                )
+                free, some = islice(self._free, SEARCHED_MEMBERS), list(islice(in_turn, searched))
+                parent = self._choose(edge, (racks.get(child.peer.rack, ()), free, some), slack_bytes)
                 if parent is None and readers[stripe]:
                     # Every free slot is in this child's own subtree, so it displaces another child, which may
                     # be able to use one.
@@ -133,6 +140,7 @@ class Repair:
                     self._shed(parent)
                 else:
                     readers[stripe] = [child]
+                yield searched // 4
 
     def _opened(self, reader: Member, stripe: int) -> Member:
         """Returns a reader of the origin, ready to feed this stripe.
@@ -181,21 +189,21 @@ class Repair:
     def _choose(self, edge: Edge, pools: Iterable[Iterable[Member]], slack_bytes: float) -> Member | None:
         """A free slot, or one held by an edge that matters less, from the first pool with a good one."""
         child, stripe = edge
-        rank, parent = _rank(edge), None
+        rank, room, parent = _rank(edge), self._room(edge), None
         for pool in pools:
             hosts = (
                 member
                 for member in pool
                 if member in self._free
-                or any(each not in self._placed and _rank(each) > rank for each in member.children)
+                or any(_rank(each) > rank and each not in self._placed for each in member.children)
             )
             parent = self._cheapest(edge, hosts, slack_bytes)
             is_level = parent and parent.lacking[stripe] < child.lacking[stripe] + slack_bytes
-            if parent and is_level and parent.tier <= child.tier and parent.depth(stripe) <= self._room(edge):
+            if parent and is_level and parent.tier <= child.tier and parent.depth(stripe) <= room:
                 break
-        if parent and parent.depth(stripe) > self._room(edge) + 1:
+        if parent and parent.depth(stripe) > room + 1:
             # No slot of a leaf is high enough for so tall a subtree, so it takes that of a lower subtree.
-            high = (each for each in self._members.values() if each.depth(stripe) == self._room(edge))
+            high = (m for m in self._members.values() if m.heights[stripe] and m.depth(stripe) == room)
             hosts = (
                 each
                 for each in high
@@ -203,7 +211,7 @@ class Repair:
                 and any(
                     other[1] == stripe
                     and other not in self._placed
-                    and other[0].height(stripe) < child.height(stripe)
+                    and other[0].heights[stripe] < child.heights[stripe]
                     for other in each.children
                 )
             )
@@ -215,8 +223,8 @@ class Repair:
         child, stripe = edge
         if stripe not in self._deepest:
             tops = (member for member in self._members.values() if member.parents[stripe] is None)
-            self._deepest[stripe] = max(top.height(stripe) for top in tops)
-        return self._deepest[stripe] - child.height(stripe)
+            self._deepest[stripe] = max(top.heights[stripe] for top in tops)
+        return self._deepest[stripe] - child.heights[stripe]
 
     def _cheapest(self, edge: Edge, hosts: Iterable[Member], slack_bytes: float) -> Member | None:
         """The best parent for the edge, among the hosts that have a source for that stripe themselves."""
@@ -236,4 +244,4 @@ class Repair:
 def _rank(edge: Edge) -> tuple[Tier, bool]:
     """A sort key for edges. The lower it is, the more machines would wait for the edge."""
     child, stripe = edge
-    return child.tier, not child.feeds_in(stripe)
+    return child.tier, not child.heights[stripe]

@@ -1,6 +1,6 @@
 """Turning trees into routes, with the sources to fall back on while the planner is away."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from zlib import crc32
 
@@ -16,19 +16,17 @@ ORIGIN_AFTER_S = 3.0
 HEIR_ORIGIN_AFTER_S = 0.3
 
 
-def routes_for(members: Iterable[Member], holders: Sequence[Member]) -> dict[Member, tuple[Route, ...]]:
+def routes_for(
+    members: Iterable[Member], holders: Sequence[Member]
+) -> Iterator[tuple[Member, tuple[Route, ...]]]:
     stand_ins: dict[Edge, Member | None] = {}
-    routes = {}
     for member in members:
         spares = _spares(member, holders)
         for stripe, parent in enumerate(member.parents):
             if parent and (member, stripe) not in stand_ins:
                 stand_ins |= successors(parent)
-        routes[member] = tuple(
-            _route(member, stripe, stand_ins.get((member, stripe)), spares)
-            for stripe in range(len(member.parents))
-        )
-    return routes
+        stripes = range(len(member.parents))
+        yield member, tuple([_route(member, s, stand_ins.get((member, s)), spares) for s in stripes])
 
 
 def _spares(member: Member, holders: Sequence[Member]) -> list[Member]:

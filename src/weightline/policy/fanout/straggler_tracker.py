@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
-from weightline.policy.fanout.members import Member
+from weightline.policy.fanout.members import Effort, Member
 from weightline.policy.fanout.stragglers import STARVED, Kind, Shortfall, Traffic
 from weightline.records.plans import StripeState
 
@@ -115,7 +115,7 @@ class StragglerTracker:
         weak = self.sources.guilty.get(name)
         return (weak.strikes if weak else 0) + self.origin_strikes[name]
 
-    def judge(self, members: Collection[Member], nominal_bytes_per_s: float, now: float) -> None:
+    def judge(self, members: Collection[Member], nominal_bytes_per_s: float, now: float) -> Effort:
         self._rotate_origin_readers(members, now)
         feeds = self._steady_feeds(members, nominal_bytes_per_s, now)
         totals = {name: sum(feed.bytes_per_s for feed in found) for name, found in feeds.items()}
@@ -124,9 +124,11 @@ class StragglerTracker:
         full = max(nominal_bytes_per_s, _quantile(totals.values(), 0.9)) / self._stripes
         self.strained = bool(rates) and _quantile(rates, 0.5) < STRAINED_PACE * full
         self.link_bytes_per_s = min(usual, full) * self._stripes
+        yield len(rates) // 4
 
         racks = {member.peer.name: member.peer.rack for member in members}
         traffic = Traffic(feeds, racks, self.receivers.guilty, self._stripes)
+        yield len(rates) // 4
         # If many machines fall short of a pace, that pace is too strict, so the next lower one is tried.
         standards = (
             (full, FULL_PACE, 1 / 3) if usual >= FULL_PACE * full else (full, UNSTEADY_PACE, 1 / 5),

@@ -13,7 +13,7 @@ from itertools import cycle, islice
 from operator import itemgetter
 from typing import TypeVar
 
-from weightline.policy.fanout.members import Member
+from weightline.policy.fanout.members import Effort, Member
 
 T = TypeVar("T", bound=Hashable)
 Slot = Member | None
@@ -22,12 +22,15 @@ LEAF_SHARE = 4
 """One slot in so many of a relay is kept for a leaf, which yields when a subtree beside it falls behind."""
 
 
-def build_trees(tier: Sequence[Member], free: Mapping[Member, int], stripes: int, uplink_slots: int) -> None:
+def build_trees(
+    tier: Sequence[Member], free: Mapping[Member, int], stripes: int, uplink_slots: int
+) -> Effort:
     """Gives each member a parent in each stripe, drawing on the `free` slots of machines that are ahead."""
     racks: dict[str, list[Member]] = {}
     for member in tier:
         racks.setdefault(member.peer.rack, []).append(member)
     supply = _by_rack(free)
+    yield len(free)
     remote = [rack for rack in racks if len(supply.get(rack, ())) < stripes]
     for rack, members in racks.items():
         if rack not in remote:
@@ -38,10 +41,11 @@ def build_trees(tier: Sequence[Member], free: Mapping[Member, int], stripes: int
             # Spare slots sit near the top of the trees, where other racks and later tiers lose least by them.
             spare = _build_rack(members, entries, [int(not local)] * stripes, ())
             local.extend(slot for slots in spare for slot in slots if slot)
+            yield len(members) * stripes // 2
     if remote:
         slots = _take_across(supply, stripes * len(remote), uplink_slots)
         entries = [dealt or [None] for dealt in _deal(slots, stripes)]
-        _build_racks({rack: racks[rack] for rack in remote}, entries)
+        yield from _build_racks({rack: racks[rack] for rack in remote}, entries)
 
 
 def _by_rack(free: Mapping[Member, int]) -> dict[str, deque[Member]]:
@@ -91,7 +95,7 @@ def _deal(slots: Sequence[Member], stripes: int) -> list[list[Slot]]:
     return dealt
 
 
-def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -> None:
+def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -> Effort:
     stripes = len(entries)
     lacking = {
         rack: [min(member.lacking[stripe] for member in members) for stripe in range(stripes)]
@@ -109,15 +113,11 @@ def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -
     )
     tops = [next(iter(share)) for share in shares]
     # A rack's entries are only known once the racks above it are built, so they are filled in afterwards.
-    exports = {
-        rack: _build_rack(
-            members,
-            [[None]] * stripes,
-            [share[rack] for share in shares],
-            [s for s in spared if tops[s] == rack],
-        )
-        for rack, members in racks.items()
-    }
+    exports = {}
+    for rack, members in racks.items():
+        given, on_top = [share[rack] for share in shares], [s for s in spared if tops[s] == rack]
+        exports[rack] = _build_rack(members, [[None]] * stripes, given, on_top)
+        yield len(members) * stripes // 2
     for stripe, share in enumerate(shares):
         slots, kept = [(0, slot) for slot in entries[stripe]], None
         for number, rack in enumerate(share):
@@ -128,6 +128,7 @@ def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -
             slots = sorted(slots + below, key=itemgetter(0))  # Racks that feed others take the shallowest.
             if kept is None and number >= 2 and share[rack] and len(slots) > 1:
                 kept = slots.pop()
+        yield len(racks)
 
 
 def _build_rack(

@@ -503,6 +503,10 @@ class Planner:
         cold = (version for version in self._index.in_flight if not version.holders)
         return any(fetch.waiting for version in cold for fetch in version.fetches.values())
 
+    def is_awaited_on(self, machine: str) -> bool:
+        """Whether a start waits for one of its fetches."""
+        return bool(self._fleet.awaited & self._fleet.mask([machine]))
+
     def owes_wants(self, machine: str) -> bool:
         """Whether a later call of `wants` has yet to look at that machine."""
         return self._fleet.by_name.get(machine) in self._index.dirty_machines

@@ -31,10 +31,13 @@ Reviewing one takes about 10 us, so routine planning uses a sixth of the leader'
 """
 LEAST_FEEDS = 20
 """The smallest fan-out takes as long to review as so many."""
+REST_WHILE_BEHIND = 4
+"""While commands wait for the leader, pauses are this many times longer, and only a start's need ends one."""
 REST_SAVED_S = 0.1
 """How much unused pause may be saved up, so that several small fan-outs can be planned in one step."""
 PAUSE_S_A_PLAN, UNPAUSED_PLANS = 0.000_2, 64
 """A machine with thousands of fetches gets its guidance less often."""
+RECEIVERS_A_STEP = 1_000
 MIN_HOLDERS_OFFERED = 32
 MOST_HOLDERS_OFFERED = 1000
 """While a receiver has no source and the origin fails it, since it may reach only a few of them."""
@@ -51,8 +54,12 @@ class _Swarm:
     """Former receivers and a sample of other holders: the planner never sees a whole fleet of them."""
     plans: dict[str, FetchPlan] = field(default_factory=dict)
     """Kept until the fan-out has seen the machine leave, since it repeats none for one that comes back."""
+    unplanned: dict[str, None] = field(default_factory=dict)
+    """The machines whose guidance waits for the next plan."""
     replan_at: float = 0.0
     """Zero if a machine is waiting for its plan."""
+    is_pressing: bool = False
+    """A start may be held up until the next plan."""
     replanning: Iterator[bool] | None = None
     """Says after each step whether it has finished."""
     last_step: int = 0
@@ -125,13 +132,17 @@ class Guide:
                 swarm = self._swarms[version] = self._swarms.get(version) or self._new_swarm(version)
                 swarm.receivers[name] = None
                 swarm.replan_at = 0.0
+            if name not in (swarm := self._swarms[version]).plans and not swarm.is_pressing:
+                swarm.is_pressing = self._planner.is_awaited_on(name)
         for version in before:
             if version not in versions:
                 swarm = self._swarms[version]
                 del swarm.receivers[name]
+                if name in swarm.unplanned:
+                    self._unsent[name] = swarm.unplanned.pop(name)
                 swarm.sources[name] = None
                 if not self._is_reachable(name):
-                    swarm.replan_at = 0.0
+                    swarm.replan_at, swarm.is_pressing = 0.0, True
 
     def _trees_for(self, machine: str, copy: str) -> list[str]:
         state, swarm = self._cache.state, self._swarms.get(copy)
@@ -140,7 +151,7 @@ class Guide:
     def _new_swarm(self, tree: str) -> _Swarm:
         return _Swarm(cargo.record_of(self._cache.state, tree), cargo.split_of(self._cache.state, tree))
 
-    def step(self) -> dict[str, Guidance]:
+    def step(self, behind: bool = False) -> dict[str, Guidance]:
         cache = self._cache
         self._awaited.clear()
         for machine, wants in self._planner.wants(cache.now).items():
@@ -155,15 +166,21 @@ class Guide:
                 self._fanout.end(version)
                 self._entrances.end(version, bool(cache.state.sources(version)), cache.now)
                 self._planner.set_slow(version, set())
-            elif feeds_left > 0 and (swarm.owes_plans or max(swarm.replan_at, self._rested_at) <= cache.now):
-                feeds = len(swarm.receivers) * self._fanout.stripes(swarm.cargo)
+            elif feeds_left > 0:
+                at_once = swarm.owes_plans and (swarm.is_pressing or not behind)
+                if not at_once and cache.now < max(
+                    self._rested_at, 0 if swarm.replanning else swarm.replan_at
+                ):
+                    continue
+                feeds = len(swarm.receivers) * self._fanout.stripes(swarm.cargo) + len(swarm.sources)
                 # The other swarms may have to wait for the next step, so that commits go on in between.
                 feeds_left -= feeds
                 swarm.last_step = self._sequence
-                if not swarm.owes_plans:
+                if not at_once:
+                    charged = REST_WHILE_BEHIND * min(feeds, FEEDS_A_STEP) if behind else feeds
                     self._rested_at = (
                         max(self._rested_at, cache.now - REST_SAVED_S)
-                        + max(feeds, LEAST_FEEDS) * REST_S_A_FEED
+                        + max(charged, LEAST_FEEDS) * REST_S_A_FEED
                     )
                 swarm.replanning = swarm.replanning or self._replan(version, swarm)
                 if next(swarm.replanning):
@@ -187,39 +204,50 @@ class Guide:
             if 0 <= self._cache.now - self._sent_at.get(name, -inf) < pause_s:
                 continue
             swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}
-            if all(name in swarm.plans or not swarm.owes_plans for swarm in swarms.values()):
-                del self._unsent[name]
-                if pause_s > 0:
-                    self._sent_at[name] = self._cache.now
-                plans = {
-                    version: self._entrances.routed(version, swarm.plans[name])
-                    for version, swarm in swarms.items()
-                    if name in swarm.plans
-                }
-                for version, swarm in swarms.items():
-                    if swarm.split and version in plans and cargo.knows_parts(self._cache.state, name):
-                        plans[version] = replace(plans[version], split=swarm.split)
-                wants = self._wants.get(name, _NO_WANTS)
-                guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans)
+            del self._unsent[name]
+            if owing := [swarm for swarm in swarms.values() if swarm.owes_plans and name not in swarm.plans]:
+                owing[-1].unplanned[name] = None
+                continue
+            if pause_s > 0:
+                self._sent_at[name] = self._cache.now
+            plans = {
+                version: self._entrances.routed(version, swarm.plans[name])
+                for version, swarm in swarms.items()
+                if name in swarm.plans
+            }
+            for version, swarm in swarms.items():
+                if swarm.split and version in plans and cargo.knows_parts(self._cache.state, name):
+                    plans[version] = replace(plans[version], split=swarm.split)
+            wants = self._wants.get(name, _NO_WANTS)
+            guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans)
         return guidance
 
     def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
         cache = self._cache
         swarm.replan_at = cache.now + REPLAN_S
         size = swarm.cargo.manifest.bytes
-        receivers = {name: self._receiver(name, version) for name in swarm.receivers}
+        receivers = {}
+        for count, name in enumerate(list(swarm.receivers), 1):
+            if name in swarm.receivers:
+                receivers[name] = self._receiver(name, version)
+            if count % RECEIVERS_A_STEP == 0:
+                yield False
         holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
         self._fanout.is_in_a_site = self._entrances.neighbours.own() is not None
         enters = self._entrances.concerns(version, bool(holders))
         stripes = stripes_among_sites(size) if enters else None
-        steps = self._fanout.plan_in_steps(swarm.cargo, receivers, holders, cache.now, stripes)
+        began_at = cache.now
+        steps = self._fanout.plan_in_steps(swarm.cargo, receivers, holders, began_at, stripes)
         while (changed := next(steps)) is None:
             yield False
         swarm.plans = {name: plan for name, plan in swarm.plans.items() if name in receivers} | changed
-        self._unsent |= dict.fromkeys(changed)
+        self._unsent |= swarm.unplanned | dict.fromkeys(changed)
+        swarm.unplanned = {}
+        swarm.is_pressing &= not swarm.replan_at
+        burst = self._fanout.burst(version)
+        burst.sent(changed, began_at, cache.now)
         self._planner.set_slow(version, self._fanout.slow(version))
         if enters:
-            burst = self._fanout.burst(version)
             tops = [receivers[name] if name else None for name in burst.tops()]
             self._entrances.observe(swarm.cargo, tops, bool(holders), burst.spare_slots(), cache.now)
         yield True

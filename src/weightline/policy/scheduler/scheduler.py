@@ -67,7 +67,7 @@ class Guiding(Protocol):
 
     def review(self, name: str) -> None: ...
 
-    def step(self) -> dict[str, Guidance]: ...
+    def step(self, behind: bool = False) -> dict[str, Guidance]: ...
 
 
 class Scheduler:
@@ -181,6 +181,13 @@ class Scheduler:
         if last is None or (last.generation, last.incarnation) != (news.generation, news.incarnation):
             self.liveness.review(news.machine)
 
+    def note_progress(self, reports: dict[str, Report]) -> None:
+        """Takes in reports that `Telemetry.skim` has passed, at next to no cost. `hear` some of them later.
+
+        The fan-outs and the watch for stalls read them as they are, and only the planner's estimates lag.
+        """
+        self._cache.reports |= reports
+
     def set_presence(self, machine: str, presence: Presence, now: float) -> None:
         self._cache.now = now
         if presence is Presence.HEARD:
@@ -205,7 +212,8 @@ class Scheduler:
         except WeightlineError as error:
             return Outcome(refusal=error.reason)
 
-    def step(self, now: float) -> Step:
+    def step(self, now: float, behind: bool = False) -> Step:
+        """`behind`: more commands wait than one batch takes, so advice that can wait should."""
         cache = self._cache
         cache.now = now
         if self._guide is None:
@@ -224,7 +232,7 @@ class Scheduler:
         while changed := self._preemptions.settle():
             self._due |= changed
             self._groups.settle()
-        guidance = self._guide.step()
+        guidance = self._guide.step(behind)
         self._custodies.commit_kept()
         self._custodies.step()
         unfinished = bool(self._due) or self._guide.unfinished or self._custodies.unfinished

@@ -97,7 +97,7 @@ class SiteTrees:
         if slow_senders or now > self._reordered_at + SETTLE_S:
             self._reorder(receivers, slow_senders, now)
         if self._repair.touched and receivers:
-            self._repair.finish(lambda _: True, max(map(self._level_bytes, receivers)) / self._stripes)
+            sum(self._repair.finish(lambda _: True, max(map(self._level_bytes, receivers)) / self._stripes))
         self._repair = Repair(self._members, self._stripes)
         self.feeds = self._route(receivers, now) | self._leaves.feeds(
             map(self._feeder, self._members.values())
@@ -229,7 +229,7 @@ class SiteTrees:
                 first = next(self._members[site] for site in self._needs if self._members[site] in group)
                 groups.appendleft([member for member in group if member is not first])
                 group = [first]
-            build_trees(group, free, self._stripes, self._stripes * len(self._members))
+            sum(build_trees(group, free, self._stripes, self._stripes * len(self._members)))
             for member in group:
                 member.tier = tier
 
@@ -251,7 +251,7 @@ class SiteTrees:
     def _route(self, receivers: list[Member], now: float) -> dict[str, tuple[Feed, ...]]:
         self._choose_outlets()
         holders, routed = [member for member in self._members.values() if member.holder], {}
-        for member, routes in routes_for(receivers, holders).items():
+        for member, routes in routes_for(receivers, holders):
             feeds = routed[member.peer.name] = tuple(
                 Feed(
                     self._outlets_of(route.peers, (member, stripe)),
