@@ -1,5 +1,6 @@
 """Prometheus metrics. A controller's own need no majority, since they matter most when there is none."""
 
+import asyncio
 import collections
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
@@ -23,21 +24,25 @@ SECONDS = Histogram("weightline_api_request_seconds", "Time to answer a call.", 
 IN_PROGRESS = Gauge("weightline_api_requests_in_progress", "Calls being answered.", ["lane"])
 
 CATCH_UP_S = 3.0
-"""Longer than an election, and well within the deadline of a call."""
+"""Longer than an election."""
+SUM_UP_S = 5.0
+"""With CATCH_UP_S, this is within the 10 s that Prometheus waits by default."""
 
 routes = Routes()
 
 
-@routes("GET /metrics", "metrics", Lane.READ, "text/plain")
+@routes("GET /metrics", "metrics", Lane.METRICS, "text/plain")
 async def read_metrics(api: Api) -> web.Response:
     """Prometheus metrics of this controller, and of the cluster unless it is out of touch with that."""
     try:
         await api.core.catalog.barrier(CATCH_UP_S)
-    except WeightlineError:
+        async with asyncio.timeout(SUM_UP_S):
+            status = await sum_up(api, ClusterView(api.core.leader(), (), ()))
+            records = list(api.state.deployments.values())
+            deployments = await api.pacer.collect(map(api.render.deployment, records))
+    except (WeightlineError, TimeoutError):
         # Frozen values would hide true alerts and raise false ones.
         return _exposition(generate_latest() + generate_latest(_OwnGauges(api, is_current=False)))
-    status = await sum_up(api, ClusterView(api.core.leader(), (), ()))
-    deployments = await api.pacer.collect(map(api.render.deployment, list(api.state.deployments.values())))
     return _exposition(
         generate_latest()
         + generate_latest(_OwnGauges(api, is_current=True))

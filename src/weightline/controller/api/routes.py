@@ -30,6 +30,7 @@ class Lane(StrEnum):
     WRITE = "write"
     LONG = "long"
     STREAM = "stream"
+    METRICS = "metrics"
 
 
 @dataclass(frozen=True)

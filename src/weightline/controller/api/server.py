@@ -63,7 +63,14 @@ HANDSHAKE_WITHIN_S = 8.0
 """A caller that has waited this long for its turn is hung up on, so that it hears something within 10 s."""
 OPENING_PAUSE_S = 0.5
 """Until the catalog opens, calls can only be refused, and their handshakes must not delay its opening."""
-MAX_IN_PROGRESS = {Lane.READ: 1024, Lane.LIST: 512, Lane.WRITE: 512, Lane.LONG: 512, Lane.STREAM: 1024}
+MAX_IN_PROGRESS = {
+    Lane.READ: 1024,
+    Lane.LIST: 512,
+    Lane.WRITE: 512,
+    Lane.LONG: 512,
+    Lane.STREAM: 1024,
+    Lane.METRICS: 64,
+}
 """For one caller. All together may have twice as many."""
 BEHIND_S = 0.3
 MOST_WHILE_STARVED = 4
@@ -73,7 +80,7 @@ OPEN_PATHS = ("/v1/enrolment", "/console", "/readyz")
 
 _ABOUT_A_SERVER = "/v1/starts/{id}/"
 """Such calls go to the site that runs the start."""
-_UNTIMED = (Lane.LONG, Lane.STREAM)
+_UNTIMED = (Lane.LONG, Lane.STREAM, Lane.METRICS)
 _LATE = Reason(Code.CATALOG_UNAVAILABLE, "no answer in time, so the outcome is unknown; retry")
 
 ROUTES = Routes(
