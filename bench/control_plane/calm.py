@@ -11,6 +11,8 @@ from bench.control_plane.fleet import Fleet
 from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_silence, watch_usage
 from bench.control_plane.traffic import send
 
+PEAK_PER_S = 10_000
+
 
 def balance(fleet: Fleet) -> Figures:
     """Until no more agents move between controllers."""
@@ -44,10 +46,10 @@ def steady(fleet: Fleet) -> Figures:
 
 def throughput(fleet: Fleet, asked_per_s: int = 5_000) -> Figures:
     """Fills half the GPUs with requests of 25, and times the first 90%."""
-    count = 4 * fleet.machines
+    count, others = 4 * fleet.machines, fleet.client.status().starts.get("queued", 0)
     with watch_usage(fleet) as usage:
         answers = send(fleet, asked_per_s / 25, 25, count / asked_per_s, hold_s=None)
-        fleet.wait_until(lambda status: status.starts.get("queued", 0) < count / 10)
+        fleet.wait_until(lambda status: status.starts.get("queued", 0) < others + count / 10)
     starts = fleet.client.lookup(answers.ids)
     placed = sorted(start.placed_at for start in starts if start.placed_at)[: len(starts) * 9 // 10]
     rate = len(placed) / (placed[-1] - min(start.created_at for start in starts))
@@ -114,6 +116,14 @@ def cold(fleet: Fleet) -> Figures:
         "burst_answer_ms": slowest_ms,
         "same_leader": fleet.client.cluster().leader == leader,
     }
+
+
+def overload(fleet: Fleet) -> Figures:
+    """`peak` while the three cold bursts are still fetching, and then the steady load's first seconds."""
+    begin_cold_bursts(fleet)
+    send(fleet, STARTS_PER_S, 1, 3, hold_s=None)
+    figures = throughput(fleet, PEAK_PER_S)
+    return figures | {"p99_ms_after": send(fleet, STARTS_PER_S, 1, 5, hold_s=None).summary()["p99_ms"]}
 
 
 def begin_cold_bursts(fleet: Fleet) -> float:

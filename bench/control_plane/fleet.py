@@ -88,16 +88,21 @@ class Fleet:
             for node in self.cluster.nodes(Kind.CONTROLLER)
         }
 
+    def urls(self) -> list[str]:
+        return list(ClusterFile.load(self.cluster.layout.cluster_file).api)
+
+    def metrics(self, url: str) -> bytes:
+        token = ClusterFile.load(self.cluster.layout.cluster_file).token
+        request = Request(f"{url}/metrics", headers={"Authorization": f"Bearer {token}"})
+        with build_opener(ProxyHandler({})).open(request, timeout=10) as reply:
+            return reply.read()
+
     def agents(self) -> dict[str, int]:
         """How many each controller serves."""
-        described = ClusterFile.load(self.cluster.layout.cluster_file)
-        counts = {}
-        for node, url in zip(self.cluster.nodes(Kind.CONTROLLER), described.api, strict=True):
-            with build_opener(ProxyHandler({})).open(
-                Request(f"{url}/metrics", headers={"Authorization": f"Bearer {described.token}"})
-            ) as reply:
-                counts[node.name] = int(re.findall(rb"\nweightline_agents (\d+)", reply.read())[0])
-        return counts
+        return {
+            node.name: int(re.findall(rb"\nweightline_agents (\d+)", self.metrics(url))[0])
+            for node, url in zip(self.cluster.nodes(Kind.CONTROLLER), self.urls(), strict=True)
+        }
 
     def etcd_statuses(self, make_leader: str | None = None) -> dict[str, Any]:
         async def ask() -> dict[str, Any]:

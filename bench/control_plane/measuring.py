@@ -7,13 +7,15 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from itertools import chain
+from functools import partial
+from itertools import chain, cycle
 from pathlib import Path
 
 from bench.control_plane.fleet import Fleet
 
 Figures = dict[str, object]
 STARTS_PER_S = 200
+SCRAPE_S = 2.0
 
 
 def hold_s(fleet: Fleet) -> float:
@@ -36,7 +38,11 @@ def watch_usage(fleet: Fleet) -> Iterator[Figures]:
     for process in chain(processes, *proxies):
         process.cpu_percent()
     usage: Figures = {}
-    yield usage
+    spent_s = [sum(process.cpu_times()[:2]) for process in processes]
+    with _scraping(fleet) as scrapes:
+        yield usage
+    usage |= scrapes | {"same_leader": fleet.client.cluster().leader == leader}
+    usage["cpu_s"] = [round(sum(p.cpu_times()[:2]) - s, 1) for p, s in zip(processes, spent_s, strict=True)]
     usage["cpu_percent"] = [round(process.cpu_percent()) for process in processes]
     usage["proxies_cpu_percent"] = [round(sum(each.cpu_percent() for each in some)) for some in proxies]
     usage["agents"] = list(map(fleet.agents().get, controllers))
@@ -44,6 +50,30 @@ def watch_usage(fleet: Fleet) -> Iterator[Figures]:
         sum(each.memory_info().rss for each in (process, *some)) // 10**6
         for process, some in zip(processes, proxies, strict=True)
     ]
+
+
+@contextmanager
+def _scraping(fleet: Fleet) -> Iterator[Figures]:
+    """Reads every controller's metrics in turn, as Prometheus would."""
+    seen, done = {"failed_scrapes": 0, "slowest_scrape_ms": 0}, threading.Event()
+
+    def scrape() -> None:
+        for url in cycle(fleet.urls()):
+            if done.wait(SCRAPE_S):
+                return
+            try:
+                took_ms = round(time_ms(partial(fleet.metrics, url)))
+                seen["slowest_scrape_ms"] = max(seen["slowest_scrape_ms"], took_ms)
+            except OSError:
+                seen["failed_scrapes"] += 1
+
+    with ThreadPoolExecutor(1) as thread:
+        scraping = thread.submit(scrape)
+        try:
+            yield seen
+        finally:
+            done.set()
+        scraping.result()
 
 
 @contextmanager
