@@ -165,9 +165,8 @@ class Telemetry:
         self.reports[news.machine] = news
         if last and last.incarnation != news.incarnation:
             self._reachability.went_away(news.machine)
-        self._reachability.hear(news, now)
         self.flows.hear(last, news)
-        self.on_change(news.machine)
+        self.study(news, now)
         times = self._advanced_at.pop(news.machine, {})
         if news.work:
             before = {(work.version, work.phase, work.done_bytes) for work in last.work} if last else set()
@@ -178,6 +177,19 @@ class Telemetry:
                 for work in news.work
             }
         return True
+
+    def skim(self, report: Report, now: float) -> bool:
+        """Keeps a report and tells nobody, if all that it says is that the same fetches have advanced."""
+        if (last := self.reports.get(report.machine)) is None or not _has_only_advanced(last, report):
+            return False
+        self.reports[report.machine] = report
+        self._advanced_at[report.machine] = dict.fromkeys(self._advanced_at[report.machine], now)
+        return True
+
+    def study(self, report: Report, now: float) -> None:
+        """Does what `skim` has left out."""
+        self._reachability.hear(report, now)
+        self.on_change(report.machine)
 
     def notices(self, now: float) -> list[str]:
         return self._reachability.notices(now)
@@ -346,6 +358,24 @@ def runs_outdated_runtime(machine: Machine, held: Holding | None) -> bool:
         return False
     runtime = held.spec.runtime or machine.spec.default_runtime or ""
     return held.runtime_digest != machine.spec.runtime_digests.get(runtime)
+
+
+def _has_only_advanced(old: Report, new: Report) -> bool:
+    if not new.work or len(old.work) != len(new.work) or old.sequence >= new.sequence:
+        return False
+    for was, work in zip(old.work, new.work):  # noqa: B905
+        if work.done_bytes <= was.done_bytes or work.version != was.version or work.phase is not was.phase:
+            return False
+        if work.reason or was.reason or (work.detail and work.detail.unreachable):
+            return False
+    return old == replace(
+        new,
+        sequence=old.sequence,
+        work=old.work,
+        used_bytes=old.used_bytes,
+        fetched_bytes=old.fetched_bytes,
+        wire_bytes=old.wire_bytes,
+    )
 
 
 def _is_newer(news: Report | Inventory, last: Report | Inventory | None) -> bool:

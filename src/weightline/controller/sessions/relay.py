@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -15,6 +16,8 @@ from weightline.records.reports import Presence, Report
 BATCH_S = 0.005
 ENTRIES_A_MESSAGE = 10_000
 """Starts and copies, after which no further machine's news is added."""
+STUDIED_A_TICK = 100
+"""Reports of mere progress beyond these are only kept, and the planner learns of each machine in turn."""
 
 
 class Relay:
@@ -22,6 +25,7 @@ class Relay:
 
     def __init__(self, clock: Clock, mesh: Mesh, telemetry: Telemetry) -> None:
         self.on_news: Callable[[list[Report | Inventory]], None] = lambda _: None
+        self.on_progress: Callable[[dict[str, Report]], None] = lambda _: None
         self.on_arrival: Callable[[str], None] = lambda _: None
         self._clock = clock
         self._mesh = mesh
@@ -29,6 +33,9 @@ class Relay:
         self._presence: dict[str, Presence] = {}
         self._inventories: dict[str, Inventory] = {}
         self._reports: dict[str, Report] = {}
+        self._skimmed: dict[str, None] = {}
+        """The machines whose latest report has yet to be passed to `on_news`, the longest waiting first."""
+        self._studies_left = STUDIED_A_TICK
         self._flush_due = False
         self._flushed_at = 0.0
         self._senders: dict[str, None] = {}
@@ -105,10 +112,33 @@ class Relay:
         if self._generation and news.generation not in (0, self._generation):
             return
         self._heard_under.add(news.generation)
-        items: list[Inventory | Report] = [*news.inventories, *news.reports]
-        self.on_news([item for item in items if telemetry.hear(item, now)])
+        items: list[Inventory | Report] = [each for each in news.inventories if telemetry.hear(each, now)]
+        progress = {}
+        for report in news.reports:
+            if report.work and self._studies_left <= 0 and telemetry.skim(report, now):
+                progress[report.machine] = report
+            elif telemetry.hear(report, now):
+                self._studies_left -= bool(report.work)
+                items.append(report)
+        if progress:
+            self._skimmed |= dict.fromkeys(progress)
+            self.on_progress(progress)
+        if items:
+            self.on_news(items)
+
+    def _study(self) -> None:
+        reports: list[Inventory | Report] = []
+        for machine in list(islice(self._skimmed, STUDIED_A_TICK)):
+            del self._skimmed[machine]
+            if report := self._telemetry.reports.get(machine):
+                self._telemetry.study(report, self._clock.monotonic())
+                reports.append(report)
+        self._studies_left = STUDIED_A_TICK - len(reports)
+        if reports:
+            self.on_news(reports)
 
     def tick(self) -> None:
+        self._study()
         for controller in self._senders:
             self._telemetry.set_relaying(controller, self._mesh.hears(controller), self._clock.listening_s)
         self._telemetry.tick(self._clock.listening_s)

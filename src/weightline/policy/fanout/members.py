@@ -9,7 +9,6 @@ from weightline.records.base import Data
 from weightline.records.plans import Peer, StripeState
 from weightline.records.reports import CopyWork
 
-
 Effort = Iterator[int]
 """Work that can be paused. It yields the cost of each piece, in units of about 10 us: one feed's review."""
 

@@ -1,0 +1,74 @@
+"""Reports of mere progress cost a controller a bounded effort, and hide nothing."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from weightline.controller.messages import AgentNews
+from weightline.controller.sessions.relay import STUDIED_A_TICK, Relay
+from weightline.policy.telemetry import Telemetry
+from weightline.records.plans import FetchDetail, UnreachablePeer
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import CopyWork, Holding, Phase, Report
+from weightline.records.starts import Start, StartSpec, State
+
+MACHINES = [f"m{number}" for number in range(10 * STUDIED_A_TICK)]
+
+
+def fetching(machine: str, beat: int, **work) -> Report:
+    return Report(machine, 1, beat, 1, 1, work=(replace(CopyWork("a:1", Phase.FETCHING, beat, 99), **work),))
+
+
+class Controller:
+    def __init__(self) -> None:
+        self.now, self.telemetry, self.studied, self.latest = 0.0, Telemetry(), [], {}
+        clock = SimpleNamespace(listening_s=0.0, monotonic=lambda: self.now)
+        self.relay = Relay(clock, SimpleNamespace(name="c0", hears=lambda _: True), self.telemetry)
+        self.relay.on_news, self.relay.on_progress = self.studied.extend, self.latest.update
+        self.hear(*(fetching(name, 1) for name in MACHINES))
+        self.studied.clear()
+
+    def hear(self, *reports: Report) -> None:
+        self.relay.receive("c1", AgentNews(reports=reports))
+
+
+def test_a_crowd_is_studied_in_turn_while_each_start_shows_its_latest_progress():
+    controller = Controller()
+    for beat in range(2, 12):
+        controller.now = beat
+        controller.hear(*(fetching(name, beat) for name in MACHINES))
+        controller.relay.tick()
+    assert [report.machine for report in controller.studied] == MACHINES
+    assert controller.latest == {name: fetching(name, 11) for name in MACHINES}
+    start = Start("s", StartSpec("a:1"), State.QUEUED, 0.0, "m0")
+    controller.telemetry.start_changed(None, start, 0.0)
+    progress, reason = controller.telemetry.progress(start, 99, 12.0)
+    assert (progress.done_bytes, reason) == (11, None)
+    assert controller.telemetry.progress(start, 99, 17.0)[1].code is Code.STALLED
+
+
+@pytest.mark.parametrize(
+    "report",
+    [
+        fetching("m0", 2, phase=Phase.VERIFYING),
+        fetching("m0", 2, version="b:1"),
+        fetching("m0", 2, done_bytes=1),
+        fetching("m0", 2, reason=Reason(Code.ORIGIN_UNAVAILABLE, "away")),
+        fetching("m0", 2, detail=FetchDetail(unreachable=(UnreachablePeer("m1", "m1:1", "refused", 0),))),
+        replace(fetching("m0", 2), work=()),
+        replace(fetching("m0", 2), incarnation=2),
+        replace(fetching("m0", 2), slow_disk=True),
+        replace(fetching("m0", 2), holdings=(Holding("s", 1, StartSpec("b:1"), (), Phase.PINNED),)),
+    ],
+)
+def test_any_other_news_passes_the_crowd(report):
+    controller = Controller()
+    controller.hear(fetching("m1", 2), report)
+    assert controller.studied == [report]
+
+
+def test_an_overtaken_report_is_dropped():
+    controller = Controller()
+    controller.hear(fetching("m0", 3), fetching("m0", 2, done_bytes=50))
+    assert (controller.studied, controller.telemetry.reports["m0"].sequence) == ([], 3)
