@@ -50,7 +50,19 @@ At first, a name whose claim the origin had lost was free as soon as the sites t
 | Go by the absent site's last summary | It has only what is on disks, and one false hit in 240 |
 | **The saver leaves a note beside its own claim, as importers do** | Chosen, at one more write for each save. A note with no claim needs every trusted site's word |
 
-An origin that loses the notes too, during a cut of every site that has the version, still frees the name.
+An origin that lost the notes too, during a cut of every site that had the version, still freed the name. All the evidence lay in two places, so we added a third.
+
+| Option | Why not |
+|---|---|
+| A save needs a majority of the trusted sites | It closes every case, but one of two sites could never save alone |
+| Put taken names among the facts that outlast a restore | Each of 300 controllers would upload 70,000 names after every save |
+| **Each trusted site commits a `Taken` record of about 70 bytes** | Chosen. The saver tells those that it reaches, beside its own commit, and the rulings' checksums cover the rest |
+
+The record has a hash of the files and terms. So the name is safe even when every site that had the version is gone for good, and the same files can be published again.
+
+One case cannot be closed without a quorum. Site A saves while it reaches the origin but not B, and the origin then loses the claim and its notes before B hears from any site that knows.
+All that B can observe is the same as if A had saved nothing, and in that history B must accept a save. A restore of B to a time before it heard, during such a cut, is the same case.
+Afterwards the record has both hashes, and the audit of the site whose claim was lost reports the difference.
 
 ## Last copies
 
@@ -70,6 +82,15 @@ Turns also do nothing while the origin is away. So custody's rule was extended a
 so reliance only points up an order of seniority. The most senior holder of each version still reads the origin, which is the 0.7 that is left.
 
 A purged copy was at first compared only with its own site's versions. So giving up a damaged version deleted the last copy of a file that a version in another site shared, which a lone cluster keeps.
-The site now asks the others. Reading the origin's holds would also cover sites that are away, but each site would read 70,000 of them.
+The site now asks the others. At first it passed over those that were away, so a forced purge could still delete such a file.
+
+| Option for a site that is away | Why not |
+|---|---|
+| Keep every purged last copy until it is back | Among 100 sites one is always away, and the disks would fill |
+| Read all the origin's holds | Each site would read 70,000, and a lost hold would look like a free file |
+| Put each file's hash in `Taken` | About 17 MB in every catalog, and it misses what was saved during the cut |
+| **Read only the claims whose savers did not answer** | Chosen. `Taken` says whose each is, and shows when one is lost. Only then is everything kept |
+
+The purge at the origin asks the same question, since it had trusted holds that the origin can lose too. What is left is the case above: a version that was never heard of here, and whose claim is lost.
 
 For guests, the simplest rule was that every copy may go at once. It was rejected because a guest's copy can be the last one of what the origin has lost.

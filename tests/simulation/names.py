@@ -378,7 +378,9 @@ class SharedNames:
         others = {name for each in self._trusted() for name in self.fleet.sites[each].state.versions}
         if names := sorted(others - site.state.versions.keys()):
             key = layout.version_key(name := self.rng.choice(names))
-            claim = self.store.objects.pop(key)
+            stem = key.removesuffix(".json")
+            lost = {k: self.store.objects.pop(k) for k in sorted(self.store.objects) if k.startswith(stem)}
+            claim = lost[key]
             self.fleet.cut(site.name, origin=False)
             await self._try(self.publish(site, name), "publish")
             self.fleet.heal()
@@ -390,7 +392,7 @@ class SharedNames:
                 await site.on_one(lambda core: core.origin.mend_claim(layout.Claim.of(whole)))
                 assert self.store.objects[key] == claim, f"a claim is written again differently: {name}"
                 self.counts["mended claims"] += 1
-            self.store.objects[key] = claim
+            self.store.objects |= lost
 
     def _check_catalogs(self) -> None:
         for site in self.fleet.sites.values():

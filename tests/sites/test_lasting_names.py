@@ -55,10 +55,7 @@ def test_a_removed_site_deletes_only_what_it_has_saved_since(lab, at, tmp_path):
             assert sha256_of_files(run_in(at["s1"], name).model_dir) == sha256_of_files(source)
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, reason="only the absent site knows that the name is taken")
-
-
-@pytest.mark.parametrize("suffix", [".json", pytest.param("", marks=NO_TRACE, id="with its notes")])
+@pytest.mark.parametrize("suffix", [".json", pytest.param("", id="with its notes")])
 def test_a_name_whose_claim_is_lost_is_not_free_while_a_site_is_away(lab, at, tmp_path, suffix):
     first, other = (write_model(tmp_path / str(seed), SIZES, seed) for seed in range(2))
     saved = at["s0"].publish("m:1", first, warm=0)
@@ -74,3 +71,21 @@ def test_a_name_whose_claim_is_lost_is_not_free_while_a_site_is_away(lab, at, tm
     lab.fault("heal", "site:s0")
     eventually(lambda: refusal_of(at["s1"].publish, "m:1", other).code is Code.VERSION_CONFLICT)
     assert {at[site].get_version("m:1").files for site in ("s0", "s1")} == {saved.files}
+
+
+def test_a_name_outlasts_its_only_site_and_the_origin_in_a_site_that_was_away_at_the_save(lab, at, tmp_path):
+    first, other = (write_model(tmp_path / str(seed), SIZES, seed) for seed in range(2))
+    lab.fault("cut", "site:s2")
+    await_state(lab, "s0", "s2", "unreachable")
+    saved = at["s0"].publish("m:1", first, warm=0)
+    lab.fault("kill", "site:s0")
+    for key, path in OriginDisk(lab.layout.disk("origin")).paths.items():
+        if key.startswith((layout.VERSIONS, layout.HOLDS)):
+            os.unlink(path)
+    lab.fault("heal", "site:s2")
+    await_state(lab, "s2", "s1", "reachable")
+    assert refusal_of(at["s2"].publish, "m:1", other).cause == "import_failed"
+
+    at["s2"].remove_site("s0")
+    eventually(lambda: refusal_of(at["s2"].publish, "m:1", other).code is Code.VERSION_CONFLICT)
+    assert at["s2"].publish("m:1", first, warm=0).files == saved.files

@@ -10,6 +10,7 @@ from tests.support.sites import await_state, machines_of, refusal_of, run_in
 from weightline.client import Client, State, WeightlineError
 from weightline.lab.bench.origin_disk import OriginDisk
 from weightline.lab.disks import flip_byte
+from weightline.origin import layout
 from weightline.policy.sites.proofs import seniors
 from weightline.records.sites import Site
 
@@ -29,6 +30,12 @@ def use(client: Client, version: str) -> None:
     start = run_in(client, version)
     client.stop([start.id])
     eventually(lambda: client.get_start(start.id).state is State.STOPPED)
+
+
+def lose_records(lab, version: str) -> None:
+    for key, path in OriginDisk(lab.layout.disk("origin")).paths.items():
+        if layout.name_hash_in(layout.version_key(version)) in key:
+            os.unlink(path)
 
 
 def test_a_guest_gives_up_what_a_trusted_site_has_proved_and_keeps_what_the_origin_has_lost(lab):
@@ -59,11 +66,8 @@ def test_a_guest_gives_up_what_a_trusted_site_has_proved_and_keeps_what_the_orig
         eventually(is_forgotten)
 
 
-UNASKED = pytest.mark.xfail(strict=True, reason="a site that is away cannot say which files it needs")
-
-
-@pytest.mark.parametrize("is_away", [False, pytest.param(True, marks=UNASKED)])
-def test_a_purged_copy_stays_while_it_has_the_last_of_another_sites_files(up, tmp_path, is_away):
+@pytest.mark.parametrize(("is_away", "has_records"), [(False, True), (True, True), (True, False)])
+def test_a_purged_copy_stays_while_it_has_the_last_of_another_sites_files(up, tmp_path, is_away, has_records):
     lab = up(sites=SITES[:2], machines=1, controllers=1)
     await_state(lab, "a", "b", "reachable")
     source = write_model(tmp_path, {"shared.bin": MODEL_BYTES})
@@ -77,12 +81,37 @@ def test_a_purged_copy_stays_while_it_has_the_last_of_another_sites_files(up, tm
         if is_away:
             lab.fault("cut", "site:b")
             await_state(lab, "a", "b", "unreachable")
+        if not has_records:
+            lose_records(lab, "new:1")
         holder.purge("old:1", force=is_away)
         log = lab.layout.log(*machines_of(lab, "a"))
         eventually(lambda: "keeping the copy of old:1" in log.read_text() or not list(holder.copies()))
         (copy,) = holder.copies()
         lab.fault("heal", "site:b")
         other.publish("new:1", copy.path, repair=True)
+        use(other, "new:1")
+
+
+def test_a_forced_purge_frees_all_but_what_the_absent_site_may_need(up, tmp_path):
+    lab = up(sites=SITES[:2], machines=1, controllers=1)
+    await_state(lab, "a", "b", "reachable")
+    await_state(lab, "b", "a", "reachable")
+    source = write_model(tmp_path, {"shared.bin": MODEL_BYTES})
+    with lab.client("a") as holder, lab.client("b") as other:
+        holder.publish("old:1", source, warm=0)
+        other.publish("new:1", source, warm=0)
+        publish(lab, "own:1", MODEL_BYTES, warm=0)
+        use(holder, "own:1")
+        lab.fault("cut", "site:b")
+        await_state(lab, "a", "b", "unreachable")
+        for name in ("own:1", "old:1"):
+            holder.retire(name, force=True)
+        assert holder.purge("own:1", force=True).freed_bytes >= MODEL_BYTES
+        eventually(lambda: not list(holder.copies()))
+
+        lose_records(lab, "new:1")
+        assert holder.purge("old:1", force=True).freed_bytes == 0
+        lab.fault("heal", "site:b")
         use(other, "new:1")
 
 

@@ -118,7 +118,8 @@ class Core:
         self._balancer = Balancer(clock, catalog, mesh, self._health, self._sessions, self.telemetry)
         self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
         holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)
-        holders.uses_elsewhere = SharedFiles(self.sites, holders).uses_of
+        self.shared_files = SharedFiles(self.sites, holders, self.origin)
+        holders.uses_elsewhere = self.shared_files.uses_of
         self._sessions.on_giving_up = holders.answer
         self._feeding = Feeding(
             self.sites, self._leadership.entrances, self.telemetry.flows, self._leadership.wake

@@ -66,6 +66,10 @@ async def purge(
     unheard = await core.consents.announce(name) if everywhere else ()
     others = [each.manifest for each in state.versions.values() if not each.purged]
     manifest = (await with_files(core.catalog, version)).manifest
+    if everywhere:
+        # The origin may have lost the holds of other sites' versions.
+        uses = await core.shared_files.uses_of(frozenset(f.sha256 for f in manifest.files), manifest.files)
+        others += [replace(manifest, version="", files=each.needed) for each in uses]
     return replace(await delete_files(core, manifest, others, force, consenting), unheard=unheard)
 
 

@@ -30,7 +30,8 @@ from weightline.common.chunks import digest_of
 from weightline.records.base import Data
 from weightline.records.commands import SaveVersion
 from weightline.records.manifests import FileEntry, Manifest
-from weightline.records.versions import Claimant, Terms, Version
+from weightline.records.rulings import Taken
+from weightline.records.versions import Archived, Claimant, Terms, Version
 
 FORMAT = "v1"
 FILES = f"{FORMAT}/files"
@@ -94,6 +95,10 @@ class Claim(Data):
     def to_save(self, warm: int | None, retired: bool = False, purged: bool = False) -> SaveVersion:
         by = Claimant(self.cluster, self.site, self.at, self.warm)
         return SaveVersion(self.manifest, self.gpus, warm, purged, retired, self.terms, by)
+
+    @property
+    def taken(self) -> Taken:
+        return Taken.of(self.manifest.version, Archived.of(self.manifest), self.terms, self.site)
 
     def encoded(self) -> bytes:
         """JSON whose last field is a checksum of all before it. Releases up to 0.5.0 ignore that."""

@@ -14,7 +14,7 @@ from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.names import version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup
-from weightline.records.rulings import Consent, Ruling
+from weightline.records.rulings import Consent, Ruling, Taken
 from weightline.records.sites import Invitation, Site
 from weightline.records.starts import Start
 from weightline.records.teams import NamedToken, Team
@@ -63,6 +63,7 @@ class CatalogState:
         self._pod_access: dict[str, PodAccess] = {}
         self.pod_groups: dict[str, PodGroup] = {}
         self.rulings: dict[str, Ruling] = {}
+        self.taken: dict[str, Taken] = {}
         self.consents: dict[str, Consent] = {}
         self.leases: dict[str, Lease] = {}
         self.custody: dict[str, Custody] = {}
@@ -85,6 +86,7 @@ class CatalogState:
             PodAccess: self._pod_access,
             PodGroup: self.pod_groups,
             Ruling: self.rulings,
+            Taken: self.taken,
             Consent: self.consents,
             Lease: self.leases,
             Custody: self.custody,

@@ -10,7 +10,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.reasons import Code, Reason
-from weightline.records.rulings import Consent, Ruling
+from weightline.records.rulings import Consent, Ruling, Taken
 from weightline.records.sites import Invitation, Site
 from weightline.records.starts import EndedStart, Request, Start
 from weightline.records.teams import NamedToken, Team
@@ -59,6 +59,7 @@ MirroredRecord = (
     | Lease
     | Custody
     | Ruling
+    | Taken
     | Consent
     | Site
     | Invitation

@@ -11,7 +11,7 @@ from weightline.records.manifests import Manifest
 from weightline.records.pods import PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
-from weightline.records.rulings import Ruling
+from weightline.records.rulings import Ruling, Taken
 from weightline.records.sites import Invitation, Site
 from weightline.records.starts import Start, StartSpec
 from weightline.records.versions import Claimant, Damage, Terms
@@ -84,6 +84,7 @@ class HearRulings(Data, tag=True):
     rulings: tuple[Ruling, ...]
     motion: str = ""
     """The try that has ended, with these rulings or without any."""
+    taken: tuple[Taken, ...] = ()
 
 
 class RecordDamage(Data, tag=True):

@@ -1,6 +1,12 @@
-"""What the sites of a fleet have decided about retiring and purging versions."""
+"""What all the sites of a fleet record of each version: that its name is taken, and that it is retired."""
+
+from hashlib import sha256
+
+from msgspec import msgpack
+from msgspec.structs import astuple
 
 from weightline.records.base import Data
+from weightline.records.versions import Archived, Terms
 
 MOST_RULINGS = 500
 """In one command."""
@@ -31,6 +37,31 @@ class Ruling(Data, tag="ruling"):
             self.purged or other.purged,
             tuple(sorted({*self.guests, *other.guests})),
         )
+
+
+class Taken(Data, tag="taken"):
+    """This name has been claimed. Each trusted site keeps this, so that no loss at the origin frees it."""
+
+    name: str
+    contents: tuple[str, ...]
+    """A hash of its files and terms. There are two only if the origin let two sites claim it during a cut."""
+    site: str = ""
+    """The one that saved it, and so can say which files it has."""
+
+    @classmethod
+    def of(cls, name: str, files: Archived, terms: Terms, site: str) -> "Taken":
+        # Without the defaults, so that a later release's further terms change no hash.
+        fields = zip(terms.__struct_fields__, astuple(terms), astuple(Terms()), strict=True)
+        given = {field: value for field, value, default in fields if value != default}
+        return cls(name, (sha256(msgpack.encode((files.identity, given))).hexdigest()[:24],), site)
+
+    def merged(self, other: "Taken | None") -> "Taken":
+        if other is None:
+            return self
+        return Taken(self.name, tuple(sorted({*self.contents, *other.contents})), max(self.site, other.site))
+
+    def agrees_with(self, known: "Taken") -> bool:
+        return {*self.contents} <= {*known.contents}
 
 
 class Consent(Data, tag="consent"):

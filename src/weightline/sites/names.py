@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from weightline.catalog.archive import with_files
 from weightline.etcd.lasting import Lasting
 from weightline.origin.layout import Claim
@@ -15,6 +17,7 @@ from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.names import check_version, version_of
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import Taken
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
@@ -31,6 +34,8 @@ ORIGIN_ALONE_S = 0.7
 ASK_MORE_S = 0.5
 SECOND_OPINION_S = 1.5
 """Once the origin is known to lack a claim, other sites have this long to show that it has lost one."""
+TELL_S = 1.5
+"""A save waits this long for a site that seems to be there."""
 ASKED_FIRST = 2
 RETRY_S = 5.0
 MOST_AT_ONCE = 256
@@ -50,10 +55,13 @@ class Finding(Data):
     """The origin has no such claim."""
     was_claimed: bool = False
     """It has lost one, so the name is free only if every trusted site says that it lacks the version."""
+    taken: Taken | None = None
+    """What a site knows of a version that it lacks."""
 
 
 FIND = Call("find_version", Search, Finding, from_guests=True)
 ADMITS = Call("admits_guest", str, bool)
+TAKE = Call("take_name", Taken, bool)
 
 
 class SharedNames:
@@ -75,6 +83,7 @@ class SharedNames:
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
         self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
         sites.serve(FIND, self._answer)
+        sites.serve(TAKE, lambda _, taken: self._record(taken))
         sites.serve(ADMITS, lambda _, guest: self._admits(guest))
         sites.joining.require_unadmitted = self._require_unadmitted
 
@@ -90,6 +99,21 @@ class SharedNames:
         if self.is_guest:
             message = f"this site is a guest, so it cannot {action}; ask a trusted site"
             raise WeightlineError(Code.FORBIDDEN, message, "guest")
+
+    def is_taken_by_another(self, claim: Claim) -> bool:
+        known = self._catalog.state.taken.get(claim.manifest.version)
+        return known is not None and not claim.taken.agrees_with(known)
+
+    async def announce(self, claim: Claim) -> None:
+        """Call it before a save is acknowledged. Sites that are away hear of it from any other, later."""
+        if self.are_shared:
+            peers = filter(self._sites.is_reachable, nearest_trusted(self._sites))
+            await ask_each(self._sites, peers, TAKE, claim.taken, TELL_S)
+
+    async def _record(self, taken: Taken) -> bool:
+        if taken != self._catalog.state.taken.get(taken.name):
+            await self._sites.home.submit(commands.HearRulings((), taken=(taken,)))
+        return True
 
     async def _require_unadmitted(self, guest: str) -> None:
         """For a guest that chooses its own name, which must not give it what was meant for another."""
@@ -217,7 +241,7 @@ class SharedNames:
         finally:
             for task in asking:
                 task.cancel()
-        if was_claimed and silent:
+        if (was_claimed or (is_free and name in self._catalog.state.taken)) and silent:
             message = f"the origin has lost its record of {name}, and {listed(silent)} cannot be asked for it"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "import_failed")
         return Finding(is_free=is_free)
@@ -225,7 +249,7 @@ class SharedNames:
     async def _ask_origin(self, name: str) -> Finding:
         try:
             claim, was_claimed = await self._origin.sure_claim_of(name)
-            if claim is None:
+            if claim is None or self.is_taken_by_another(claim):
                 return Finding(is_free=True, was_claimed=was_claimed)
             # One round trip will do, since that site cannot have purged it without a ruling.
             would_know = self._hearsay.is_caught_up and self._sites.is_reachable(claim.site)
@@ -242,6 +266,8 @@ class SharedNames:
     async def _ask_site(self, site: str, search: Search, silent: set[str]) -> Finding:
         with suppress(WeightlineError):
             found = await self._sites.ask(site, FIND, search, IMPORT_S)
+            if found.taken:
+                await self._record(found.taken)
             if found.claim is None or found.claim.manifest.version == search.version:
                 silent.discard(site)
                 return found
@@ -256,7 +282,9 @@ class SharedNames:
         elif search.beyond and not self.is_guest and _could_exist(name):
             found = await (self._find if sender.guest else self._ask_origin)(name)
         else:
-            return Finding()
+            found = Finding()
+        if not (found.claim or sender.guest):
+            return replace(found, taken=state.taken.get(name))
         if found.claim and sender.guest and not may_hold(sender, found.claim.terms):
             return Finding(is_free=True)
         if found.claim and (ruling := state.rulings.get(name)):

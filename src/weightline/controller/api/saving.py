@@ -56,6 +56,10 @@ async def save_new(
     member = site.name if site and not site.removed else ""
     claim = Claim(manifest, body.gpus, body.warm, cluster, terms, member, now)
     await _refuse_as_the_leader_would(api, claim.to_save(body.warm), key)
+    if api.core.names.is_taken_by_another(claim):
+        await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
+        message = f"{version} has been saved with other bytes or terms, and never changes; choose a new tag"
+        raise WeightlineError(Code.VERSION_CONFLICT, message)
     try:
         claim = await origin.claim(claim)
     except WeightlineError as error:
@@ -68,6 +72,7 @@ async def save_new(
             )
             raise WeightlineError(Code.VERSION_CONFLICT, message) from None
         raise
+    announcing = asyncio.create_task(api.core.names.announce(claim))
     try:
         await origin.confirm_hold(version, hold)
         if member:
@@ -78,6 +83,8 @@ async def save_new(
             raise
         message = f"{error}; the name is claimed, so the outcome is unknown; retry"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
+    finally:
+        await announcing
 
 
 async def take_key(api: Api, version: str, key: str) -> None:

@@ -71,7 +71,7 @@ class Holders:
         self._origin = origin
         self._file_users = FileUsers(catalog)
         self.other_versions = OtherVersions(catalog, origin)
-        self.uses_elsewhere: Callable[[frozenset[str]], Awaitable[list[FileUses]]]
+        self.uses_elsewhere: Callable[[frozenset[str], tuple[FileEntry, ...]], Awaitable[list[FileUses]]]
 
     async def answer(
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
@@ -137,9 +137,10 @@ class Holders:
         needed = {
             file.sha256: file for manifest in beyond for file in manifest.files if file.sha256 in hashes
         }
-        is_shared = held and held.purged and len(self._catalog.state.sites) > 1
-        elsewhere = await self.uses_elsewhere(frozenset(hashes)) if is_shared else []
-        uses = [*elsewhere, await self.uses_of(hashes)]
+        uses = []
+        if held and held.purged and len(self._catalog.state.sites) > 1:
+            uses = await self.uses_elsewhere(frozenset(hashes), held.manifest.files)
+        uses.append(await self.uses_of(hashes))
         needed |= {file.sha256: file for each in uses for file in each.needed}
         kept = {sha256 for each in uses for sha256 in each.kept}
         return tuple(file for file in needed.values() if file.sha256 not in kept)

@@ -1,7 +1,14 @@
 """The files of a purged version that other sites' versions have too. Its copy here may be their last."""
 
+import asyncio
+from array import array
+
 from weightline.controller.sessions.holders import FileUses, Holders
+from weightline.origin.store import Origin
 from weightline.origin.tasks import SharedCalls
+from weightline.records.catalog import STILL_RECOVERING
+from weightline.records.manifests import FileEntry
+from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
 from weightline.sites import Call, Sites
 from weightline.sites.peers import ask_each, nearest_trusted
@@ -12,20 +19,54 @@ USES = Call("file_uses", frozenset[str], FileUses)
 
 
 class SharedFiles:
-    def __init__(self, sites: Sites, holders: Holders) -> None:
+    """Each site answers for itself. For one that is away, its claims at the origin do."""
+
+    def __init__(self, sites: Sites, holders: Holders, origin: Origin) -> None:
         self._sites = sites
+        self._catalog = sites.home.catalog
         self._holders = holders
-        self.uses_of = SharedCalls(self._ask)
+        self._origin = origin
+        self._asking = SharedCalls(self._ask)
+        self._claimed: dict[str, array[int]] = {}
+        """Eight bytes for each file of the claims that have been read, since a collision only spares one."""
+        self._reading = asyncio.Lock()
         sites.serve(USES, self._answer)
 
-    async def _ask(self, hashes: frozenset[str]) -> list[FileUses]:
-        """It raises unless all that can be reached have answered. A site that is away must not fill disks."""
+    async def uses_of(self, hashes: frozenset[str], files: tuple[FileEntry, ...]) -> list[FileUses]:
+        """`files` are the purged version's. It raises if both the origin and some site are away."""
+        answers, me = await self._asking(hashes), self._sites.me
+        if answers.keys() >= set(nearest_trusted(self._sites)) and not (me and me.removed):
+            return list(answers.values())
+        needed = await self._claimed_among(hashes, set(answers))
+        return [*answers.values(), FileUses(tuple(f for f in files if f.sha256 in needed), frozenset())]
+
+    async def _ask(self, hashes: frozenset[str]) -> dict[str, FileUses]:
         peers = filter(self._sites.is_reachable, nearest_trusted(self._sites))
-        answers, failures = await ask_each(self._sites, peers, USES, hashes, ANSWER_S)
-        if failures:
-            raise failures[min(failures)]
-        return list(answers.values())
+        return (await ask_each(self._sites, peers, USES, hashes, ANSWER_S))[0]
+
+    async def _claimed_among(self, hashes: frozenset[str], answered: set[str]) -> frozenset[str]:
+        """A name that is taken, and whose claim is lost, may have any file."""
+        state = self._catalog.state
+        settled = {name for name, taken in state.taken.items() if taken.site in answered}
+        settled.update(state.versions, (name for name, ruling in state.rulings.items() if ruling.purged))
+        due = state.taken.keys() - settled
+        async with self._reading:
+            for each in await self._origin.saved_beyond(settled | self._claimed.keys(), note_damage=False):
+                manifest = each.claim.manifest
+                # A version that has lost its hold and a file looks purged too.
+                files = (
+                    () if each.purged and await self._origin.is_purged(manifest.version) else manifest.files
+                )
+                self._claimed[manifest.version] = array("q", (hash(file.sha256) for file in files))
+        if not due <= self._claimed.keys():
+            return hashes
+        free = set(map(hash, hashes))
+        for name in self._claimed.keys() - settled:
+            free.difference_update(self._claimed[name])
+        return frozenset(sha256 for sha256 in hashes if hash(sha256) not in free)
 
     async def _answer(self, sender: Site, hashes: frozenset[str]) -> FileUses:
-        await self._sites.home.catalog.barrier()
+        await self._catalog.barrier()
+        if self._catalog.recovering:
+            raise WeightlineError.of(STILL_RECOVERING)
         return await self._holders.uses_of(hashes)

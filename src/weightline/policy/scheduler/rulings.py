@@ -1,6 +1,7 @@
 """Applies to this site's versions what the fleet has ruled, and where their terms let them be."""
 
 from contextlib import suppress
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -10,9 +11,9 @@ from weightline.policy.sites.places import may_hold
 from weightline.records.catalog import Deletion
 from weightline.records.commands import GiveConsent, HearRulings, PurgeVersion, RetireVersion
 from weightline.records.reasons import WeightlineError
-from weightline.records.rulings import Consent, Ruling
+from weightline.records.rulings import MOST_RULINGS, Consent, Ruling, Taken
 from weightline.records.sites import Site
-from weightline.records.versions import Version
+from weightline.records.versions import Archived, Version
 
 CONSENT_S = 15.0
 """A consent lapses after this long, so that a site which dies while it asks leaves nothing blocked."""
@@ -24,6 +25,8 @@ class Rulings:
     def __init__(self, cache: SchedulerCache) -> None:
         self._cache = cache
         self._unmet: dict[str, None] = {}
+        self._unrecorded: dict[str, None] = {}
+        """Versions whose names may not be on record as taken."""
         self._lapses_s: dict[str, float] = {}
         self._has_moved = False
         cache.listen(Ruling, self._review)
@@ -45,6 +48,8 @@ class Rulings:
             versions.rule(cache, ruling)
             if ruling.name in self._unmet:
                 self._obey(ruling.name)
+        for taken in command.taken:
+            self._record(taken)
         if command.motion in cache.state.consents:
             cache.write(Deletion(Consent, command.motion))
 
@@ -54,11 +59,22 @@ class Rulings:
             cache.write(Deletion(Consent, motion))
         for name in list(self._unmet):
             self._obey(name)
+        if len(cache.state.sites) > 1 and not cache.is_guest:
+            for name in list(islice(self._unrecorded, MOST_RULINGS)):
+                del self._unrecorded[name]
+                if saved := cache.state.versions.get(name):
+                    files = saved.archived or Archived.of(saved.manifest)
+                    self._record(Taken.of(name, files, saved.terms, saved.claimant.site))
         if self._has_moved:
             self._has_moved, site = False, cache.site
             for version in list(cache.state.versions.values()):
                 if version.barred == may_hold(site, version.terms):
                     cache.write(replace(version, barred=not version.barred))
+
+    def _record(self, taken: Taken) -> None:
+        known = self._cache.state.taken.get(taken.name)
+        if (merged := taken.merged(known)) != known:
+            self._cache.write(merged)
 
     def _obey(self, name: str) -> None:
         cache, ruling = self._cache, self._cache.state.rulings[name]
@@ -72,6 +88,8 @@ class Rulings:
         if record := new or old:
             state = self._cache.state
             ruling, version = state.rulings.get(record.name), state.versions.get(record.name)
+            if old is None and version:
+                self._unrecorded[record.name] = None
             if ruling and version and (ruling.binding > version.retired or ruling.purged > version.purged):
                 self._unmet[record.name] = None
             else:
