@@ -22,6 +22,7 @@ from tests.simulation.memberships import simulate_memberships
 from tests.simulation.names import simulate_names
 from tests.simulation.priorities import simulate_priorities
 from tests.simulation.queues import simulate_queue
+from tests.simulation.reloads import simulate_reloading_rolls, simulate_reloads
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.world import simulate
@@ -53,6 +54,8 @@ def main() -> None:
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),
         ("--priorities", simulate_priorities, "simulate faults while starts preempt each other"),
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),
+        ("--reloads", simulate_reloads, "simulate reloads and prestarts, with faults at every step"),
+        ("--reloading-rolls", simulate_reloading_rolls, "simulate one deployment that mostly reloads"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
         ("--long-halts", simulate_long_halt, "simulate retries that have little or no spare room"),

@@ -24,6 +24,7 @@ from weightline.policy.agent.layout import DiskBudget
 from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.messages import Answer, Leave, Manifests, Question, ToAgent, VerifyCopies, Welcome
 from weightline.records.levels import LEVEL
+from weightline.records.loads import Ability
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Report
@@ -148,9 +149,10 @@ class Machine:
             room,
             DISK_BYTES,
             "-",
-            {"checksum": ()},
+            {"checksum": (), "prestart": ()},
             "checksum",
             level=LEVEL,
+            abilities={"checksum": (Ability.ATTACH, Ability.RELOAD), "prestart": tuple(Ability)},
         )
         addresses = [member.address for member in self.members]
         self.link = ControllerConnection(

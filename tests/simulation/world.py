@@ -38,10 +38,10 @@ MANIFESTS = [
 
 
 class World:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, referee: Referee | None = None) -> None:
         self.rng = Random(seed)
         self.counts: Counter[str] = Counter()
-        self.referee = Referee()
+        self.referee = referee or Referee()
         self.network = Network(self.rng)
         self.consensus = Consensus(self.network, self.referee.committed)
         self._answers: dict[str, tuple[str, ...]] = {}

@@ -57,6 +57,9 @@ class CommitChecker:
     def check_start(self, old: Start | None, new: Start) -> None:
         assert new.name not in self.ended, f"{new.name} came back from its end"
         assert not old or _ORDER.index(new.state) >= _ORDER.index(old.state), f"{new.name} went backwards"
+        assert new.has_turn or not new.is_loading, f"{new.name} loads out of turn"
+        is_offered = new.state is State.RUNNING and new.reason is None
+        assert not (is_offered and new.has_turn), f"{new.name} is offered during its turn to reload"
         if new.state is not State.QUEUED:
             first = self.placed_on.setdefault(new.name, new.machine)
             assert first == new.machine, f"{new.name} moved once placed"

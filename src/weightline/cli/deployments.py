@@ -45,6 +45,7 @@ def scale(
     drain_seconds: float | None = None,
     min_ready: str | None = None,
     canary: int | None = None,
+    reload: Flag = False,
     delete: Flag = False,
     wait: Flag = False,
     cluster: ClusterOption = None,
@@ -67,9 +68,10 @@ def scale(
         runtime: A runtime from the agents' configuration. Default: each machine's.
         max_surge: Replicas above the count during a roll. Default: a quarter of it.
         max_unavailable: Replicas below the count during a roll. Default: 0.
-        drain_seconds: How long a replica is `stopping` before it gets SIGTERM. Default: 5.
+        drain_seconds: How long a replica gets no new traffic before its SIGTERM or reload. Default: 5.
         min_ready: How long a new replica must serve before an old one goes, such as 90s or 5m. Default: 0.
         canary: Move only this many replicas to the release, until `promote` or `rollback`.
+        reload: Keep the servers, and give each the version through its runtime's `on_load`.
         delete: Remove the deployment and stop its replicas.
         wait: Return once the count serves as specified and the other replicas have gone. Fail if it halts.
     """
@@ -92,6 +94,7 @@ def scale(
         "drain_s": drain_seconds,
         "min_ready_s": None if min_ready is None else parse_seconds(min_ready),
         "canary": canary,
+        "reload": reload or None,
         "priority": priority,
         "preemptible": preemptible,
     }
@@ -236,6 +239,7 @@ def _detail(deployment: DeploymentView) -> str:
         deployment.priority and f"priority {deployment.priority}",
         deployment.preemptible and "preemptible",
         deployment.canary and f"canary of {deployment.canary}",
+        deployment.reloading and f"{deployment.reloading} reloading",
         deployment.serving and serving != deployment.version and f"serving {serving}",
         reason and f"{reason.code}: {reason.message}",
     )

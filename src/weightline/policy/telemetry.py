@@ -12,7 +12,7 @@ from weightline.records.base import Data
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Holding, Phase, Presence, Report
-from weightline.records.starts import PREEMPTING, Start, State
+from weightline.records.starts import LEFTOVER_CAUSES, PREEMPTING, RELOADING, Start, State
 
 RECONNECT_S = 1.5
 """How long an agent whose connection closed has to show up at another controller."""
@@ -349,6 +349,8 @@ def trouble_of(start: Start, silent: bool, held: Holding | None) -> Reason | Non
         return start.reason
     if start.state is State.RUNNING and held.phase in (Phase.STOPPING, Phase.EXITED):
         return held.reason or Reason(Code.SERVER_EXITED, f"the server on {start.machine} is ending")
+    if start.has_turn or held.spec.version != start.spec.version or (held.loads and held.is_reloading):
+        return held.reason if held.reason and held.reason.cause in LEFTOVER_CAUSES else RELOADING
     return held.reason or start.preemption
 
 

@@ -103,6 +103,7 @@ class SetDeployment(Data, tag=True):
     if_match: tuple[str, ...] | None = None
     """Refuses the command unless the deployment's etag is among these, or "*" is."""
     canary: int | None = None
+    reload: bool = False
 
 
 class ChangeDeployment(Data, tag=True):

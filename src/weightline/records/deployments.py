@@ -63,6 +63,8 @@ class Desired(Data):
     """When any of the other fields last changed."""
     canary: int | None = None
     """Only this many replicas move to `spec`. It needs format 3."""
+    reload: bool = False
+    """Running servers take `spec` through `on_load`, and go back the same way. It needs format 3."""
 
     @property
     def most_replicas(self) -> int:
@@ -73,7 +75,8 @@ class Desired(Data):
     @property
     def etag(self) -> str:
         """Changes with the desired state and with nothing else, also across a deletion or a restore."""
-        fields = [self.spec, self.replicas, self.limits, self.updated_at, *filter(None, [self.canary])]
+        newer = filter(None, [self.canary, self.reload])
+        fields = [self.spec, self.replicas, self.limits, self.updated_at, *newer]
         return hashlib.blake2b(msgpack.encode(fields, order="sorted"), digest_size=8).hexdigest()
 
 
@@ -107,6 +110,8 @@ class Deployment(Desired, tag="deployment"):
     """Servers that ended before they had served, since the count was last served in full."""
     crashes: int = 0
     """Servers that ended soon after they had begun to serve, since the release was last steady."""
+    failed_loads: int = 0
+    """Servers that ended in `on_load`, since the release was set."""
     rounds: int = 0
     """How many times in a row replacements have had to pause. The pause doubles with each."""
     failed_on: dict[str, int] = {}
@@ -221,6 +226,7 @@ class DeploymentChanges(Data):
     same: str | UnsetType | None = UNSET
     priority: int | UnsetType | None = UNSET
     preemptible: bool | UnsetType | None = UNSET
+    reload: bool | UnsetType | None = UNSET
 
     def as_new(self, name: str) -> Desired:
         if self.version is UNSET or self.replicas is UNSET:
@@ -259,11 +265,12 @@ class DeploymentChanges(Data):
         )
         spec.check()
         limits.check()
-        # A canary belongs to its release, so another release goes to all replicas unless it says otherwise.
+        # These two belong to their release, so another restarts all replicas unless it says otherwise.
         is_same = spec.with_defaults(default_gpus, default_machines).ranked_as(old) == old
         canary = _changed(before.canary if is_same else None, self.canary, None)
+        reload = _changed(before.reload and is_same, self.reload, False)
         replicas = _changed(before.replicas, self.replicas, 0)
-        return replace(before, spec=spec, replicas=replicas, limits=limits, canary=canary)
+        return replace(before, spec=spec, replicas=replicas, limits=limits, canary=canary, reload=reload)
 
 
 def _changed(present: T, given: T | UnsetType | None, default: T) -> T:

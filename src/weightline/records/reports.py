@@ -5,7 +5,7 @@ from enum import StrEnum
 from weightline.records.base import Data
 from weightline.records.crossings import Flow
 from weightline.records.custody import CustodyReport
-from weightline.records.loads import Load, Prestart
+from weightline.records.loads import MAIN, Load, Prestart, Step
 from weightline.records.plans import FetchDetail
 from weightline.records.reasons import Reason
 from weightline.records.starts import Member, Owner, StartSpec
@@ -63,6 +63,10 @@ class Holding(Data):
     """They all end with the server."""
     prestart: Prestart | None = None
     """It changes no `phase`: the start is still `PINNED` until it is placed."""
+
+    @property
+    def is_reloading(self) -> bool:
+        return any(load.name == MAIN and load.step is Step.LOADING for load in self.loads)
 
 
 class CopyWork(Data):

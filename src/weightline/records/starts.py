@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from weightline.records.base import Data, OpenEnum
 from weightline.records.limits import MAX_SPEC_BYTES
-from weightline.records.loads import Wanted
+from weightline.records.loads import Goal, Wanted
 from weightline.records.names import PART_MARK, copy_name, part_of, shown, version_of
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.versions import Terms
@@ -108,6 +108,10 @@ class StartSpec(Data):
 
     def gives_way_to(self, other: "StartSpec") -> bool:
         return self.preemptible and self.priority < other.priority
+
+    def reloads_to(self, other: "StartSpec") -> bool:
+        """Whether they differ in nothing but the version."""
+        return replace(self, version=other.version) == other
 
     def ranked_as(self, other: "StartSpec") -> "StartSpec":
         return replace(self, priority=other.priority, preemptible=other.preemptible)
@@ -276,6 +280,16 @@ class Start(Data, tag="start"):
     @property
     def booked_gpus(self) -> tuple[int, ...]:
         return self.gpus or self.awaited_gpus
+
+    @property
+    def next_version(self) -> str | None:
+        is_coming = self.reload and self.reload.goal is not Goal.GONE and self.state is State.RUNNING
+        return self.reload.version if self.reload and is_coming else None
+
+    @property
+    def is_loading(self) -> bool:
+        """Whether its server has been told to take `reload`, and may be between the two releases."""
+        return self.reload is not None and self.reload.goal is Goal.LOADED
 
     @property
     def preemption(self) -> Reason | None:

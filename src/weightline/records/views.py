@@ -103,6 +103,9 @@ class StartView(View):
     """The site that runs it. It is null in a cluster that has no name."""
     launched_as: str | None = None
     """The `lost` start whose server it has adopted."""
+    next_version: str | None = None
+    """What its server is to reload. It becomes `version` once the server serves it."""
+    reloaded_at: float | None = None
 
 
 class StartsBody(Body):
@@ -350,6 +353,7 @@ class DeploymentBody(Body):
     same: Same | None = None
     priority: Priority = 0
     preemptible: bool = False
+    reload: bool = False
 
 
 class DeploymentPatch(Body):
@@ -372,6 +376,7 @@ class DeploymentPatch(Body):
     same: Same | UnsetType | None = UNSET
     priority: Priority | UnsetType | None = UNSET
     preemptible: bool | UnsetType | None = UNSET
+    reload: bool | UnsetType | None = UNSET
 
 
 class DeploymentView(View):
@@ -413,6 +418,9 @@ class DeploymentView(View):
     priority: int = 0
     preemptible: bool = False
     site: ItsSite = UNSET
+    reload: bool = False
+    reloading: int = 0
+    """How many replicas are out of the endpoints for their turn to reload."""
 
 
 class ReleaseView(View):

@@ -32,6 +32,7 @@ class DeploymentCalls(StartCalls):
         same: views.Same | None = None,
         priority: int = 0,
         preemptible: bool = False,
+        reload: bool = False,
     ) -> views.DeploymentView:
         """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`."""
         body = views.DeploymentBody(
@@ -50,6 +51,7 @@ class DeploymentCalls(StartCalls):
             same=same,
             priority=priority,
             preemptible=preemptible,
+            reload=reload,
             with_versions=dict(with_versions or {}) or None,
         )
         path = f"/v1/deployments/{segment(name)}"

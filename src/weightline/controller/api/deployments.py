@@ -80,7 +80,9 @@ async def set_deployment(
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s, body.min_ready_s or None)
     limits.check()
     await _check_upgraded(api, body)
-    command = SetDeployment(name, spec_of(body), body.replicas, limits, _if_match(request), body.canary)
+    command = SetDeployment(
+        name, spec_of(body), body.replicas, limits, _if_match(request), body.canary, body.reload
+    )
     return await _write(api, command, body.key, key)
 
 
@@ -134,6 +136,8 @@ async def _check_upgraded(api: Api, body: DeploymentBody | DeploymentPatch) -> N
         await api.require_upgrade("`canary` and `min_ready_s`")
     if (body.machines or 1) > 1 or body.same:
         await api.require_upgrade("`machines` and `same`")
+    if body.reload:
+        await api.require_upgrade("`reload`")
     if body.priority or body.preemptible:
         await api.require_upgrade("`priority` and `preemptible`")
 

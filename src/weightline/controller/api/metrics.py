@@ -152,6 +152,7 @@ class _ClusterGauges:
                 ("serving", each.serving),
                 ("up_to_date", each.up_to_date),
                 ("canary", each.canary or 0),
+                ("reloading", each.reloading),
             ):
                 replicas.add_metric([each.name, kind], count)
         yield replicas

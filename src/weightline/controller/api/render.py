@@ -90,6 +90,8 @@ class Renderer:
             start.spec.preemptible,
             site=start.site or self.site,
             launched_as=start.launched_as,
+            next_version=start.next_version if start.reload else None,
+            reloaded_at=start.reloaded.at if start.reloaded else None,
         )
 
     def _remote_start(self, start: Start) -> views.StartView:
@@ -280,6 +282,8 @@ class Renderer:
             same=spec.same,
             priority=spec.priority,
             preemptible=spec.preemptible,
+            reload=deployment.reload,
+            reloading=sum(start.has_turn and start.state is State.RUNNING for start in starts),
         )
 
     def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:

@@ -19,6 +19,7 @@ UNSERVED = Counter(
     "weightline_starts_unserved", "Starts that were refused, failed or lost.", ["state", "code"]
 )
 PREEMPTIONS = Counter("weightline_starts_preempted", "Replicas that were stopped for a higher priority.")
+RELOADS = Counter("weightline_starts_reloaded", "Replicas that took another release in place.")
 
 # Prometheus sees no increase in a series that begins above zero, so it would miss the first burst.
 _WAIT_BY_SOURCE = {source: WAIT.labels(source) for source in CopySource}
@@ -42,6 +43,8 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start]) -> None:
             for phase, seconds in new.seconds(new.running_at).items():
                 if phase != "running":
                     _PHASE_BY_NAME[phase].observe(seconds)
+        elif type(new) is Start and new.reloaded and type(old) is Start and not new.member:
+            RELOADS.inc(new.reloaded != old.reloaded)
     for start in ended:
         if start.state in _UNSERVED and start.reason and not (start.member or start.shown):
             UNSERVED.labels(start.state, start.reason.code).inc()

@@ -115,6 +115,7 @@ class Term:
         self._waiting: deque[_Waiting] = deque()
         self._unanswered: dict[str, _Waiting] = {}
         self._woken = asyncio.Event()
+        self._next_step_in_s = BEAT_S
 
     def wake(self) -> None:
         self._woken.set()
@@ -157,8 +158,9 @@ class Term:
                     await self._history.read_ahead()
             else:
                 await asyncio.sleep(IDLE_STEP_S)
+            rest_s = min(BEAT_S, self._next_step_in_s)
             with suppress(TimeoutError):
-                async with asyncio.timeout_at(min(beat_at, self._monotonic() + BEAT_S)):
+                async with asyncio.timeout_at(min(beat_at, self._monotonic() + rest_s)):
                     await self._woken.wait()
 
     def _take_commands(self) -> list[_Waiting]:
@@ -189,6 +191,7 @@ class Term:
                 self.wake()
                 break
         step = self._scheduler.step(self._clock.now(), behind=bool(self._waiting and taken))
+        self._next_step_in_s = step.next_in_s
         self._send_guidance(step.guidance)
         if step.unfinished:
             self.wake()

@@ -35,6 +35,7 @@ class Lifecycle:
         self._faulty = faulty
         self.on_member_news: Callable[[Start], None] = lambda _: None
         """A member takes no step alone, but to its end."""
+        self.on_reload_news: Callable[[Start], None] = lambda _: None
         self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
         """The sender of an adoption checks the history, but a start can end while the command travels."""
         cache.end_listeners.append(lambda start: self._lately_ended.append(start.name))
@@ -54,6 +55,8 @@ class Lifecycle:
                 self._follow_queued(machine, start, holding, busy_gpus)
             elif start.state is not running or holding.phase is not ready:
                 self._follow_placed(machine, start, holding)
+            if (start.reload or holding.spec.version != start.spec.version) and start.name in live:
+                self.on_reload_news(start)
             if start.member:
                 self.on_member_news(start)
         draining = machine.duty is Duty.DRAINING

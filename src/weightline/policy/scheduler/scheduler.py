@@ -1,6 +1,7 @@
 """The scheduler's outside: what a controller, or a simulation of one, calls."""
 
 from dataclasses import dataclass
+from math import inf
 from random import Random
 from typing import Protocol, assert_never
 
@@ -25,6 +26,7 @@ from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.pods import Pods, as_planned
 from weightline.policy.scheduler.preemption import Preemptions
 from weightline.policy.scheduler.registration import Registrations
+from weightline.policy.scheduler.reloads import Reloads
 from weightline.policy.scheduler.returns import Returns
 from weightline.policy.scheduler.rulings import Rulings
 from weightline.policy.scheduler.settings import SchedulerSettings
@@ -55,6 +57,8 @@ class Step:
     """May be sent at once."""
     unfinished: bool
     """The next step has work even without news."""
+    next_in_s: float = inf
+    """How soon a timer ends that should not wait for the next beat."""
 
 
 class Guiding(Protocol):
@@ -101,9 +105,18 @@ class Scheduler:
         self._preemptions = Preemptions(cache, self.planner, self._starts, self._drains, self.liveness)
         self._health = Health(cache, self.liveness)
         self._groups = Groups(cache, self._lifecycle, self.liveness, self._health, settings.dead_after_s)
+        self._reloads = Reloads(cache, self._starts, self._health)
+        self._lifecycle.on_reload_news = self._reloads.review
         self._deployments = Deployments(
             Context(
-                cache, self.planner, self._starts, self._drains, self.liveness, self._health, self._deadlines
+                cache,
+                self.planner,
+                self._starts,
+                self._drains,
+                self.liveness,
+                self._health,
+                self._deadlines,
+                self._reloads,
             )
         )
         self.anywhere = Anywhere(cache, self.planner, self._starts, self._create)
@@ -129,6 +142,7 @@ class Scheduler:
         restored = generation != cache.generation
         cache.committed(generation, revision)
         self._preemptions.committed()
+        self._reloads.committed()
         if restored:
             for name in self.state.machines:
                 self.liveness.review(name)
@@ -226,6 +240,7 @@ class Scheduler:
         self.anywhere.step()
         self._health.publish()
         self._groups.settle()
+        self._reloads.end_drains()
         self._deployments.reconcile()
         self._groups.settle()
         # A loser serves again in the very commit in which its winner goes.
@@ -236,7 +251,7 @@ class Scheduler:
         self._custodies.commit_kept()
         self._custodies.step()
         unfinished = bool(self._due) or self._guide.unfinished or self._custodies.unfinished
-        return Step(cache.take_batch(), guidance, unfinished)
+        return Step(cache.take_batch(), guidance, unfinished, self._reloads.next_drain_ends_in_s)
 
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""
@@ -384,6 +399,7 @@ class Scheduler:
         self._reconcile_machines()
         self._waiting.sweep()
         self._drains.sweep()
+        self._reloads.sweep()
         self._deadlines.sweep()
         self._groups.sweep()
         self._faulty.sweep(self.liveness.alive)

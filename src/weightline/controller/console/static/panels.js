@@ -93,15 +93,15 @@ export function deployments(items) {
   const earlier = ({ version, previous, served, retired, set_at }) =>
     el(".row.dim", name(`${previous ? "previous" : "earlier"} ${version}`), dim(phrases(retired && "retired", !served && "given up", set_at && clock(set_at))));
   const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason, ...more }, outgoing, releases = [] }) => {
-    const { canary, min_ready_s, serving_version, previous_version, priority, preemptible } = more;
+    const { canary, min_ready_s, serving_version, previous_version, priority, preemptible, reloading = 0 } = more;
     const old = serving - up_to_date;
-    const doubted = counts.running - serving;
+    const doubted = counts.running - serving - reloading;
     const coming = counts.queued + counts.placed;
     const notes = phrases(halted && "halted", more.machines > 1 && `${more.machines} machines each`, canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
-      doubted && `${count(doubted)} not answering`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
+      reloading && `${count(reloading)} reloading`, doubted && `${count(doubted)} not answering`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
     return versionLink(version, "item",
       row(name(title), el("span", `${count(up_to_date)} / ${count(replicas)}`)),
-      bar(Math.max(replicas, counts.running + coming), [up_to_date, "running"], [old, "copy"], [coming, "fetching"], [doubted, "trouble"]),
+      bar(Math.max(replicas, counts.running + coming), [up_to_date, "running"], [old, "copy"], [coming + reloading, "fetching"], [doubted, "trouble"]),
       el(".row.dim", name(version), dim(notes)),
       ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
       serving_version && serving_version !== version && !outgoing[serving_version] && el(".row.dim", name(`serving ${serving_version}`)),

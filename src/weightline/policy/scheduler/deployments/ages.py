@@ -1,4 +1,4 @@
-"""How long each replica has run. Every controller keeps track, so a standby that takes the lead knows."""
+"""How long each replica has run its release. Every controller keeps track, so a new leader knows."""
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.starts import Start, State
@@ -26,6 +26,9 @@ class Ages:
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
         if new and new.deployment and new.state is State.RUNNING:
+            if old and old.reloaded != new.reloaded:
+                self._running_since.pop(new.name, None)
+                self._well_since.pop(new.name, None)
             self._running_since.setdefault(new.name, self._cache.working_s)
             if new.reason:
                 self._well_since.pop(new.name, None)

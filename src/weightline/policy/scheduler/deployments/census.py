@@ -2,6 +2,7 @@
 
 from collections import Counter
 from enum import IntEnum
+from operator import countOf
 
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
@@ -9,7 +10,7 @@ from weightline.policy.scheduler.deployments.plan import Plan
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import UNKILLABLE, Start, State
+from weightline.records.starts import UNKILLABLE, Start, StartSpec, State
 
 REPLACE_AFTER_S = 15.0
 PROVEN_AFTER_S = 3.0
@@ -51,6 +52,10 @@ class Census:
         self.stranded: list[Start] = []
         """Queued with no machine, or on one that has long been silent, because there is no other room."""
         self.stopping: list[Start] = []
+        self.moving: dict[str, StartSpec] = {}
+        """The old replicas that are to take a release in place, each with that release."""
+        self.helpers = 0
+        """How many replicas run above the count, so that those can take turns."""
         self._deployment, self._ages, self._starts = deployment, ages, context.starts
         self._cache, self._health, self._liveness = context.cache, context.health, context.liveness
         self._guessed = set(deployment.guessed)
@@ -143,7 +148,10 @@ class Census:
     @property
     def missing(self) -> int:
         """How many more replicas of the new release the plan wants."""
-        return self.plan.wanted - len(self.current)
+        return self.plan.wanted - len(self.current) - countOf(self.moving.values(), self.plan.new)
+
+    def not_moving(self, starts: list[Start]) -> list[Start]:
+        return [start for start in starts if start.name not in self.moving] if self.moving else starts
 
     @property
     def serving_old(self) -> list[Start]:
@@ -152,7 +160,7 @@ class Census:
     @property
     def staying_old(self) -> list[Start]:
         """The old replicas that can serve for as long as the new release cannot."""
-        return [start for start in self.old if not self.must_go(start)]
+        return [start for start in self.old if start.name in self.moving or not self.must_go(start)]
 
     @property
     def has_kept(self) -> bool:
@@ -172,7 +180,9 @@ class Census:
     def is_under_way(self) -> bool:
         """Whether replicas are starting or stopping, so that waiting will change something."""
         starting = (Condition.SERVING, Condition.LOADING, Condition.QUEUED)
-        stand_ins = self.starting(self.old) if self.plan.is_partial else ()
+        if self.moving and any(start.has_turn for start in self.old):
+            return True
+        stand_ins = self.starting(self.old) if self.plan.is_partial or self.moving else ()
         return bool(self.leaving or stand_ins) or any(self.condition(s) in starting for s in self.current)
 
     def headroom(self, after_drains: bool = False, stands_in: bool = False) -> int:
@@ -198,6 +208,15 @@ class Census:
     def available(self) -> int:
         """How many replicas the deployment can rely on."""
         return self.proven + len(self.serving_old)
+
+    @property
+    def just_reloaded(self) -> int:
+        """How many more the next turn may rely on. They were proven before, so only `min_ready_s` applies."""
+        return sum(
+            self.condition(start) is Condition.SERVING and self._ages.served_s(start) >= self.plan.ready_s
+            for start in self.current
+            if start.reloaded
+        )
 
     @property
     def leaving(self) -> list[Start]:

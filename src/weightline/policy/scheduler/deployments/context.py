@@ -8,6 +8,7 @@ from weightline.policy.scheduler.deadlines import Deadlines
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.reloads import Reloads
 from weightline.policy.scheduler.starts import Starts
 
 
@@ -20,3 +21,4 @@ class Context:
     liveness: Liveness
     health: Health
     deadlines: Deadlines
+    reloads: Reloads

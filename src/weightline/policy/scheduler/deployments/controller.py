@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.deployments import desired, ranking, restoring
+from weightline.policy.scheduler.deployments import desired, ranking, reloading, restoring
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.census import REPLACE_AFTER_S
 from weightline.policy.scheduler.deployments.context import Context
@@ -39,7 +39,7 @@ class Deployments:
         for kind in (Deployment, Machine, Version):
             context.cache.listen(kind, self._changed)
         context.cache.end_listeners.append(self._ended)
-        context.health.on_change = self._touch
+        context.health.on_change = context.reloads.on_news = self._touch
 
     def lead(self) -> None:
         """Begins a term. What an earlier term remembered may rest on decisions that were never committed."""
@@ -52,20 +52,22 @@ class Deployments:
             self._queue.join(name)  # A leader of 0.6.0 records no turns.
 
     def set(self, command: SetDeployment) -> None:
-        name, canary = command.name, command.canary
+        name, canary, reload = command.name, command.canary, command.reload
         known = self._cache.state.deployments.get(name)
         desired.check_etag(known, name, command.if_match)
-        # A program that knows nothing of canaries promotes none by sending back what it has read.
-        if known and known.canary and not (canary or known.restored):
+        # A program that knows nothing of canaries or reloads ends neither by sending back what it has read.
+        if known and (known.canary or known.reload) and not known.restored:
             spec = self._context.starts.resolve(command.spec).ranked_as(known.spec)
-            canary = known.canary if spec == known.spec else None
-        self._set(Desired(name, command.spec, command.replicas, command.limits, self._cache.now, canary))
+            if spec == known.spec:
+                canary, reload = canary or known.canary, reload or known.reload
+        asked = Desired(name, command.spec, command.replicas, command.limits, self._cache.now, canary, reload)
+        self._set(asked, command.reload)
 
     def change(self, command: ChangeDeployment) -> None:
         name = command.name
         known = self._cache.state.deployments.get(name) if command.create else self._find(name)
         desired.check_etag(known, name, command.if_match)
-        self._set(desired.merged(self._cache, known, command))
+        self._set(desired.merged(self._cache, known, command), command.changes.reload is True)
 
     def delete(self, command: DeleteDeployment) -> list[Start]:
         desired.check_etag(self._find(command.name), command.name, command.if_match)
@@ -134,13 +136,15 @@ class Deployments:
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {name}")
         return self._cache.state.deployments[name]
 
-    def _set(self, asked: Desired) -> None:
+    def _set(self, asked: Desired, asks_to_reload: bool) -> None:
         cache, starts, name, spec = self._cache, self._context.starts, asked.name, asked.spec
         known = cache.state.deployments.get(name)
         if known is None or known.spec != spec:
             spec = starts.resolve(spec)
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
         spec = spec.ranked_as(known.spec) if known else spec
+        if asks_to_reload:
+            reloading.refuse_impossible(cache, known, replace(asked, spec=spec))
         deployment = ranking.rank_as(cache, desired.updated(cache, replace(asked, spec=spec)), asked.spec)
         cache.write(deployment)
         if deployment.unknown_since:
@@ -167,6 +171,10 @@ class Deployments:
             or (start.state is State.PLACED and not any(map(context.liveness.is_silent, start.machines)))
         ]
         unready = [start for start in loading if start.spec != deployment.spec]
+        if deployment.reload:
+            # Otherwise none would ever come up if releases came faster than a server starts.
+            serving = {start.spec.version for start in replicas if start.state is State.RUNNING}
+            unready = [start for start in unready if start.spec.version not in serving]
         kept = [start for start in unready if start.spec == deployment.last_good]
         if deployment.canary:
             unready, kept = [start for start in unready if start not in kept], []

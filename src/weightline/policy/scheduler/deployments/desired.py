@@ -55,6 +55,8 @@ def updated(cache: SchedulerCache, asked: Desired) -> Deployment:
     """The record for this desired state. Only a new release forgets failures and ends a halt."""
     if asked.canary or asked.limits.min_ready_s:
         require_format(cache.format, LEVEL, "`canary` and `min_ready_s`")
+    if asked.reload:
+        require_format(cache.format, LEVEL, "`reload`")
     known, asked = cache.state.deployments.get(asked.name), replace(asked, updated_at=cache.now)
     if known is None or known.spec != asked.spec:
         _refuse_if_retired(cache, asked.spec)

@@ -4,6 +4,7 @@ from weightline.policy.scheduler.deployments.census import Census
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, UNPLACEABLE, Deployment
 from weightline.records.reasons import Code, Reason
+from weightline.records.starts import RELOADING, Start
 
 
 def reason_for(
@@ -22,6 +23,12 @@ def reason_for(
     return Reason(
         halt.code, f"{halt.message}; and now: {present.message}", present.cause or str(present.code)
     )
+
+
+def _is_its_turn(context: Context, replica: Start) -> bool:
+    """Whether nothing but a reload keeps it from serving."""
+    troubles = (context.health.troubles.get(each.name) for each in context.cache.state.bookings(replica))
+    return replica.has_turn and all(trouble == RELOADING for trouble in troubles)
 
 
 def _of_restore(deployment: Deployment, census: Census, trouble: Reason | None) -> Reason | None:
@@ -52,7 +59,9 @@ def _trouble(
     if failure and (failure.cause in (KEEPS_FAILING, CRASH_LOOP) or not blocked):
         return failure
     replicas = (*census.current, *census.old, *(() if census.is_replaced else census.absent))
-    if troubled := [start for start in replicas if start.name in health.troubles]:
+    if troubled := [
+        start for start in replicas if health.troubles.get(start.name) and not _is_its_turn(context, start)
+    ]:
         first = health.troubles[troubled[0].name]
         message = f"{len(troubled)} of its replicas do not count as serving: {first.message}"
         no_room = f"; and there is no room for more: {refusal.message}" if refusal else ""

@@ -97,6 +97,10 @@ class Failures:
             seat = start.group.seats[start.group.culprit]
             start = replace(start, machine=seat.machine, incarnation=seat.incarnation)
         reason, ran_s, now_s = start.reason, self._ages.ran_s(start), self._cache.working_s
+        if start.reload and start.is_loading:
+            spec = replace(start.spec, version=start.reload.version)
+            start, ran_s = replace(start, spec=spec, running_at=None), 0.0
+            deployment = replace(deployment, failed_loads=deployment.failed_loads + 1)
         is_steady = ran_s >= max(STEADY_AFTER_S, deployment.limits.min_ready_s or 0.0)
         if reason is None or is_steady or self._is_fault_of_machine(start, reason):
             return deployment

@@ -16,6 +16,7 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
 9. Room. While it lacks replicas, no other start takes the room that its stopping replicas free.
 10. Canary. No replica of the new release is added beyond the canary's count, or beyond one during a halt.
     That one is beside the count. With no room there, it gets a good replica's place ever more seldom.
+11. Reload. A replica that leaves the endpoints to take a release in place counts as stopped in 1 and 6.
 
 Nothing here reads the wall clock. What is kept in memory only delays things, so a new leader does without it.
 """
@@ -34,6 +35,7 @@ from weightline.policy.scheduler.deployments.failures import Failures, fewest_fi
 from weightline.policy.scheduler.deployments.outgoing import Lack, Outgoing
 from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGroups
 from weightline.policy.scheduler.deployments.plan import plan_for
+from weightline.policy.scheduler.deployments.reloading import Reloading
 from weightline.policy.scheduler.deployments.room import Room, by_machine
 from weightline.records.deployments import UNPLACEABLE, Deployment
 from weightline.records.reasons import Code, Reason
@@ -87,6 +89,9 @@ class Rollout:
             census.stop(start, census.stranded)
         if isinstance(self._outgoing, OutgoingGroups):
             self.broken.review(census, self._outgoing)
+        reloading = Reloading(self._context, self._deployment, census)
+        good, good_keeps_failing = self._plan.good, self.failures.of_stand_ins.rounds > 1
+        reloading.choose(good is not None and not (good_keeps_failing or self._cache.retirement(good)))
         self._stop_surplus()
         self._stop_replaced()
         refusal = None if deployment.stale else self._start_missing()
@@ -94,7 +99,11 @@ class Rollout:
             self._make_room(refusal)
         self._keep_room(refusal)
         self._warm_ahead()
-        return self._conclude(refusal)
+        if census.moving:
+            specs = filter(None, (self._plan.new, self._plan.good))
+            reloading.give_turns({spec.version for spec in specs if self.failures.is_paused(spec)})
+        self.unfinished |= reloading.unfinished
+        return self._conclude(refusal, reloading.hindrance() if census.moving else None)
 
     def _take_census(self, deployment: Deployment) -> None:
         context, now_s = self._context, self._cache.working_s
@@ -151,13 +160,18 @@ class Rollout:
 
     def _stop_replaced(self) -> None:
         """Stops the old replicas without which the count is met, and those that will never be of use."""
-        census, count = self._census, self._deployment.replicas
-        spare = census.available - count
-        for start in self._outgoing.in_order(count)[:spare] if spare > 0 else ():
-            census.stop(start, census.old)
+        census = self._census
+        count = self._deployment.replicas + census.helpers
+        if (spare := census.available - count) > 0:
+            order = census.not_moving(self._outgoing.in_order(count))
+            if self._deployment.reload:
+                # Beside a canary, it is the helpers that go.
+                order.sort(key=lambda start: (census.must_go(start), start.name), reverse=True)
+            for start in order[:spare]:
+                census.stop(start, census.old)
         short = count - census.available + sum(map(census.must_go, census.serving_old))
         replaced = census.is_replaced
-        for start in sorted(census.old, key=census.condition):
+        for start in sorted(census.not_moving(census.old), key=census.condition):
             condition = census.condition(start)
             if condition is Condition.UNREACHABLE:
                 useful = not replaced
@@ -195,6 +209,8 @@ class Rollout:
             self._give_way(floor - len(census.old), census.current_by_worth()[1:])
         elif plan.is_retry:
             self._give_way(goal - len(census.staying_old), census.current)
+        if census.moving and not plan.is_retry:
+            goal = max(goal, deployment.replicas + census.helpers - len(census.current) - census.missing)
         self._start_stand_ins(goal)
         if census.missing <= 0 or not (self._presses or census.has_kept):
             self._start_stand_ins(deployment.replicas if plan.is_retry else 0)
@@ -312,7 +328,9 @@ class Rollout:
             lack = Lack(plan.new, census.missing, self._shunned)
             # Stand-ins that have yet to serve go first, since that costs nothing.
             spare = max(0, len(census.staying_old) - plan.kept)
-            if (starting := census.starting(census.staying_old)[:spare]) and self._is_within_surge:
+            if (
+                starting := census.starting(census.not_moving(census.staying_old))[:spare]
+            ) and self._is_within_surge:
                 self._outgoing.stop_starting(lack, starting, self._budget)
                 if any(start.state is State.QUEUED and start not in census.old for start in starting):
                     self._start_new()
@@ -335,6 +353,7 @@ class Rollout:
 
     def _dip(self, lack: Lack, candidates: list[Start], budget: int, refusal: Reason | None) -> None:
         census = self._census
+        candidates = census.not_moving(candidates)
         if lack.count <= 0 or budget <= 0 or not (candidates and self._is_within_surge):
             return
         budget = self._outgoing.stop_serving(lack, candidates, budget)
@@ -379,15 +398,15 @@ class Rollout:
     def _warm_ahead(self) -> None:
         """A canary warms only as many machines as it may yet need, and a retry only for a place it takes."""
         census, plan = self._census, self._plan
-        replicas = [start for start in census.serving_old if not census.is_drained(start)]
-        most = (max(0, census.missing) if self._presses else 0) if plan.is_partial else None
+        replicas = [start for start in census.not_moving(census.serving_old) if not census.is_drained(start)]
+        most = (max(0, census.missing) if self._presses else 0) if plan.is_partial or census.moving else None
         self.to_warm = self._outgoing.to_warm(replicas[:most])
         if isinstance(self._outgoing, OutgoingGroups):
             self.broken.warm_spares(census, self.to_warm)
 
     # Concluding
 
-    def _conclude(self, refusal: Reason | None) -> Deployment:
+    def _conclude(self, refusal: Reason | None, hindrance: Reason | None) -> Deployment:
         census, deployment, plan = self._census, self._deployment, self._plan
         is_full = census.has_kept if plan.is_retry else census.is_replaced and len(census.old) == plan.kept
         settled = is_full and not (deployment.stale or any(map(census.must_go, census.old)))
@@ -398,11 +417,13 @@ class Rollout:
             refusal = self._why_no_retry(refusal) if census.has_kept else None
         if plan.is_partial and plan.good and self._lacking_stand_ins > 0:
             refusal = self._lasting_refusal(plan.good) or self._stand_in_refusal or refusal
+        if census.helpers and census.available <= deployment.replicas:
+            refusal = refusal or self._stand_in_refusal
         failure = self._stand_in_failure() if plan.is_partial else None
         if not plan.is_retry:
             pause = _PAUSED if self._paused and census.missing > 0 else None
             failure = self.failures.of_new.reason or failure or pause
-        reason = reason_for(self._context, deployment, census, refusal, failure)
+        reason = reason_for(self._context, deployment, census, refusal, failure) or hindrance
         return replace(deployment, reason=reason)
 
     def _next_look_s(self, deployment: Deployment, settled: bool) -> float:

@@ -1,0 +1,207 @@
+"""How one replica takes another release in place. All its members take each step in one commit.
+
+1. *Staged.* Its machines fetch, pin and mount the release while it serves.
+2. *Its turn.* It leaves the endpoints, and drains for its deployment's `drain_s`.
+3. *Loading.* Its agents run `on_load`. From here on nothing is taken back.
+4. Once every server has the release, one commit changes its version and returns it to the endpoints.
+
+`deployments/reloading.py` says which replicas take these steps, and when.
+"""
+
+import math
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler import roster
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.health import Health
+from weightline.policy.scheduler.starts import Starts
+from weightline.policy.telemetry import holding_of
+from weightline.records.loads import MAIN, Goal, Load, Step, Wanted
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Holding, Phase
+from weightline.records.starts import Reloaded, Start, StartSpec
+
+GIVE_UP_AFTER_S = 10.0
+"""A replica whose reload cannot go on for so long tries again, or is replaced if its machine is the cause."""
+_OF_THE_MACHINE = (Code.NO_DISK_SPACE, Code.MODEL_TOO_LARGE, Code.DISK_ERROR, Code.BAD_REQUEST)
+"""The last is for a server that was launched before its runtime had the hook."""
+
+
+class Reloads:
+    """What it remembers only delays a step, so a new leader does without it."""
+
+    def __init__(self, cache: SchedulerCache, starts: Starts, health: Health) -> None:
+        self._cache, self._state = cache, cache.state
+        self._starts, self._health = starts, health
+        self.on_news: Callable[[Start], None] = lambda _: None
+        self._draining_since: dict[str, float] = {}
+        """By replica. It is infinite until the turn is committed, since no router can know of it before."""
+        self._drained: set[str] = set()
+        self._stuck_since: dict[str, float] = {}
+        cache.listen(Start, self._changed)
+
+    # The steps
+
+    def stage(self, replica: Start, spec: StartSpec) -> Start:
+        cache = self._cache
+        terms = self._state.versions[spec.version].terms
+        serial = max(
+            (cache.generation << 40) + cache.revision, replica.reload.serial if replica.reload else 0
+        )
+        return self._order(
+            replica,
+            lambda each: Wanted(
+                MAIN, (spec.for_rank(each.rank, terms) if each.member else spec).copy, serial + 1, Goal.STAGED
+            ),
+        )
+
+    def withdraw(self, replica: Start) -> Start:
+        return self._order(replica, lambda _: None)
+
+    def set_turn(self, replica: Start, has_turn: bool) -> Start:
+        return self._order(replica, lambda each: each.reload, has_turn)
+
+    def load(self, replica: Start) -> Start:
+        return self._aim(replica, Goal.LOADED)
+
+    def _aim(self, replica: Start, goal: Goal) -> Start:
+        has_turn = goal is Goal.LOADED
+        return self._order(replica, lambda each: each.reload and replace(each.reload, goal=goal), has_turn)
+
+    def _order(
+        self, replica: Start, wanted: Callable[[Start], Wanted | None], has_turn: bool = False
+    ) -> Start:
+        return self._rewrite(replica, lambda each: replace(each, reload=wanted(each), has_turn=has_turn))
+
+    def _rewrite(self, replica: Start, change: Callable[[Start], Start]) -> Start:
+        replica = self._state.starts[replica.name]
+        bookings = self._state.bookings(replica)
+        for each in (*bookings, replica) if replica.group else bookings:
+            self._cache.write(change(each))
+        for each in bookings:
+            self._health.publish_now(each.name)
+        return (
+            roster.refresh(self._cache, replica.name) if replica.group else self._state.starts[replica.name]
+        )
+
+    # What the machines say
+
+    def is_staged(self, replica: Start) -> bool:
+        return all(load and load.step is Step.STAGED for load in self._loads(replica))
+
+    def hindrance(self, replica: Start) -> Reason | None:
+        return next((load.reason for load in self._loads(replica) if load and load.reason), None)
+
+    def review(self, start: Start) -> None:
+        """Call it after a report on a start that has a `reload`, or whose server has another version."""
+        replica = self._state.replica_of(self._state.starts[start.name])
+        bookings = self._state.bookings(replica)
+        holdings = {each.name: held for each in bookings if (held := self._holding(each))}
+        is_stuck = False
+        if len(holdings) == (replica.spec.machines or 1):
+            versions = {held.spec.version for held in holdings.values()}
+            is_loading = any(held.is_reloading for held in holdings.values())
+            is_ready = all(held.phase is Phase.READY for held in holdings.values()) and not is_loading
+            loads = self._loads(replica)
+            is_done = all(load and load.step is Step.LOADED for load in loads)
+            # After a restore, a server may have been reloaded by orders that the catalog has lost.
+            is_ahead = replica.spec.version not in versions and not replica.is_loading
+            if is_ready and len(versions) == 1 and (is_done or is_ahead):
+                self._follow(replica, holdings)
+            else:
+                is_stuck = is_ready and (
+                    any(map(_has_failed, filter(None, loads)))
+                    or (len(versions) > 1 and not replica.is_loading)
+                )
+        if is_stuck and not (replica.reload and replica.reload.goal is Goal.GONE):
+            self._stuck_since.setdefault(replica.name, self._cache.working_s)
+        else:
+            self._stuck_since.pop(replica.name, None)
+        self.on_news(replica)
+
+    def _follow(self, replica: Start, holdings: dict[str, Holding]) -> None:
+        cache, first = self._cache, next(iter(holdings.values()))
+        reloaded = Reloaded(cache.now, (cache.generation, cache.revision))
+
+        def as_served(each: Start) -> Start:
+            held = holdings.get(each.name, first)
+            spec = replace(each.spec, version=held.spec.version, part=held.spec.part if each.member else None)
+            return replace(
+                each, spec=spec, model_dir=held.model_dir, reload=None, has_turn=False, reloaded=reloaded
+            )
+
+        self._rewrite(replica, as_served)
+
+    def _holding(self, start: Start) -> Holding | None:
+        machine = self._state.machines.get(start.machine or "")
+        report = self._cache.report_of(machine) if machine else None
+        if report and start.reloaded and (report.generation, report.revision) <= start.reloaded.position:
+            return None
+        return holding_of(report, start)
+
+    def _loads(self, replica: Start) -> list[Load | None]:
+        """How far each of its machines has come with what it was last told."""
+
+        def of(start: Start) -> Load | None:
+            held, key = self._holding(start), start.reload and start.reload.key
+            return next((load for load in held.loads if load.key == key), None) if held else None
+
+        return list(map(of, self._state.bookings(replica)))
+
+    # Time
+
+    def has_drained(self, replica: Start) -> bool:
+        return replica.name in self._drained
+
+    def committed(self) -> None:
+        for name, since_s in self._draining_since.items():
+            self._draining_since[name] = min(since_s, self._cache.working_s)
+
+    def end_drains(self) -> None:
+        for name in [name for name in self._draining_since if self._left_s(name) <= 0]:
+            del self._draining_since[name]
+            self._drained.add(name)
+            self.on_news(self._state.starts[name])
+
+    @property
+    def next_drain_ends_in_s(self) -> float:
+        return min(map(self._left_s, self._draining_since), default=math.inf)
+
+    def _left_s(self, name: str) -> float:
+        deployment = self._state.deployments.get(self._state.starts[name].deployment or "")
+        length_s = deployment.limits.drain_s if deployment else 0.0
+        return length_s - max(0.0, self._cache.working_now_s - self._draining_since[name])
+
+    def sweep(self) -> None:
+        for name, since_s in list(self._stuck_since.items()):
+            if self._cache.working_s - since_s >= GIVE_UP_AFTER_S:
+                self._give_up(self._state.starts[name])
+                self._stuck_since.pop(name, None)
+
+    def _give_up(self, replica: Start) -> None:
+        """One that may have begun to load never serves again. Any other does until it is replaced."""
+        if replica.reload is None or replica.is_loading:
+            self._starts.stop(replica)
+        elif any(map(_is_of_the_machine, filter(None, self._loads(replica)))):
+            self._aim(replica, Goal.GONE)
+        else:
+            self.withdraw(replica)
+
+    def _changed(self, old: Start | None, new: Start | None) -> None:
+        is_timed = old and (old.has_turn or self._stuck_since)
+        if old and is_timed and not (new and (new.reload, new.has_turn) == (old.reload, old.has_turn)):
+            self._draining_since.pop(old.name, None)
+            self._drained.discard(old.name)
+            self._stuck_since.pop(old.name, None)
+        if new and new.has_turn and not (new.member or new.is_loading or new.name in self._drained):
+            self._draining_since.setdefault(new.name, math.inf)
+
+
+def _has_failed(load: Load) -> bool:
+    return load.step is Step.GONE or _is_of_the_machine(load)
+
+
+def _is_of_the_machine(load: Load) -> bool:
+    return load.reason is not None and load.reason.code in _OF_THE_MACHINE
