@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from tests.support.fake_agent import Chore, FakeAgent
 from weightline.policy.agent import events
+from weightline.records.custody import CustodyOrders
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.loads import Wanted
 from weightline.records.machines import Inventory, Machine, MachineSpec
@@ -30,6 +31,7 @@ class Scene:
         self.unmountable: dict[str, Reason] = {}
         self.attachments: dict[str, tuple[Wanted, ...]] = {}
         self.wants = Wants()
+        self.custody: CustodyOrders | None = None
         self.inventory: tuple[str, ...] = ()
         self.report = Report("m0", 0, 0, 0, 0)
         self.generation = 1
@@ -64,6 +66,7 @@ class Scene:
                 machine,
                 starts,
                 self.unmountable,
+                custody=self.custody,
                 attachments=self.attachments,
             )
         )

@@ -22,7 +22,7 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Meeting, Phase, Report
-from weightline.records.starts import Start
+from weightline.records.starts import Start, State
 
 CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
@@ -467,7 +467,8 @@ class FakeAgent:
         self.tell(events.ServerReady(start_id))
 
     def _launch(self, start: Start) -> events.ServerLaunched:
-        assert start.name not in self.launches, "launched twice"
+        is_restart = start.state is State.RUNNING and start.deployment and not start.member
+        assert start.name not in (self.servers if is_restart else self.launches), "launched twice"
         assert start.spec.runtime != "prestart" or self.prestarted.pop(start.name).ready
         self._assert_gpus_free(start)
         files = self._files_of(start)

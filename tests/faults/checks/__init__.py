@@ -94,6 +94,7 @@ def _coverage(history: History) -> Entry:
         "runs of several chunks from peers": len(history.of["long_run"]),
         "servers that snooped": len(history.of["snoop"]),
         "servers adopted after a death": sum(history.server_of(one) != one for one in history.sightings),
+        "restarts with no catalog": len(history.of["launch"]) - len(history.launches),
         "servers that fell ill": len(history.of["unwell"]),
         "stuck rolls, by whether the count was seen kept": Counter(
             one["kept"] for one in history.of["stuck_roll"]

@@ -24,9 +24,10 @@ def wrong_bytes(history: History) -> Iterator[Violation]:
     saved = saved_contents(history)
     damage = by(history.of["damage"], "digest")
     for start, reads in history.reads.items():
-        launch = history.launches[start][0]
-        right = saved.get(launch["version"], {})
+        first, *restarts = history.launches[start]
+        right = saved.get(first["version"], {})
         for read in reads:
+            launch = [first, *(one for one in restarts if one["at"] <= read["began"])][-1]
             wrong = {
                 path: digest
                 for path in right.keys() | read["files"].keys()

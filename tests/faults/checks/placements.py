@@ -9,6 +9,7 @@ from tests.faults.checks.history import (
     ENDED,
     SETTLING_S,
     STAGE,
+    UNHEARD,
     History,
     Sighting,
     Violation,
@@ -19,6 +20,7 @@ from tests.faults.checks.history import (
 from tests.faults.record import Entry
 
 LIVE = "GET /v1/starts?state=live"
+MOST_RESTARTS = 5
 
 
 def _may_follow(earlier: Sighting, later: Sighting) -> bool:
@@ -121,8 +123,33 @@ def key_broken(history: History) -> Iterator[Violation]:
 
 def launched_twice(history: History) -> Iterator[Violation]:
     for launches in history.launches.values():
-        if len(launches) > 1:
+        restarts = list(itertools.pairwise(launches))
+        if len(restarts) > MOST_RESTARTS or not all(_may_restart(history, *pair) for pair in restarts):
             yield Violation("launched_twice", str(launches))
+
+
+def _may_restart(history: History, before: Entry, launch: Entry) -> bool:
+    """Only a replica that ran, in its place, with no catalog to ask. `gpu_used_twice` finds an overlap."""
+    seen = (
+        one
+        for start, sightings in history.sightings.items()
+        if history.server_of(start) == launch["start"]
+        for one in sightings
+    )
+    reads = (read["at"] for read in history.reads[launch["start"]] if read["at"] < launch["at"])
+    span = max(reads, default=before["at"]) - SETTLING_S, launch["at"]
+    return (
+        any(one.start["deployment"] and one.start.get("running_at") for one in seen)
+        and all(before[key] == launch[key] for key in ("machine", "gpus", "version"))
+        and (
+            history.had_trouble([*history.controllers, "catalog"], *span)
+            or history.suffered(launch["machine"], *span, UNHEARD | {"delay", "spoil-link"})
+            or any(
+                span[0] < stall["at"] and stall["at"] - stall["seconds"] < span[1]
+                for stall in history.of["stall"]
+            )
+        )
+    )
 
 
 def adopted_wrongly(history: History) -> Iterator[Violation]:

@@ -31,6 +31,11 @@ class Port:
             raise
 
     @classmethod
+    def of(cls, endpoint: str | None) -> "Port":
+        """A server that is run again keeps its endpoint."""
+        return cls(int(endpoint.rpartition(":")[2])) if endpoint else cls.choose()
+
+    @classmethod
     def choose(cls) -> "Port":
         """Ports that the kernel gives to connections come last, since one may take it at any time.
 

@@ -57,13 +57,14 @@ class ServerLogs:
 
     def admit(self, start_id: str) -> int:
         """How much a new server's log may hold. Most of the free log space is left for later servers."""
-        if earlier := self._ended.pop(start_id, None):  # A prestarted process that was never launched.
-            self.stale_files += earlier.paths
+        earlier_runs = self._ended.pop(start_id, None)  # Before a restart, or of a prestarted process.
+        self._live[start_id] = earlier_runs.cost if earlier_runs else 0
         unpromised = max(0, self._budget_bytes - sum(self._live.values()))
         share = min(max(unpromised // 16, _SMALLEST_LOG_BYTES), unpromised, MAX_LOG_BYTES)
-        self._live[start_id] = share - share % _SMALLEST_LOG_BYTES
+        share -= share % _SMALLEST_LOG_BYTES
+        self._live[start_id] += share
         self._trim()
-        return self._live[start_id]
+        return share
 
     async def retire(self, start_id: str) -> None:
         """Counts the log of a server whose keeper has exited among the ended ones."""

@@ -8,6 +8,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from math import inf
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from msgspec import DecodeError, json
 from msgspec.structs import replace
@@ -81,6 +82,8 @@ class Servers:
         self._head_ports: dict[str, ports.Port] = {}
         """Set aside from a pin of rank 0 until its launch."""
         self._supervisors: dict[str, Supervisor] = {}
+        self._tidying = WeakValueDictionary[str, asyncio.Event]()
+        """A restart waits until nothing more is done to the log of the run before."""
         self._prestarted: dict[str, tuple[Launched, ExitStack]] = {}
         """The processes that await their launch, and what they hold."""
         self._devices: dict[str, tuple[str, ...]] = {}
@@ -405,6 +408,8 @@ class Servers:
         return _cannot_launch(error)
 
     async def _prepare_launch(self, start: Start, preparation: _Preparation) -> Reason | None:
+        if tidied := self._tidying.get(start.name):
+            await tidied.wait()
         try:
             name, runtime = self._runtime_of(start)
             if "host" in runtime.placeholders or any(hook.http for hook in runtime.hooks.values()):
@@ -449,7 +454,7 @@ class Servers:
             self._hold_devices(
                 start.name, devices := self.gpus.assign(start.gpus, self._busy_devices()), held
             )
-            if port := runtime.uses_port and ports.Port.choose():
+            if port := runtime.uses_port and ports.Port.of(start.endpoint):
                 held.callback(port.release)
             log_bytes = 0 if name in PIN_RUNTIMES else self.logs.admit(start.name)
             logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
@@ -547,10 +552,12 @@ class Servers:
                     self._caches.doubt(launched.cache_dir)
             del self._supervisors[start_id]
             log.info("%s ended: %s", start_id, reason.message)
+            tidied = self._tidying[start_id] = asyncio.Event()
             if not (is_unlaunched := start_id in self._prestarted):
                 self._emit(events.ServerExited(start_id, reason))
             await keeper.close()
             await self.logs.retire(start_id)
+            tidied.set()
             if is_unlaunched:  # Only now, since its start may begin another process with the same log.
                 del self._prestarted[start_id]
                 self._emit(events.PrestartEnded(start_id, reason))

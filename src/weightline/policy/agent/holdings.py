@@ -11,6 +11,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from weightline.policy.agent import restarts
 from weightline.policy.agent.actions import (
     ActionQueue,
     DiscardServer,
@@ -58,6 +59,8 @@ class Holdings:
         self.loads = Loads(self.holds, actions_due, self.give_up)
         self.prestarts = Prestarts(self.holds, actions_due)
         self._is_unsynced = is_unsynced
+        self.orders_age_s = 0.0
+        self._orders: Orders | None = None
         self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
         self._lost: Collection[str] = ()
@@ -96,6 +99,7 @@ class Holdings:
         for server in booted.adopted:
             hold = Hold(server.start, Phase.STARTING, launched=True, trouble=server.trouble)
             hold.unconfirmed = list(hold.pin.versions) if server.unconfirmed else []
+            hold.restart = restarts.Restart() if restarts.may_run_again(server.start) else None
             self.holds[server.start.name] = hold
             facts = server.endpoint, server.ready_timeout_s, server.runtime_digest, server.cache_dir
             self.launched(ServerLaunched(server.start.name, *facts, server.holds_reads), now)
@@ -105,6 +109,7 @@ class Holdings:
         self._ordered = {start.name: start for start in orders.starts}
         self._lost = set(orders.machine.lost) - orders.machine.reprieves.keys()
         restored, self._generation = self._generation not in (0, orders.generation), orders.generation
+        self.orders_age_s, self._orders = 0.0, orders
         self._inherit_pins()
         self.pods.obey(orders)
         for name, hold in self.starts():
@@ -278,6 +283,12 @@ class Holdings:
             hold.reason = event.reason
         hold.phase, hold.trouble, hold.damage = Phase.EXITED, None, None
         self.loads.review(hold)
+        orders, ordered = self._orders, self._ordered.get(event.start_id)
+        if not (orders and orders.custody and ordered and ordered.spec == hold.start.spec):
+            return
+        if restart := restarts.after(ordered, hold.reason, hold.restart):
+            self.holds[event.start_id] = Hold(ordered, Phase.PINNED, restart=restart)
+            self.loads.obey(replace(orders, starts=(ordered,)))
 
     def advance(
         self,
@@ -320,6 +331,8 @@ class Holdings:
             folder = folder_of(hold.version) if hold.phase in PINNING else None
             # That a server is held explains its failing probes.
             trouble = None if hold.reason and hold.held_since < inf else hold.trouble
+            if hold.restart and phase in (Phase.PINNED, Phase.STARTING):
+                phase, trouble = Phase.STARTING, hold.restart.shown
             yield Holding(
                 name,
                 start.attempt,
@@ -348,7 +361,7 @@ class Holdings:
         if hold.phase is Phase.STOPPING:
             return
         ordered = self._ordered.get(hold.start.name)
-        if ordered and ordered.state is State.RUNNING and hold.phase is Phase.STARTING:
+        if ordered and ordered.state is State.RUNNING and hold.phase is Phase.STARTING and not hold.restart:
             # It was ready for an earlier agent process, so its deadline has been met.
             hold.phase, hold.reason = Phase.READY, None
         # The scheduler ends a drain by clearing `stop_at`, so its clock is never compared with this one.
@@ -373,6 +386,8 @@ class Holdings:
 
     def _consider(self, hold: Hold, incarnation: int, sound: bool, now: float) -> None:
         start, hold.due = hold.start, False
+        if (restart := hold.restart) and not restart.goes_on(start, now - hold.began_at, self.orders_age_s):
+            self._end(hold, Phase.REJECTED, restart.undecided)
         if hold.phase is Phase.PINNED and not sound:
             self._end(
                 hold, Phase.REJECTED, Reason(Code.DISK_ERROR, "the copy was found damaged before launch")
@@ -384,13 +399,13 @@ class Holdings:
             self._end(hold, Phase.EXITED, None)
         elif start.state is State.QUEUED:
             return
-        elif (
-            start.state is not State.PLACED
-            or not (start.incarnation == incarnation or hold.inherited)
-            or hold.phase is not Phase.PINNED
+        elif hold.phase is not Phase.PINNED or not (
+            restart or (start.state is State.PLACED and (start.incarnation == incarnation or hold.inherited))
         ):
             stale = Reason(Code.MACHINE_RESTARTED, "the agent that pinned its copy restarted before launch")
             self._end(hold, Phase.EXITED, hold.reason or stale)
+        elif restart and restart.undecided:
+            return
         elif start.owner:
             hold.due = self.pods.awaits(hold)
         elif not (hold.prepared or is_prestarted):

@@ -240,6 +240,7 @@ class AgentState:
                 self.store.leases.orders_were_current_at(now - event.orders_age_s)
                 self._fetched_bytes, self.wire_bytes = event.fetched_bytes, event.wire_bytes
                 self._flows = event.flows
+                self.holdings.orders_age_s = event.orders_age_s
             case events.Booted():
                 self.holdings.boot(event, now)
                 self.store.survey()

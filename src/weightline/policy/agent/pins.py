@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
+from weightline.policy.agent.restarts import Restart
 from weightline.records.loads import Goal, LoadKey, Prestart, Step
 from weightline.records.reasons import Reason
 from weightline.records.reports import Meeting, Phase
@@ -75,6 +76,8 @@ class Hold:
     prestart: Prestart | None = None
     """Once it is launched, if that was by `on_load`."""
     prestart_failed: bool = False
+    restart: Restart | None = None
+    """An earlier server of this start has ended."""
     _pin: tuple[Start, Pin] | None = None
 
     @property

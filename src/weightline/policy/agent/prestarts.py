@@ -47,7 +47,7 @@ class Prestarts:
             # A cache folder is filled from a pinned copy, before the process begins.
             is_time = not (hold.prestart_failed or start.awaited_gpus or CACHE in start.spec.with_versions)
         else:
-            is_time = start.state is State.PLACED
+            is_time = start.state is State.PLACED or bool(hold.restart and not hold.restart.undecided)
         return is_time and start.name not in self._processes
 
     def begin(self, hold: Hold) -> None:
@@ -64,7 +64,7 @@ class Prestarts:
         if not (process and hold and process.is_for(hold)):
             return None
         hold.prestart_failed, hold.due, hold.trouble = True, False, None
-        return hold if process.start.state is State.PLACED else None
+        return hold if process.start.state is not State.QUEUED else None
 
     def launched(self, hold: Hold) -> None:
         self._processes.pop(hold.start.name, None)

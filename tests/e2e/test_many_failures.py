@@ -1,0 +1,40 @@
+"""Servers go on without the catalog, and the catalog takes them as they are when it is back."""
+
+from functools import partial
+from random import Random
+
+from tests.support.clusters import eventually, restart_agent, run_replicas
+from tests.support.crashable import run_at, write_runtimes, write_weights
+from weightline.client import State
+
+
+def test_a_replica_outlasts_a_crash_behind_a_long_cut_and_the_healing(up, tmp_path):
+    cluster = up(machines=1, controllers=1, runtimes=write_runtimes(tmp_path))
+    with cluster.client() as client:
+        client.publish("m:1", write_weights(tmp_path / "source", 100_000, Random(1)))
+        (plain,) = run_replicas(cluster, "m:1", runtime="crashable")
+        client.scale("chat", "m:1", 1, runtime="crashable")
+        (first,) = eventually(lambda: client.endpoints("chat"))
+        # Its agent has heard that the replica runs once it has launched a later start.
+        run_replicas(cluster, "m:1")
+        answer = partial(run_at, first.endpoint)
+        first_run = eventually(answer)
+
+        cluster.fault("cut", "m0")
+        eventually(lambda: client.get_start(first.id).reason)
+        run_at(first.endpoint, "/crash")
+        second_run = eventually(lambda: answer().replace(first_run, ""))
+        client.manage("declare-dead", "m0")
+        assert client.get_start(first.id).state is client.get_start(plain.id).state is State.LOST
+
+        cluster.fault("heal", "m0")
+        (adopted,) = eventually(lambda: client.endpoints("chat"))
+        assert (adopted.launched_as, adopted.endpoint, adopted.gpus) == (first.id, first.endpoint, first.gpus)
+        eventually(lambda: not run_at(plain.endpoint))
+        restart_agent(cluster)
+        assert eventually(answer) == second_run
+        assert {first_run, second_run} <= set(client.logs(adopted.id).text.split())
+
+        client.delete_deployment("chat")
+        eventually(lambda: client.get_start(adopted.id).state is State.STOPPED)
+        assert not answer()
