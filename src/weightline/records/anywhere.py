@@ -46,6 +46,8 @@ class Offer(Data):
     generation: int = 0
     revision: int = 0
     round_trip_s: float = 0.0
+    prestart_s: float = 0.0
+    """The start-up that runs beside the fetch. `startup_s` begins when both have ended."""
 
 
 class Share(Data):

@@ -81,6 +81,7 @@ class Planner:
         self._requests = Requests(warmer, Salvage(warmer, state.inventories), working_s)
         self._yielding = Yielding(state, fleet)
         self._placer = Placer(index, chooser(index, values), self._yielding)
+        self.prestart_s = self._placer.prestart_s
         self._grouping = Grouping(fleet, self._placer)
         self.queue = Queue(fleet)
         self._reserving = Reserving(state, fleet, self.queue, working_s)

@@ -52,7 +52,7 @@ class Anywhere:
         self._planner = planner
         self._starts = starts
         self._create = create
-        self._startups = Startups(cache, planner.read_s)
+        self._startups = Startups(cache, planner)
         self._sites_changed = True
         cache.listen(Site, self._site_changed)
         self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
@@ -75,6 +75,7 @@ class Anywhere:
             offer,
             tiers=tuple(tiers),
             startup_s=startup_s,
+            prestart_s=self._planner.prestart_s.get(spec.runtime, 0.0),
             is_timed=is_timed,
             replica_gpus=(spec.gpus or 0) * (spec.machines or 1),
             free_gpus=self._planner.free_gpus,

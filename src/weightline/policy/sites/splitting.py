@@ -56,6 +56,7 @@ def shortlist(free_gpus: Mapping[str, int], holders: Collection[str], gpus: int)
 def is_sane(offer: Offer) -> bool:
     seconds = (
         offer.startup_s,
+        offer.prestart_s,
         *(s for tier in offer.tiers for s in (tier.pinned_in_s, tier.harm_s)),
     )
     counts = offer.replica_gpus, offer.free_gpus, *(tier.replicas for tier in offer.tiers)
@@ -80,13 +81,16 @@ def split(offers: Sequence[Offer], replicas: int) -> list[Pick]:
     timed = [offer.startup_s for offer in offers if offer.is_timed]
     # A site that has never run the version must not seem quicker for that.
     usual_s = median(timed) if timed else max((offer.startup_s for offer in offers), default=0.0)
+    usual_prestart_s = median([offer.prestart_s for offer in offers if offer.prestart_s] or [0.0])
     trips = [offer.round_trip_s for offer in offers if offer.round_trip_s]
     connecting_s = ROUND_TRIPS_TO_ENTER * median(trips) if trips else 0.0
     places = []
     for offer in offers:
         beside_s = offer.round_trip_s + (offer.startup_s if offer.is_timed else usual_s)
+        prestart_s = offer.prestart_s or (0.0 if offer.is_timed else usual_prestart_s)
         for tier in offer.tiers:
-            ready_in_s = beside_s + tier.pinned_in_s + connecting_s * (tier.source is CopySource.ORIGIN)
+            pinned_in_s = tier.pinned_in_s + connecting_s * (tier.source is CopySource.ORIGIN)
+            ready_in_s = beside_s + max(pinned_in_s, prestart_s)
             places.append(Pick(offer, tier.source, tier.replicas, ready_in_s, tier.harm_s))
     picks = []
     for place in sorted(places, key=lambda each: (each.ready_in_s + each.harm_s, -each.offer.free_gpus)):

@@ -45,6 +45,8 @@ class Placer:
         self._chooser = chooser
         self._yielding = yielding
         self.spreading = Spreading(index.fleet)
+        self.prestart_s: dict[str | None, float] = {}
+        """By runtime, how long a prestarted process takes to come up. A copy need not be there any sooner."""
         self._left_at: dict[tuple[VersionState, MachineEntry], float] = {}
 
     def choose(self, need: Need, within: Mask, now: float) -> Choice | None:
@@ -85,14 +87,17 @@ class Placer:
         """Chooses the machine that would be ready soonest.
 
         Each further version that a machine lacks adds to the wait, and so does an empty `{cache_dir}`.
+        A prestart runs beside the copies' arrival, and begins again if the start moves.
         """
         index, spec = self._index, need.spec
         extras = [(version.holders, index.rates.fetch_s(version)) for version in need.versions[1:]]
+        cached = 0
         if index.caches and "cache" not in spec.with_versions:
             own, heritable = (spec.runtime, spec.version), (spec.runtime, model_of(spec.version))
             if cached := index.caches.get(own, 0) | index.caches.get(heritable, 0):
-                extras.append((cached, _COMPILE_S))
-        if not extras:
+                extras.append((cached, 0.0))
+        prestart_s = self.prestart_s.get(spec.runtime, 0.0)
+        if not (extras or prestart_s):
             return self._chooser.choose(need.version, need.gpus, candidates, now)
         groups = [(0.0, candidates)]
         for having, lack_s in extras:
@@ -100,9 +105,12 @@ class Placer:
                 (s + lack_s, without(mask, having)) for s, mask in groups
             ]
             groups = [group for group in split if group[1]]
-        choices = [(s, self._chooser.choose(need.version, need.gpus, mask, now)) for s, mask in groups]
-        extra_s, choice = min(choices, key=lambda each: each[0] + each[1].seconds)
-        return choice._replace(seconds=choice.seconds + extra_s)
+        choices = []
+        for extra_s, mask in groups:
+            choice = self._chooser.choose(need.version, need.gpus, mask, now)
+            copies_s, compile_s = choice.seconds + extra_s, _COMPILE_S * bool(cached and not mask & cached)
+            choices.append((choice._replace(seconds=max(copies_s, prestart_s) + compile_s), copies_s))
+        return min(choices, key=lambda each: (each[0].seconds, each[1]))[0]
 
     def moves(self, version: VersionState, need_of: Callable[[Start], Need | Reason], now: float) -> Moves:
         """Starts that wait for the version and would be ready sooner elsewhere, the latest first."""
