@@ -10,9 +10,12 @@ from weightline.transfer import native
 
 @pytest.mark.parametrize("sanitizers", ["address,undefined", "thread"])
 def test_a_relay_stores_and_passes_on_only_right_chunks(tmp_path: Path, sanitizers: str) -> None:
-    """The installed library lends what is written in Zig, and the codec, which has a fuzzer of its own."""
+    """The installed library lends what is written in Zig, and the codecs, which have their own fuzzers."""
     folder, program = Path(native.__file__).parent, tmp_path / "fuzz"
-    sources = [Path(__file__).with_name("fuzz_relay.c"), *(set(folder.glob("*.c")) - {folder / "codec.c"})]
+    sources = [
+        Path(__file__).with_name("fuzz_relay.c"),
+        *(set(folder.glob("*.c")) - {folder / "codec.c", folder / "delta.c"}),
+    ]
     flags = "-O1", "-g", "-pthread", f"-fsanitize={sanitizers}", "-fno-sanitize-recover=all"
     subprocess.run(["gcc", *flags, "-I", folder, "-o", program, *sources, native.library()._name], check=True)
     # The thread sanitizer cannot start where the kernel spreads mappings very widely.

@@ -18,7 +18,11 @@ async def with_files(catalog: Catalog, version: Version) -> Version:
     if (
         whole
         and archived
-        and (found := copy_record(replace(whole, manifest=archived.manifest), version.name))
+        and (
+            found := copy_record(
+                replace(whole, manifest=archived.manifest, delta=archived.delta), version.name
+            )
+        )
     ):
         return found
     raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")

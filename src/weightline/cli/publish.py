@@ -29,6 +29,8 @@ def publish(
     *,
     gpus: Annotated[int | None, Parameter(validator=validators.Number(gte=0, lte=MAX_GPUS))] = None,
     warm: Annotated[int | None, Parameter(validator=validators.Number(gte=0))] = None,
+    base: str | None = None,
+    base_dir: str | None = None,
     only_in: Patterns = None,
     allow_guest: Patterns = None,
     machines: int | None = None,
@@ -59,6 +61,10 @@ def publish(
         engine's ranks that a machine gets.
     warm
         Copies to make ahead of the first start. Default: as many as the model's recent demand calls for.
+    base
+        Also save a delta from this version, where that pays. Machines that hold it then fetch only the delta.
+    base_dir
+        A folder with the base's files, which are otherwise read from the origin.
     only_in
         Only this site or region may hold the version, for good. May be repeated.
     allow_guest
@@ -101,6 +107,8 @@ def publish(
                 source,
                 gpus=gpus,
                 warm=warm,
+                base=base,
+                base_dir=base_dir,
                 only_in=only_in or (),
                 allow_guest=allow_guest or (),
                 machines=machines,
@@ -131,6 +139,9 @@ def publish(
     else:
         files = f"{len(saved.files)} file{'' if len(saved.files) == 1 else 's'}"
         print(f"Saved {saved.version}: {files}, {format_bytes(saved.bytes)}.")
+        if saved.delta_bytes:
+            share = saved.delta_bytes / saved.bytes
+            print(f"Its delta from {saved.base} has {format_bytes(saved.delta_bytes)}, or {share:.2%}.")
         for line in _division(saved.machines, saved.parts, {file.path: file.bytes for file in saved.files}):
             print(line)
     if gpus not in (None, saved.gpus):

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Sequence
+from itertools import compress
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, LabelOption, parse_pairs, split_commas
 from weightline.cli.output import print_json, print_table
@@ -145,7 +146,9 @@ def _print_version(version: VersionView, json: bool) -> None:
 
 
 def _table(found: Sequence[VersionView]) -> None:
-    columns = 8 if any(each.only_in or each.allow_guest for each in found) else 6
+    places, deltas = any(each.only_in or each.allow_guest for each in found), any(each.base for each in found)
+    is_shown = (*[True] * 6, deltas, deltas, places, places)
+    headings = ("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE", "BASE", "DELTA", "ONLY IN", "GUESTS")
     rows = (
         (
             each.version,
@@ -154,14 +157,14 @@ def _table(found: Sequence[VersionView]) -> None:
             each.copies,
             each.keep or None,
             _state(each),
+            each.base,
+            each.delta_bytes and format_bytes(each.delta_bytes),
             ",".join(each.only_in),
             ",".join(each.allow_guest),
-        )[:columns]
+        )
         for each in found
     )
-    print_table(
-        ("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE", "ONLY IN", "GUESTS")[:columns], rows, found
-    )
+    print_table(list(compress(headings, is_shown)), (list(compress(row, is_shown)) for row in rows), found)
 
 
 def _state(version: VersionView) -> str:

@@ -13,6 +13,7 @@ from weightline.policy.sites.membership import news_in, own_site
 from weightline.policy.sites.places import unknown_version
 from weightline.publish.abandoned import abort_old_uploads
 from weightline.records.commands import PurgeVersion, RetireVersion
+from weightline.records.deltas import all_stored
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
@@ -64,8 +65,9 @@ async def purge(
     if not (version := _saved(core, name)).purged:
         raise WeightlineError(Code.CONFLICT, f"{name} was published again meanwhile")
     unheard = await core.consents.announce(name) if everywhere else ()
-    others = [each.manifest for each in state.versions.values() if not each.purged]
-    manifest = (await with_files(core.catalog, version)).manifest
+    others = [all_stored(each.manifest, each.delta) for each in state.versions.values() if not each.purged]
+    version = await with_files(core.catalog, version)
+    manifest = all_stored(version.manifest, version.delta)
     if everywhere:
         # The origin may have lost the holds of other sites' versions.
         uses = await core.shared_files.uses_of(frozenset(f.sha256 for f in manifest.files), manifest.files)

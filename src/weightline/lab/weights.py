@@ -11,11 +11,20 @@ _WIDTHS = {"bf16": 2, "f16": 2, "f32": 4, "fp8": 1}
 
 
 def weights(values: Values, size: int, seed: int) -> bytes:
-    rng = np.random.default_rng(seed)
+    return convert(_numbers(np.random.default_rng(seed), values, size), values)[:size]
+
+
+def trained(values: Values, size: int, seed: int, drift: float) -> bytes:
+    """The same weights, each moved by about `drift` before it is rounded. So small ones change most."""
+    numbers = _numbers(rng := np.random.default_rng(seed), values, size)
+    return convert(numbers + drift * rng.standard_normal(len(numbers), np.float32), values)[:size]
+
+
+def _numbers(rng: np.random.Generator, values: Values, size: int) -> np.ndarray:
     rows = size // (_WIDTHS[values] * _ROW) + 1
     numbers = rng.standard_normal((rows, _ROW), np.float32)
     numbers *= rng.lognormal(np.log(0.02), _ROW_SCALE_SPREAD, (rows, 1)).astype(np.float32)
-    return convert(numbers.ravel(), values)[:size]
+    return numbers.ravel()
 
 
 def with_changes(data: bytes, share: float, seed: int) -> bytes:

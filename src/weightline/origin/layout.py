@@ -4,7 +4,7 @@
     files/data/NAME     a mark on bytes that an interrupted publish left with no such copy
     data/ID             the bytes of a copy, unless they fit in one chunk
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
-    versions/VERSION    the manifest and terms that own a name, for ever
+    versions/VERSION    the manifest and terms that own a name, for ever, and the list of its delta files
     versions/*.purged   the version of that name has been purged
     versions/*.purging  it is about to be, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
@@ -29,6 +29,7 @@ from msgspec import DecodeError, json, structs
 from weightline.common.chunks import digest_of
 from weightline.records.base import Data
 from weightline.records.commands import SaveVersion
+from weightline.records.deltas import Delta
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.rulings import Taken
 from weightline.records.versions import Archived, Claimant, Terms, Version
@@ -86,15 +87,18 @@ class Claim(Data):
     terms: Terms = Terms()
     site: str = ""
     at: float = 0.0
+    delta: Delta | None = None
 
     @classmethod
     def of(cls, version: Version) -> "Claim":
         by = version.claimant
-        return cls(version.manifest, version.gpus, by.warm, by.cluster, version.terms, by.site, by.at)
+        return cls(
+            version.manifest, version.gpus, by.warm, by.cluster, version.terms, by.site, by.at, version.delta
+        )
 
     def to_save(self, warm: int | None, retired: bool = False, purged: bool = False) -> SaveVersion:
         by = Claimant(self.cluster, self.site, self.at, self.warm)
-        return SaveVersion(self.manifest, self.gpus, warm, purged, retired, self.terms, by)
+        return SaveVersion(self.manifest, self.gpus, warm, purged, retired, self.terms, by, self.delta)
 
     @property
     def taken(self) -> Taken:

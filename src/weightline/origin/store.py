@@ -19,6 +19,7 @@ from weightline.origin.listing import exists, read_listed, whole_pages, whole_si
 from weightline.origin.purge import Purge
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.base import Data
+from weightline.records.deltas import all_stored
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
@@ -129,6 +130,7 @@ class Origin:
         files: Sequence[tuple[str, int, str]],
         folders: Sequence[str] = (),
         hold_id: str | None = None,
+        also_held: Iterable[str] = (),
     ) -> Manifest:
         """Builds the manifest of uploaded (path, bytes, SHA-256), and keeps purges away from them.
 
@@ -136,7 +138,7 @@ class Origin:
         a wrong hash finds nothing, and leaves nothing that another version could pick up.
         """
         check_files(version, files)
-        hashes = sorted({sha256 for _, _, sha256 in files})
+        hashes = sorted({sha256 for _, _, sha256 in files}.union(also_held))
         hold = f"{layout.holds_folder(version)}/{hold_id or layout.new_id()}"
         try:
             await self.bucket.put(hold, msgspec.json.encode(hashes))
@@ -145,14 +147,18 @@ class Origin:
                 Code.ORIGIN_UNAVAILABLE, f"{self.bucket.access.url} does not exist"
             ) from None
         try:
-            found = await self.copies.find(hashes)
-            chosen = dict(zip(found, await in_parallel(self.copies.dependable, found.values()), strict=True))
-            entries = tuple(_entry(path, size, chosen[sha256]) for path, size, sha256 in sorted(files))
+            entries = await self.entries(files)
         except WeightlineError:
             with suppress(WeightlineError):
                 await self.bucket.delete(hold)
             raise
         return Manifest(MANIFEST_FORMAT, version, entries, tuple(sorted(folders)))
+
+    async def entries(self, files: Sequence[tuple[str, int, str]]) -> tuple[FileEntry, ...]:
+        """Of uploaded (path, bytes, SHA-256), by path. Hold them first."""
+        found = await self.copies.find(sorted({sha256 for _, _, sha256 in files}))
+        chosen = dict(zip(found, await in_parallel(self.copies.dependable, found.values()), strict=True))
+        return tuple(_entry(path, size, chosen[sha256]) for path, size, sha256 in sorted(files))
 
     async def confirm_hold(self, version: str, hold_id: str) -> None:
         """Call it after the claim. Until then a purge may take the hold for an abandoned one."""
@@ -209,7 +215,8 @@ class Origin:
             return await self.note_saved(name, cluster)
         if await self._is_given_up(name):
             return False
-        hold, hashes = f"{folder}/{layout.new_id()}", sorted({file.sha256 for file in claim.manifest.files})
+        hold = f"{folder}/{layout.new_id()}"
+        hashes = sorted({file.sha256 for file in all_stored(claim.manifest, claim.delta).files})
         await self._put(hold, msgspec.json.encode(hashes))
         if not (is_whole := await self.note_saved(name, cluster)):
             await self.bucket.delete(hold)

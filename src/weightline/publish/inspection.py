@@ -5,11 +5,10 @@ Only what the files or their names show to be wrong is refused. Bytes in no know
 
 import asyncio
 import re
-from collections.abc import Coroutine, Mapping, Sequence
-from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import aclosing
 from itertools import chain
-from typing import Any, TypeVar
 
 from weightline.common.chunks import Buffer
 from weightline.origin.tasks import in_parallel
@@ -33,10 +32,9 @@ from weightline.publish.plan import Incomplete, PlannedFile, PublishPlan, Waiver
 from weightline.publish.selection import Selection
 from weightline.publish.sources import copied_downloads
 from weightline.publish.sources.base import Source, SourceFile, bad_file
+from weightline.publish.threads import LoopCaller
 from weightline.records.names import shown
 from weightline.records.reasons import WeightlineError
-
-T = TypeVar("T")
 
 _ARCHIVES = (".zip", ".mar", ".ptl", ".torchscript", ".pth.tar", ".pkl")
 _OTHER_SUFFIX = re.compile(r"\.(?!tar$|[a-z]*aa$)[a-z]+$")
@@ -168,33 +166,23 @@ async def _inspect_file(
         raise bad_file(file.path, "is a Git LFS pointer, not the file; run `git lfs pull`, or exclude it")
     if not (_is_model_file(file.path) or begins_like_weights(head)):
         return None
-    loop = asyncio.get_running_loop()
-    stopped: Future[None] = Future()
-    latest: Future[Any]
-
-    def wait_for(work: Coroutine[None, None, T]) -> T:
-        nonlocal latest
-        latest = reading = asyncio.run_coroutine_threadsafe(work, loop)
-        # A callback that named `reading` would keep every block in memory.
-        stopped.add_done_callback(lambda _: latest.cancel())
-        return reading.result()
+    loop, caller = asyncio.get_running_loop(), LoopCaller()
 
     def fetch(start: int, end: int) -> Buffer:
-        return wait_for(read_joined(source, pieces, start, end))
+        return caller.wait_for(read_joined(source, pieces, start, end))
 
     def stream(start: int, end: int, consume: Consumer) -> bool:
-        return len(pieces) == 1 and wait_for(_feed(source, file, start, end, consume))
+        return len(pieces) == 1 and caller.wait_for(_feed(source, file, start, end, consume))
 
     try:
         _check_beginning(file.path.lower(), head)
         reader = Reader(sum(piece.bytes for piece in pieces), head, fetch, stream)
-        return await loop.run_in_executor(threads, read_contents, file.path, head, reader)
+        with caller:
+            return await loop.run_in_executor(threads, read_contents, file.path, head, reader)
     except BrokenFile as error:
         if not (_is_model_file(file.path) or _BLOB.search(file.path)):
             return Contents(doubt=str(error))
         raise bad_file(file.path, f"{error}; download it again") from None
-    finally:
-        stopped.cancel()
 
 
 async def _feed(source: Source, file: SourceFile, start: int, end: int, consume: Consumer) -> bool:

@@ -14,12 +14,13 @@ import uvloop
 from weightline.common.config import OriginAccess
 from weightline.origin.store import Origin
 from weightline.publish.checking import Check
+from weightline.publish.deltas.options import choose_base
 from weightline.publish.division import Divider, Division, PartsTable
 from weightline.publish.plan import PublishPlan
 from weightline.publish.upload import PublishProgress, upload
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.views import VersionView
+from weightline.records.views import PatchBody, VersionView
 
 T = TypeVar("T")
 
@@ -57,7 +58,9 @@ class Publisher:
         source: str | os.PathLike[str],
         *,
         saved: Callable[[str], VersionView | None],
-        commit: Callable[[list[tuple[str, int, str]], Sequence[str], Division], VersionView],
+        commit: Callable[
+            [list[tuple[str, int, str]], Sequence[str], Division, Sequence[PatchBody]], VersionView
+        ],
         include: Iterable[str] = (),
         exclude: Iterable[str] = (),
         in_place: bool = False,
@@ -70,6 +73,8 @@ class Publisher:
         part: Iterable[str] | str = (),
         parts: PartsTable | None = None,
         whole: bool = False,
+        base: str | None = None,
+        base_dir: str | os.PathLike[str] | None = None,
         on_progress: Callable[[PublishProgress], None] | None = None,
     ) -> VersionView | PublishPlan:
         """`saved` reads a version from the catalog, and `commit` saves its files and folders there."""
@@ -81,6 +86,7 @@ class Publisher:
             raise WeightlineError(Code.BAD_REQUEST, "--check needs a command")
         divider = Divider(os.fspath(source), machines, part, parts, whole)
         known = saved(version)
+        base_option = choose_base(version, known, base, base_dir, repair, saved)
         include, exclude, accept = (
             given if isinstance(given, str) else list(map(os.fspath, given))
             for given in (include, exclude, accept)
@@ -88,6 +94,7 @@ class Publisher:
         attempts_left = _ATTEMPTS
         plans: list[PublishPlan] = []
         while True:
+            patches: list[PatchBody] = []
             entries = _run(
                 upload(
                     os.fspath(source),
@@ -104,6 +111,8 @@ class Publisher:
                     divider=divider,
                     saved=known,
                     on_plan=plans.append,
+                    base=base_option,
+                    on_patches=patches.extend,
                 )
             )
             if dry_run:
@@ -112,7 +121,7 @@ class Publisher:
             files = [(f.path, f.bytes, f.sha256) for f in (known.files if known else entries)]
             try:
                 result = _commit_patiently(
-                    partial(commit, files, known.folders if known else folders, division)
+                    partial(commit, files, known.folders if known else folders, division, patches)
                 )
             except WeightlineError as error:
                 # A purge took a copy that this upload had counted on, or the copy was found damaged.

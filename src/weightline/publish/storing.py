@@ -5,7 +5,7 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import msgspec
 
@@ -36,6 +36,16 @@ _CLEAN_UP_S = 5.0
 _SILENCE_S = 120.0
 
 
+class Companion(Protocol):
+    """Further work on large files, which shares the one pass over their bytes."""
+
+    def tap(self, file: SourceFile, parts: AsyncGenerator[Buffer]) -> AsyncGenerator[Buffer]:
+        """Yields the same parts. A pass may be cut short, and then begun again."""
+
+    async def stored(self, entry: FileEntry, chunk_list: bytes) -> None:
+        """Follows a whole pass."""
+
+
 class Storing:
     """One attempt at one version's files."""
 
@@ -47,6 +57,7 @@ class Storing:
         *,
         in_place: bool,
         repair: bool,
+        companion: Companion | None = None,
     ) -> None:
         self._source = source
         self._bucket = origin.bucket
@@ -55,6 +66,7 @@ class Storing:
         self._moved_at = time.monotonic()
         self._in_place = in_place
         self._repair = repair
+        self._companion = companion
         self._width = 2
         self._alone = asyncio.Lock()
         self._copy_of: dict[str, StoredCopy] = {}
@@ -106,15 +118,16 @@ class Storing:
         self._moved_at = time.monotonic()
         self._tell_of_bytes(path, done)
 
-    async def hash(self, file: SourceFile) -> Hashes:
+    async def hash(self, file: SourceFile, companion: Companion | None = None) -> Hashes:
         hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
-        async with aclosing(hasher.tap(self._read(file, PART_BYTES))) as parts:
+        async with aclosing(hasher.tap(self._read(file, PART_BYTES, companion))) as parts:
             async for _ in parts:
                 pass
         return _as_stated(file, await hasher.result())
 
-    def _read(self, file: SourceFile, part_bytes: int) -> AsyncGenerator[Buffer]:
-        return self._source.parts(file, part_bytes, ahead=2 if self._source.local else self._width)
+    def _read(self, file: SourceFile, part_bytes: int, companion: Companion | None) -> AsyncGenerator[Buffer]:
+        parts = self._source.parts(file, part_bytes, ahead=2 if self._source.local else self._width)
+        return companion.tap(file, parts) if companion else parts
 
     async def _store_small(self, files: list[SourceFile]) -> None:
         contents = await self._source.read_whole(files)
@@ -156,10 +169,15 @@ class Storing:
         fingerprint = await self._source.fingerprint(file)
         hint = layout.hint_key(fingerprint) if fingerprint else None
         link = await self._source.link(file) if self._in_place else None
-        copy = await self._recognise(file, hint, link)
-        if copy is None and link:
-            copy = await self._put_record(layout.new_id(), file.bytes, await self.hash(file), hint, link)
-        self._finish(file, copy or await self._stream(file, hint))
+        if (copy := await self._recognise(file, hint, link)) is None:
+            if link:
+                hashes = await self.hash(file, self._companion)
+                copy = await self._put_record(layout.new_id(), file.bytes, hashes, hint, link)
+            else:
+                copy, hashes = await self._stream(file, hint)
+            if self._companion:
+                await self._companion.stored(copy.entry(file.path), hashes.chunk_list)
+        self._finish(file, copy)
 
     async def _recognise(
         self, file: SourceFile, hint: str | None, link: ObjectLink | None
@@ -174,12 +192,12 @@ class Storing:
         copy = await self._look_up(sha256, link) if sha256 else None
         return copy if copy and copy.bytes == file.bytes else None
 
-    async def _stream(self, file: SourceFile, hint: str | None) -> StoredCopy:
+    async def _stream(self, file: SourceFile, hint: str | None) -> tuple[StoredCopy, Hashes]:
         copy_id = layout.new_id()
         key = layout.data_key(copy_id)
         part_bytes = max(PART_BYTES, (file.bytes // _MAX_PARTS // MAX_CHUNK_BYTES + 1) * MAX_CHUNK_BYTES)
         hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
-        async with aclosing(hasher.tap(self._read(file, part_bytes))) as parts:
+        async with aclosing(hasher.tap(self._read(file, part_bytes, self._companion))) as parts:
             if file.bytes <= part_bytes:
                 await self._bucket.put(key, await anext(parts))
             else:
@@ -193,9 +211,9 @@ class Storing:
                 await asyncio.wait_for(self._bucket.delete(key), _CLEAN_UP_S)
             raise
         if twin is None:
-            return await self._put_record(copy_id, file.bytes, hashes, hint)
+            return await self._put_record(copy_id, file.bytes, hashes, hint), hashes
         await together(self._bucket.delete(key), self._leave_hint(hint, hashes))
-        return twin
+        return twin, hashes
 
     async def _put_record(
         self, copy_id: str, size: int, hashes: Hashes, hint: str | None = None, link: ObjectLink | None = None

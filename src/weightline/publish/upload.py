@@ -12,6 +12,8 @@ from weightline.common.chunks import digest_of, hash_chunks
 from weightline.origin.store import Origin, name_taken
 from weightline.origin.tasks import in_parallel
 from weightline.publish.checking import Check, run_check
+from weightline.publish.deltas.making import open_deltas
+from weightline.publish.deltas.options import BaseOption
 from weightline.publish.division import Divider
 from weightline.publish.formats import WEIGHTS
 from weightline.publish.inspection import inspect
@@ -24,7 +26,7 @@ from weightline.records.base import Data
 from weightline.records.manifests import FileEntry, check_folders, check_paths
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.views import VersionView
+from weightline.records.views import PatchBody, VersionView
 
 log = logging.getLogger(__name__)
 
@@ -56,15 +58,19 @@ async def upload(
     divider: Divider | None = None,
     saved: VersionView | None = None,
     on_plan: Callable[[PublishPlan], None] = lambda _: None,
+    base: BaseOption | None = None,
+    on_patches: Callable[[list[PatchBody]], None] = lambda _: None,
 ) -> list[FileEntry]:
     """The files, sorted by path, once the origin has every one of them durably.
 
     `saved` is what the version's name already stands for. If that was purged, or in a dry run, nothing is
-    stored or returned. `on_plan` is told what will be saved, once every check has passed.
+    stored or returned. `on_plan` is told what will be saved, once every check has passed, and `on_patches`
+    which delta files the origin has for `base`.
     """
     saved_paths = [file.path for file in saved.files] if saved else []
     selection = Selection(source, include, exclude, saved_paths)
     opened = open_source(source, selection, origin.bucket.access, saved_paths)
+    deltas = None
     try:
         listed = await opened.files()
         _tell_of_hidden(listed, selection)
@@ -89,7 +95,10 @@ async def upload(
         if in_place:
             # Fails early on a source that has no links.
             await opened.link(max(files, key=lambda file: file.bytes))
-        storing = Storing(opened, origin, _counter(files, on_progress), in_place=in_place, repair=repair)
+        if base and not dry_run:
+            deltas = await open_deltas(opened, origin, base, division.parts)
+        count = _counter(files, on_progress)
+        storing = Storing(opened, origin, count, in_place=in_place, repair=repair, companion=deltas)
         matched = await _match(files, saved, storing) if saved else files
         if check is not None:
             matched = await run_check(check, opened, matched, folders, _counter(files, on_progress))
@@ -98,11 +107,15 @@ async def upload(
         if dry_run:
             return []
         entries = [] if saved and saved.purged else await storing.store(matched)
+        if deltas:
+            on_patches(await deltas.finish(matched, entries))
         # The files of a saved version have been checked against its hashes.
         if saved is None:
             await _check_unchanged(opened, selection, files, entries)
         return entries
     finally:
+        if deltas:
+            await deltas.close()
         await opened.close()
 
 

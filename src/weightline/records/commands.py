@@ -5,6 +5,7 @@ from typing import Literal
 from weightline.records.anywhere import Dealings, Offer, Split
 from weightline.records.base import Data
 from weightline.records.deadlines import Deadline
+from weightline.records.deltas import Delta
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
@@ -42,6 +43,8 @@ class SaveVersion(Data, tag=True):
     terms: Terms = Terms()
     """Any but the default need format 3."""
     claimant: Claimant = Claimant()
+    delta: Delta | None = None
+    """Needs format 3."""
 
 
 class WarmVersion(Data, tag=True):

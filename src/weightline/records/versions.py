@@ -115,3 +115,4 @@ class PurgedManifest(Data, tag="purged"):
 
     name: str
     manifest: Manifest
+    delta: Delta | None = None

@@ -203,9 +203,23 @@ class VersionView(View):
     """By rank, its own paths. Each rank also gets the files that none has."""
     part_copies: tuple[int, ...] = ()
     """By rank. One of each counts as one of `copies`."""
+    base: str | None = None
+    """The version from which its delta rebuilds it, if it has one."""
+    delta_bytes: int | None = None
+    """What a machine that holds the base has to fetch."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """Sent only if a forced retirement has yet to reach these sites."""
     site: ItsSite = UNSET
+
+
+class PatchBody(Body):
+    """A delta file at the origin, which rebuilds the version's file with this path."""
+
+    path: Annotated[str, Meta(min_length=1, max_length=4096)]
+    bytes: Size
+    sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+    bases: Annotated[tuple[str, ...], Meta(max_length=MAX_FILES)]
+    """The paths of the base's files that it reads."""
 
 
 class VersionBody(Body):
@@ -224,7 +238,10 @@ class VersionBody(Body):
     allow_guest: Annotated[tuple[Name, ...], Meta(max_length=MAX_PLACES)] = ()
     machines: Annotated[int, Meta(ge=1, le=MAX_MEMBERS)] = 1
     parts: tuple[tuple[str, ...], ...] = ()
+    base: Name | None = None
+    patches: Annotated[tuple[PatchBody, ...], Meta(max_length=MAX_FILES)] = ()
     published_at: float = 0.0
+    delta_bytes: int | None = None
     copies: int = 0
     part_copies: tuple[int, ...] = ()
     keep: int = 0

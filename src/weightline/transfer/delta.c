@@ -221,7 +221,9 @@ INLINE int choose_kind(Lanes lanes, const uint8_t *base, const uint8_t *target, 
     uint8_t spare[2][2 * ROW];
     int even = 0, odd = 0;
     uint64_t any = 0;
-    for (uint32_t first = 0; first < size && even + odd < WIDTH_VOTES; first += ROW) {
+    // It begins in the middle, away from any header.
+    for (uint32_t seen = 0, first = size / 2 / ROW * ROW; seen < size && even + odd < WIDTH_VOTES; seen += ROW, first += ROW) {
+        if (first >= size) first = 0;
         const uint8_t *old = row_at(base, first, size, spare[0], 1), *new = row_at(target, first, size, spare[1], 1);
         prefetch(old, 1), prefetch(new, 1);
         uint64_t changed = lanes.differing(old, new, 1), last = changed & ~changed >> 1;

@@ -21,6 +21,8 @@ class PublishOptions(TypedDict, total=False):
 
     gpus: int | None
     warm: int | None
+    base: str | None
+    base_dir: AnyPath | None
     only_in: Iterable[str]
     allow_guest: Iterable[str]
     machines: int | None
@@ -84,7 +86,7 @@ class VersionCalls(Caller):
             version,
             source,
             saved=self._saved_version,
-            commit=lambda files, folders, division: self.save_version(
+            commit=lambda files, folders, division, patches: self.save_version(
                 version,
                 files,
                 gpus=(division.gpus or 1) if gpus is None else gpus,
@@ -94,6 +96,8 @@ class VersionCalls(Caller):
                 allow_guest=allow_guest,
                 machines=division.machines,
                 parts=division.parts,
+                base=options["base"] if patches else None,
+                patches=patches,
             ),
             **options,
         )
@@ -110,10 +114,12 @@ class VersionCalls(Caller):
         allow_guest: Iterable[str] = (),
         machines: int = 1,
         parts: Iterable[Iterable[str]] = (),
+        base: str | None = None,
+        patches: Iterable[views.PatchBody] = (),
     ) -> views.VersionView:
         """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin.
 
-        `parts` has each rank's own paths.
+        `parts` has each rank's own paths. `patches` are its delta files from `base`, which are there too.
         """
         listed = tuple(views.FileView(*file) for file in files)
         body = views.VersionBody(
@@ -126,6 +132,8 @@ class VersionCalls(Caller):
             allow_guest=names_in(allow_guest),
             machines=machines,
             parts=tuple(map(names_in, parts)),
+            base=base,
+            patches=tuple(patches),
         )
         path = f"/v1/versions/{segment(version)}"
         # The controller checks every file at the origin first.

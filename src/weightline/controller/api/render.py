@@ -137,6 +137,7 @@ class Renderer:
 
     def version(self, version: Version, with_files: bool = True) -> views.VersionView:
         files = version.manifest.files if with_files else ()
+        delta = None if version.purged else version.delta
         return views.VersionView(
             version=version.name,
             bytes=self._size(version),
@@ -154,6 +155,8 @@ class Renderer:
             machines=version.terms.machines,
             parts=version.terms.parts if with_files else (),
             part_copies=tuple(map(self._state.count_copies, part_names(version))),
+            base=delta.base if delta else None,
+            delta_bytes=delta.bytes if delta else None,
         )
 
     def machine(self, machine: Machine) -> views.MachineView:

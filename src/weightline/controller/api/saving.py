@@ -10,14 +10,18 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
 from weightline.origin.layout import Claim, holds_folder, new_id
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import check_places
 from weightline.records.commands import SaveVersion, StopStarts
+from weightline.records.deltas import delta_of
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.limits import MAX_COMMIT_BYTES
+from weightline.records.manifests import Manifest, check_files
+from weightline.records.names import shown
 from weightline.records.parts import check_parts, in_order
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Terms
@@ -51,10 +55,19 @@ async def save_new(
 ) -> None:
     origin, hold, site = api.core.origin, new_id(), own_site(api.state.sites)
     check_places(terms, api.state.sites)
-    manifest = await origin.complete_manifest(version, files, body.folders, hold)
+    base = await _base_of(api, body)
+    patches = [(patch.path, patch.bytes, patch.sha256) for patch in body.patches]
+    manifest = await origin.complete_manifest(
+        version, files, body.folders, hold, [each[2] for each in patches]
+    )
     cluster, now = api.core.catalog.cluster, api.core.now()
     member = site.name if site and not site.removed else ""
     claim = Claim(manifest, body.gpus, body.warm, cluster, terms, member, now)
+    if base:
+        bases = {patch.path: patch.bases for patch in body.patches}
+        with_delta = replace(claim, delta=delta_of(manifest, base, await origin.entries(patches), bases))
+        if len(msgpack.encode(with_delta.to_save(body.warm))) <= MAX_COMMIT_BYTES:
+            claim = with_delta
     await _refuse_as_the_leader_would(api, claim.to_save(body.warm), key)
     if api.core.names.is_taken_by_another(claim):
         await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
@@ -85,6 +98,27 @@ async def save_new(
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
     finally:
         await announcing
+
+
+async def _base_of(api: Api, body: VersionBody) -> Manifest | None:
+    """Checks the body's patches. None if there are none, or if the base has been purged meanwhile."""
+    if not body.patches:
+        return None
+    if body.base is None:
+        raise WeightlineError(Code.BAD_REQUEST, "`patches` need a `base`")
+    await api.require_upgrade("deltas")
+    check_files(body.base, [(patch.path, patch.bytes, patch.sha256) for patch in body.patches])
+    await api.core.names.make_known([body.base])
+    if (base := api.version(body.base)).purged:
+        return None
+    if unknown := {patch.path for patch in body.patches}.difference(file.path for file in body.files):
+        raise WeightlineError(Code.BAD_REQUEST, f"a patch is for {shown(min(unknown))}, which is not a file")
+    read = {path for patch in body.patches for path in patch.bases}
+    if unknown := read.difference(file.path for file in base.manifest.files):
+        raise WeightlineError(
+            Code.BAD_REQUEST, f"a patch reads {shown(min(unknown))}, which {base.name} lacks"
+        )
+    return base.manifest
 
 
 async def take_key(api: Api, version: str, key: str) -> None:

@@ -21,7 +21,7 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
     saved = cache.state.versions.get(manifest.version)
     if saved is None:
         at = command.claimant.at if command.claimant.site else cache.now
-        version = Version(manifest.version, manifest, command.gpus, at, command.warm, at)
+        version = Version(manifest.version, manifest, command.gpus, at, command.warm, at, delta=command.delta)
         barred = not may_hold(cache.site, command.terms)
         version = replace(version, terms=command.terms, claimant=command.claimant, barred=barred)
         ruling = cache.state.rulings.get(version.name) or Ruling(version.name)
@@ -167,7 +167,7 @@ def _archive(cache: SchedulerCache, version: Version) -> int:
     # While a machine holds a copy, the planner needs the files' sizes.
     if not (version.purged and manifest.files) or cache.state.holding_any(version.name):
         return 0
-    cache.write(PurgedManifest(version.name, manifest))
+    cache.write(PurgedManifest(version.name, manifest, version.delta))
     empty = replace(manifest, files=(), folders=())
-    cache.write(replace(version, manifest=empty, archived=Archived.of(manifest)))
+    cache.write(replace(version, manifest=empty, delta=None, archived=Archived.of(manifest)))
     return len(manifest.files)

@@ -10,13 +10,14 @@ from typing import Any
 
 from weightline.common.chunks import Buffer
 from weightline.publish.formats import arrays, compiled
-from weightline.publish.formats.base import BrokenFile, Reader
+from weightline.publish.formats.base import BrokenFile, Reader, Tensor
 from weightline.publish.formats.pickles import Placeholder, Skimmer
 from weightline.records.names import shown
 
 ZIP_MAGIC = b"PK\x03\x04"
 TORCH_MAGICS = tuple(pickle.dumps(0x1950A86A20F9469CFC6C, protocol) for protocol in range(2, 6))
 TORCH_MAGIC = TORCH_MAGICS[0]
+LEGACY_PICKLES = 5
 HDF5_MAGIC = b"\x89HDF\r\n\x1a\n"
 
 _ZIP_END_MAGIC, _ZIP_END_BYTES = b"PK\x05\x06", 22
@@ -28,7 +29,7 @@ _TORCH_TRIMMINGS = {*_TORCH_VERSIONS, "byteorder", ".data/serialization_id"}
 _EXPORT_TRIMMINGS = {*_TORCH_TRIMMINGS, "archive_format", "archive_version"}
 _EXPORT_TENSORS = ("data/weights/", "data/constants/")
 _PACKAGE_MODULES = ".data/extern_modules"
-_MAX_PICKLE_BYTES = 64 * 1024 * 1024
+MAX_PICKLE_BYTES = 64 * 1024 * 1024
 _PACKED_BLOCK_BYTES = 32 * 1024
 """It unpacks to about a thousand times as much at most."""
 _KERAS_WEIGHTS = "model.weights.h5"
@@ -74,8 +75,8 @@ def _check_torch(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
     if name and present & _TORCH_VERSIONS:
         _check_goes_past_tensors(present)
     storages: dict[object, int] = {}
-    content = _stored(file, members[f"{folder}/{name}"]) if name == "data.pkl" else None
-    if content and content.size <= _MAX_PICKLE_BYTES:
+    content = stored(file, members[f"{folder}/{name}"]) if name == "data.pkl" else None
+    if content and content.size <= MAX_PICKLE_BYTES:
         with suppress(BrokenFile):
             _StorageSkimmer(content, storages).skim()
     for key in storages:
@@ -98,7 +99,7 @@ def _check_goes_past_tensors(present: set[str]) -> None:
 
 def _lacks_its_last_write(file: Reader, last: zipfile.ZipInfo, directory_at: int) -> bool:
     """Python's zipfile counts bytes before it writes them, so the directory may claim some that are lost."""
-    if _start_of(file, last) + last.compress_size > directory_at:
+    if start_of(file, last) + last.compress_size > directory_at:
         return True
     return last.compress_type == zipfile.ZIP_DEFLATED and not _inflates_whole(file, last)
 
@@ -115,7 +116,7 @@ def _inflates_whole(file: Reader, member: zipfile.ZipInfo) -> bool:
                 return False
         return True
 
-    start = _start_of(file, member)
+    start = start_of(file, member)
     try:
         if member.compress_size:
             file.scan(start, start + member.compress_size, consume)
@@ -134,7 +135,7 @@ def _is_part_of_an_array(file: Reader, last: zipfile.ZipInfo) -> bool:
 def _check_keras(file: Reader, members: dict[str, zipfile.ZipInfo]) -> None:
     if "config.json" in members and not any(name.endswith((".h5", ".npz")) for name in members):
         raise _interrupted(_KERAS_WEIGHTS)
-    if _KERAS_WEIGHTS in members and (weights := _stored(file, members[_KERAS_WEIGHTS])):
+    if _KERAS_WEIGHTS in members and (weights := stored(file, members[_KERAS_WEIGHTS])):
         check_hdf5(weights)
 
 
@@ -142,7 +143,7 @@ def _interrupted(member: str) -> BrokenFile:
     return BrokenFile(f"is cut short: its save was interrupted, and it lacks {shown(member)}")
 
 
-def _stored(file: Reader, member: zipfile.ZipInfo) -> Reader | None:
+def stored(file: Reader, member: zipfile.ZipInfo) -> Reader | None:
     """A member's bytes, unless they are compressed. zipfile would insist on a CRC, which PyTorch may omit."""
     return _raw(file, member) if member.compress_type == zipfile.ZIP_STORED else None
 
@@ -152,17 +153,17 @@ def _beginning(file: Reader, member: zipfile.ZipInfo, size: int) -> bytes:
     if member.compress_type == zipfile.ZIP_DEFLATED:
         with suppress(zlib.error):
             return zlib.decompressobj(-zlib.MAX_WBITS).decompress(_raw(file, member).read(size), size)
-    return content.read(size) if (content := _stored(file, member)) else b""
+    return content.read(size) if (content := stored(file, member)) else b""
 
 
-def _start_of(file: Reader, member: zipfile.ZipInfo) -> int:
+def start_of(file: Reader, member: zipfile.ZipInfo) -> int:
     file.seek(member.header_offset)
     before: int = sum(_LOCAL_HEADER.unpack(file.take(_LOCAL_HEADER.size)))
     return file.tell() + before
 
 
 def _raw(file: Reader, member: zipfile.ZipInfo) -> Reader:
-    offset = _start_of(file, member)
+    offset = start_of(file, member)
 
     def fetch(start: int, end: int) -> bytes:
         file.seek(offset + start)
@@ -179,10 +180,16 @@ def check_zips(file: Reader) -> None:
 
 
 def check_legacy_torch(file: Reader) -> None:
-    """Checks PyTorch's old format: five pickles, then each storage as an 8-byte count and its elements."""
-    storages: dict[object, int] = {}
-    if all(_StorageSkimmer(file, storages).skim() for _ in range(5)):
-        file.check_reaches(file.tell() + sum(8 + size for size in storages.values()))
+    file.check_reaches(max((storage.end for storage in legacy_storages(file)), default=0))
+
+
+def legacy_storages(file: Reader) -> list[Tensor]:
+    """By key. PyTorch's old format has its pickles, then each storage as an 8-byte count and its elements."""
+    sizes: dict[object, int] = {}
+    if not all(_StorageSkimmer(file, sizes).skim() for _ in range(LEGACY_PICKLES)):
+        return []
+    end = file.tell()
+    return [Tensor(str(key), end + 8, end := end + 8 + sizes[key]) for key in sorted(sizes, key=str)]
 
 
 def find_hdf5(file: Reader) -> int | None:

@@ -2,6 +2,7 @@
 
 import io
 from collections.abc import Callable
+from typing import NamedTuple
 
 from weightline.common.chunks import Buffer
 from weightline.records.base import Data
@@ -15,6 +16,14 @@ Consumer = Callable[[Buffer], bool]
 
 class BrokenFile(Exception):
     """The message completes a sentence that begins with the file's path."""
+
+
+class Tensor(NamedTuple):
+    """Where one lies in its file."""
+
+    name: str
+    start: int
+    end: int
 
 
 class Contents(Data):

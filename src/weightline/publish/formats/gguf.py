@@ -4,7 +4,7 @@ import math
 import re
 from typing import Literal
 
-from weightline.publish.formats.base import BrokenFile, Contents, Reader
+from weightline.publish.formats.base import BrokenFile, Contents, Reader, Tensor
 
 MAGIC = b"GGUF"
 BEGINNING = re.compile(MAGIC + rb"([\x01-\x03]\0\0\0|\0\0\0[\x01-\x03])")
@@ -27,6 +27,17 @@ _MAX_NESTING = 8
 
 
 def read(file: Reader) -> Contents:
+    metadata, listed = _read_header(file)
+    file.check_reaches(max((tensor.end for tensor in listed if tensor.end > tensor.start), default=0))
+    parts = metadata.get(b"split.count") or 1
+    return Contents(part=(metadata.get(b"split.no") or 0, parts) if parts > 1 else None)
+
+
+def tensors(file: Reader) -> list[Tensor]:
+    return _read_header(file)[1]
+
+
+def _read_header(file: Reader) -> tuple[dict[bytes, int | None], list[Tensor]]:
     file.skip(len(MAGIC))
     written = file.take(4)
     order: Literal["little", "big"] = "little" if written[0] else "big"
@@ -34,16 +45,13 @@ def read(file: Reader) -> Contents:
     if version == 0:
         raise _damaged()
     if version > 3:
-        return Contents()
+        return {}, []
     header = _Header(file, order, 4 if version == 1 else 8)
-    tensors, pairs = header.count(), header.count()
+    count, pairs = header.count(), header.count()
     metadata = {header.name(): header.value(header.number(4)) for _ in range(pairs)}
-    data_bytes = max((header.tensor_end() for _ in range(tensors)), default=0)
-    if data_bytes:
-        alignment = metadata.get(b"general.alignment") or 32
-        file.check_reaches(file.tell() + -file.tell() % alignment + data_bytes)
-    parts = metadata.get(b"split.count") or 1
-    return Contents(part=(metadata.get(b"split.no") or 0, parts) if parts > 1 else None)
+    listed = [header.tensor() for _ in range(count)]
+    first = file.tell() + -file.tell() % (metadata.get(b"general.alignment") or 32)
+    return metadata, [Tensor(name, first + start, first + end) for name, start, end in listed]
 
 
 class _Header:
@@ -80,13 +88,14 @@ class _Header:
             raise _damaged()
         return None
 
-    def tensor_end(self) -> int:
-        self.name()
+    def tensor(self) -> Tensor:
+        """Its place counts from the beginning of the data."""
+        name = self.name().decode(errors="replace")
         if (dimensions := self.number(4)) > _MAX_DIMENSIONS:
             raise _damaged()
         weights = math.prod(self.count() for _ in range(dimensions))
         block_weights, block_bytes = _BLOCKS.get(self.number(4), _UNKNOWN_BLOCK)
-        return self.number(8) + weights // block_weights * block_bytes
+        return Tensor(name, start := self.number(8), start + weights // block_weights * block_bytes)
 
 
 def _damaged() -> BrokenFile:

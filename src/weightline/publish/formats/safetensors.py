@@ -2,7 +2,7 @@
 
 import msgspec
 
-from weightline.publish.formats.base import BrokenFile, Contents, Reader
+from weightline.publish.formats.base import BrokenFile, Contents, Reader, Tensor
 
 MAX_HEADER_BYTES = 100_000_000
 """The format's own limit."""
@@ -23,16 +23,22 @@ def has_traces(head: bytes) -> bool:
     return b'"data_offsets"' in head or b'"__metadata__"' in head
 
 
-def read(file: Reader) -> Contents:
+def tensors(file: Reader) -> list[Tensor]:
     text = file.take(int.from_bytes(file.take(8), "little"))
     try:
         header = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
         header.pop("__metadata__", None)
-        ends = [msgspec.json.decode(tensor, type=_Tensor).data_offsets[1] for tensor in header.values()]
+        places = {name: msgspec.json.decode(each, type=_Tensor).data_offsets for name, each in header.items()}
     except (msgspec.DecodeError, UnicodeDecodeError):
         raise BrokenFile("has a damaged safetensors header") from None
-    end = file.tell() + max(ends, default=0)
+    first = file.tell()
+    return [Tensor(name, first + start, first + end) for name, (start, end) in places.items()]
+
+
+def read(file: Reader) -> Contents:
+    listed = tensors(file)
+    end = max((tensor.end for tensor in listed), default=file.tell())
     file.check_reaches(end)
     if file.size > end:
         raise BrokenFile(f"is too long: it has {file.size} bytes, and its header says {end}")
-    return Contents(tensors=frozenset(header))
+    return Contents(tensors=frozenset(tensor.name for tensor in listed))
