@@ -90,7 +90,9 @@ class Checkout(Release):
     def cluster(self, folder: Path) -> LocalCluster:
         return _CheckoutsCluster(folder, self)
 
-    def publish(self, client: Client, cluster_file: Path, name: str, source: Path, model: Model) -> None:
+    def publish(
+        self, client: Client, cluster_file: Path, name: str, source: Path, model: Model, **_: object
+    ) -> None:
         self.run(PUBLISH, cluster_file, name, source, model.gpus, model.warm)
 
     def fill_disks(self, disks: Mapping[Path, list[Original]]) -> None:

@@ -103,7 +103,8 @@ class Player:
     def publish_at_outset(self) -> None:
         workload, (home, *_) = self._workload, self._clients
         models = workload.published_at_outset()
-        with ThreadPoolExecutor(4) as pool:
+        # A base must be saved before its successor.
+        with ThreadPoolExecutor(1 if self._versions.bases else 4) as pool:
             list(pool.map(lambda model: self._publish(home, model.version, model, self._insist), models))
         # A site whose disks hold a version has used it before. Any other imports it within its first wait.
         used = {
@@ -247,7 +248,8 @@ class Player:
         if model.warm != 0:
             self.copyable_from_s.setdefault(name, self.now_s())
         attempt(partial(self._versions.publish, site, name, model))
-        self._versions.used(model.version)
+        for version in self._versions.read_to_publish(model.version):
+            self._versions.used(version)
 
     def _publish_now(self, event: PublishEvent) -> None:
         home, name, model = self._site_of(event), event.saved_as, self._models[event.version]

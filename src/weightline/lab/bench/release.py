@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 from weightline.client import Client
 from weightline.lab.bench import preloading
@@ -15,7 +16,10 @@ class Release:
     def cluster(self, folder: Path) -> LocalCluster:
         return LocalCluster(folder)
 
-    def publish(self, client: Client, cluster_file: Path, name: str, source: Path, model: Model) -> None:
+    def publish(
+        self, client: Client, cluster_file: Path, name: str, source: Path, model: Model, **delta: Any
+    ) -> None:
+        """`delta` is `base` and `base_dir`, or nothing. A release without deltas ignores it."""
         client.publish(
             name,
             str(source),
@@ -25,6 +29,7 @@ class Release:
             machines=model.machines,
             parts=dict(enumerate(model.parts)) or None,
             whole=not model.parts,
+            **delta,
         )
 
     def fill_disks(self, disks: Mapping[Path, list[preloading.Original]]) -> None:

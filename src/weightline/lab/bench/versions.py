@@ -11,6 +11,7 @@ from weightline.client import Client
 from weightline.lab.bench.release import Release
 from weightline.lab.bench.server import digest_of
 from weightline.lab.synthetic import write_models
+from weightline.lab.workloads.bases import bases_of
 from weightline.lab.workloads.model import Model, PublishEvent, Workload
 from weightline.records.views import FileView
 
@@ -37,10 +38,12 @@ class Versions:
         self._clients = clients
         self._cluster_files = cluster_files
         self._release = release
-        self._uses = Counter(event.version for event in workload.events if isinstance(event, PublishEvent))
-        self._uses.update(
-            [model.version for model in workload.published_at_outset()] + [*workload.preloaded()]
-        )
+        self.bases = bases_of(workload.models)
+        publishes = [event.version for event in workload.events if isinstance(event, PublishEvent)]
+        publishes += [model.version for model in workload.published_at_outset()]
+        self._uses = Counter(each for version in publishes for each in self.read_to_publish(version))
+        self._uses.update(workload.preloaded())
+        self._saved_as: dict[str, str] = {}
         self._lock = threading.Lock()
         with ThreadPoolExecutor(4) as pool:
             digests = pool.map(self._digests_of, workload.models)
@@ -59,10 +62,17 @@ class Versions:
 
     def publish(self, site: str, name: str, model: Model) -> None:
         client, source = self._clients[site], self.sources[model.version]
-        self._release.publish(client, self._cluster_files[site], name + self.tag, source, model)
+        base, delta = self.bases.get(model.version), {}
+        if base and (saved_as := self._saved_as.get(base.version, name)) != name:
+            delta = {"base": saved_as + self.tag, "base_dir": self.sources[base.version]}
+        self._release.publish(client, self._cluster_files[site], name + self.tag, source, model, **delta)
+        self._saved_as.setdefault(model.version, name)
         self.digests.setdefault(name, self._source_digests[model.version])
         if site and name not in self._files:
             self._files[name] = tuple(client.get_version(name + self.tag).files)
+
+    def read_to_publish(self, version: str) -> list[str]:
+        return [version, self.bases[version].version] if version in self.bases else [version]
 
     def show(self, site: str, name: str) -> None:
         self._clients[site].get_version(name + self.tag)
