@@ -78,6 +78,7 @@ class Model:
 
     def overwrite(self, file, data: bytes) -> None:
         for copy in asyncio.run(self.origin.copies.find([file.sha256]))[file.sha256]:
+            asyncio.run(self.origin.bucket.delete(layout.data_key(copy.id)))
             asyncio.run(self.origin.bucket.put(layout.data_key(copy.id), data))
 
 
@@ -213,7 +214,7 @@ def test_a_wrong_base_dir_is_named_and_the_origin_read_instead(model, caplog, fa
 
 def test_a_base_that_is_damaged_at_the_origin_costs_only_the_delta_unless_a_folder_has_it(model, caplog):
     model.publish(1, {"w.dat": (old := noise(9 * MB, "damaged"))})
-    model.overwrite(model.claim(1).manifest.files[0], nudged(old, 1e-6))
+    model.overwrite(model.claim(1).manifest.files[0], old[:-1] + bytes([old[-1] ^ 1]))
     assert model.publish(2, {"w.dat": nudged(old, 0.01)}, base=1, base_dir=model.folder / "1/w.dat").base
     assert not caplog.text
     assert model.publish(3, {"w.dat": nudged(old, 0.02)}, base=1).base is None
