@@ -12,6 +12,7 @@ import pytest
 
 import weightline
 from tests.support.clusters import eventually, write_model
+from tests.support.deltas import nudged
 from tests.support.real_cluster import RealCluster, real_cluster
 from tests.support.releases import (
     MACHINES,
@@ -84,9 +85,15 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
     eventually(lambda: stored(old)["machines"][0][2:] == ["ready", 4, {"site": "b"}])
     # One agent of each release, and each must fetch.
     check_it_serves(old, "cold:1")
+    source = shutil.copytree(source_of(old, "idle:1"), source_of(old, "stepped:1"))
+    (source / "a.bin").write_bytes(nudged((source / "a.bin").read_bytes(), 0.01))
+    options = "--base", "idle:1", "--warm", 0, "--include", "*", "--include", ".hidden"
+    assert "Its delta from idle:1" in old.run("publish", "stepped:1", source, *options)
+    check_it_serves(old, "stepped:1")
 
     old.run("catalog", "restore", backup, "--discard", generation)
-    assert stored(old)["versions"] == versions
+    assert stored(old)["versions"][:-1] == versions
+    assert json.loads(old.run("versions", "stepped:1", "--json"))["base"] == "idle:1"
     old.await_ready(*MACHINES)
     assert server_ids(old) == servers
 

@@ -307,3 +307,12 @@ def test_the_command_line_shows_the_delta(cluster, model):
     assert f"Its delta from {first} has" in said.stdout and not said.stderr
     headings, row, *_ = weightline("versions", f"{model.name}:2", cluster=cluster).stdout.splitlines()
     assert row[headings.index("BASE") :].startswith(first)
+
+
+def test_another_site_publishes_on_a_base_that_it_never_used_and_finds_and_purges_a_delta(up, tmp_path):
+    lab = up(sites=2, controllers=1, machines=1)
+    with lab.client("s0") as first, lab.client("s1") as second:
+        first.publish("m:1", write_folder(tmp_path / "1", {"w.dat": FLAT_OLD}), warm=0)
+        saved = second.publish("m:2", write_folder(tmp_path / "2", {"w.dat": FLAT_NEW}), base="m:1", warm=0)
+        assert (first.get_version("m:2").base, first.retire("m:2").delta_bytes) == ("m:1", saved.delta_bytes)
+        assert first.purge("m:2").freed_bytes == saved.bytes + saved.delta_bytes
