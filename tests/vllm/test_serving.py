@@ -1,8 +1,6 @@
 """A real vLLM, on a CPU, under the shipped runtime. `make test-vllm` runs these; they take minutes."""
 
-import json
 import random
-import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,7 +13,6 @@ from tests.conftest import Up
 from tests.support.clusters import eventually, weightline_json
 from tests.support.launcher import marked
 from tests.vllm import on_cpu
-from tests.vllm.install import FOLDER
 from tests.vllm.on_cpu import complete, stream
 from weightline.client import Client, Code, State
 from weightline.lab.cluster import LocalCluster
@@ -24,15 +21,6 @@ from weightline.records.views import StartView
 pytestmark = pytest.mark.timeout(1200)
 READY_S = 540
 WITH_ADAPTER = "--enable-lora", "--lora-modules", "tuned={with.adapter}"
-MAKE_ADAPTER = """
-import sys, torch, safetensors.torch
-torch.manual_seed(1)
-shapes = {"lora_A": (8, 576), "lora_B": (576, 8)}
-safetensors.torch.save_file({
-    f"base_model.model.model.layers.{layer}.self_attn.o_proj.{half}.weight": torch.randn(shape)
-    for layer in range(30) for half, shape in shapes.items()
-}, sys.argv[1])
-"""
 
 
 @pytest.fixture(scope="module")
@@ -138,10 +126,7 @@ def test_a_killed_worker_fails_a_tensor_parallel_server_and_frees_its_gpus(clien
 def test_an_adapter_given_by_with_changes_the_answer(
     cluster: LocalCluster, client: Client, tmp_path: Path
 ) -> None:
-    weights = tmp_path / "adapter_model.safetensors"
-    subprocess.run([FOLDER / "bin/python", "-c", MAKE_ADAPTER, weights], check=True)
-    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["o_proj"]}
-    (tmp_path / "adapter_config.json").write_text(json.dumps(config))
+    on_cpu.make_adapter(tmp_path)
     weightline_json("publish", "noise:1", tmp_path, "--warm", 0, cluster=cluster)
 
     words = "start", "smol:1", "--runtime", "vllm-lora", "--with", "adapter=noise:1", "--no-wait"
