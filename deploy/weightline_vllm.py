@@ -3,9 +3,9 @@
 Copy it to /opt/vllm. runtimes.toml shows its use: `serve OPTION...` is the server, and `load`, `attach` and
 `detach` are its hooks. Those reach it through a socket in its scratch folder, so no client can call them.
 
-vLLM's own routes do not suffice. Unloading an adapter only forgets its name, while requests in flight may read
-its files again. Reloading keeps the old tokenizer, configuration and prefix cache, and only warns if a tensor
-is missing.
+vLLM's own routes do not suffice. Unloading an adapter only forgets its name, while requests in flight may
+read its files again. Reloading keeps the old tokenizer, configuration and prefix cache, and only warns if a
+tensor is missing.
 """
 
 import json
