@@ -12,6 +12,7 @@ from tests.support.confined import home, shell
 from tests.support.launcher import Launcher, launcher, until
 from weightline.agent.launcher.direct_reads import can_hold
 from weightline.agent.launcher.keeper_record import MODELS
+from weightline.agent.launcher.processes import RECORD_VARIABLE
 from weightline.agent.launcher.runtimes import load_runtimes
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import MoveLoad
@@ -141,6 +142,26 @@ async def test_a_copy_stays_while_any_name_or_the_server_itself_has_it(home):
         for serial, version in enumerate(("m:1", "m:2", "m:1")):
             assert (await agent.move(start, Wanted(MAIN, version, serial))).step is Step.LOADED
             assert mounted(agent, start) == ["a@1", version.replace(":", "@")]
+
+
+async def test_a_keepers_notes_stay_small_however_many_loads_have_come_and_gone(home):
+    runtime = engine.runtime(home / "engine")
+    runtime["on_attach"] = {
+        "http": "/attach",
+        "json": runtime["on_attach"]["json"] | {"padding": "x" * 100_000},
+    }
+    async with launcher(home, {"r": runtime}) as agent:
+        start = await ready_for(agent, "detach")
+    for serials in (range(60), range(60, 120)):
+        async with launcher(home, {"r": runtime}) as agent:
+            assert agent.events[0].adopted[0].loads == (events.FoundLoad(ATTACH, Step.LOADED),)
+            for wanted in (Wanted("b", "m:2", serial) for serial in serials):
+                assert await agent.move(start, wanted) == Load(*wanted.key)
+                await agent.move(start, replace(wanted, goal=Goal.GONE))
+                agent.servers.forget_load(start, wanted.key)
+    keeper = agent.server(start).parent()
+    record = os.stat(f"/proc/{keeper.pid}/fd/{keeper.environ()[RECORD_VARIABLE]}")
+    assert 512 * record.st_blocks < record.st_size / 2
 
 
 async def test_a_command_is_confined_as_its_server_is_and_writes_to_its_log(home):

@@ -84,8 +84,10 @@ def test_adapters_come_and_go_under_load(client: Client) -> None:
     def ask(seed: int) -> set[str]:
         choose, answered = Random(seed).choice, set()
         while not done.is_set():
+            name = choose([*expected])
             try:
-                assert next(iter([*stream(start.endpoint, name := choose([*expected]), 4)])) == expected[name]
+                first, *_ = stream(start.endpoint, name, 4)
+                assert first == expected[name]
                 answered.add(name)
             except HTTPError as error:
                 assert error.code == 404 and name != "chat"

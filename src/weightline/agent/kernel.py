@@ -17,6 +17,7 @@ _TMPFS, _EXT4, _XFS, _BTRFS = 0x01021994, 0xEF53, 0x58465342, 0x9123683E
 _RAMFS = 0x858458F6
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _PR_SET_NAME = 15
+_PUNCH_HOLE = 3
 _PAGEMAP_SCAN, _PAGE_IS_PRESENT = 0xC0606610, 8
 _PAGEMAP_BYTES = 1 << 20
 _IS_ABSENT = bytes([1] * 128 + [0] * 128)
@@ -38,6 +39,10 @@ libc.sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, c
 
 def memfd_create(name: str) -> int:
     return check("memfd_create", libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def punch_hole(descriptor: int, offset: int, size: int) -> None:
+    check("fallocate", libc.fallocate(descriptor, _PUNCH_HOLE, offset, size))
 
 
 def pidfd_open(pid: int) -> int:

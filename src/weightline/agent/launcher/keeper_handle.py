@@ -70,6 +70,10 @@ class Keeper:
         with suppress(OSError):
             add_notes(self._record, **notes)
 
+    def sum_up(self) -> None:
+        with suppress(OSError):  # The long notes are as good.
+            self._reader.sum_up()
+
     def add_notes(self, **notes: object) -> None:
         add_notes(self._record, **notes)
 

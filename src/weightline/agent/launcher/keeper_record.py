@@ -8,6 +8,8 @@ import marshal
 import os
 from types import SimpleNamespace
 
+from weightline.agent import kernel
+
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
@@ -19,6 +21,7 @@ LOG, OLDER_LOG, EXIT = ".log", ".older", ".exit="
 PIN_BOOK = b"pins"
 """The record of a keeper whose notes are a `PinBook`."""
 CANNOT_LAUNCH = 127
+_SPARE_BYTES = 1 << 20
 DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
 SHARED_MEMORY = "/dev/shm"
 SERVER_HOME = f"{SHARED_MEMORY}/weightline"
@@ -103,6 +106,8 @@ class LaunchSpec(SimpleNamespace):
     main_copy: Mount | None = None
     """None for a prestarted process, which gets all its copies with its first load."""
     further_copies: tuple[Mount, ...] = ()
+    summary_mark: bytes = b""
+    """Random bytes, which stand before each summary of the notes."""
     ready_text: bytes
     stop_grace_s: float
     files: str
@@ -183,26 +188,53 @@ class Reader:
     def __init__(self, descriptor: int) -> None:
         self._descriptor = descriptor
         self._record: LaunchSpec | bytes | None = None
-        self._offset = 0
+        self._offset = self._notes_at = 0
+        self._sum_up_at = _SPARE_BYTES
         self._notes = Notes()
 
     def read(self) -> tuple[LaunchSpec | bytes | None, Notes]:
         """The record is plain bytes for a pin, and None if it is empty or half written."""
         if not isinstance(self._record, LaunchSpec):  # Nothing else is sure to stay as it is.
-            self._record, self._offset, self._notes = None, 0, Notes()
-        begun_at, size = self._offset, os.fstat(self._descriptor).st_size
-        content = io.BytesIO(os.pread(self._descriptor, max(0, size - begun_at), begun_at))
-        try:
-            while True:
-                self._take(marshal.load(content))
-                self._offset = begun_at + content.tell()
-        except EOFError:
-            return self._record, self._notes
+            self._record, self._offset, self._notes_at, self._notes = None, 0, 0, Notes()
+        while (begun_at := self._offset) < (size := os.fstat(self._descriptor).st_size):
+            end = _seek(self._descriptor, begun_at, os.SEEK_HOLE, size)
+            content = io.BytesIO(os.pread(self._descriptor, end - begun_at, begun_at))
+            if end != _seek(self._descriptor, begun_at, os.SEEK_HOLE, size):
+                continue  # Some of it was freed during the read.
+            try:
+                while True:
+                    self._take(marshal.load(content))
+                    self._offset = begun_at + content.tell()
+                    self._notes_at = self._notes_at or self._offset
+            except EOFError:
+                if end == size:
+                    break
+            except ValueError:
+                pass  # Zeros, at the edge of a hole.
+            rest_at = self._offset if end == size else _seek(self._descriptor, end, os.SEEK_DATA, size)
+            self._take_summary(rest_at, size)
+        return self._record, self._notes
+
+    def sum_up(self) -> None:
+        """Once the notes are mostly outdated, adds a summary and frees their memory. Raises OSError."""
+        if isinstance(self._record, LaunchSpec) and self._offset >= self._sum_up_at:
+            summary = self._record.summary_mark + marshal.dumps((self._offset, vars(self._notes)))
+            add_notes(self._descriptor, summary=summary)
+            kernel.punch_hole(self._descriptor, self._notes_at, self._offset - self._notes_at)
+            self._sum_up_at = self._offset + 3 * len(summary) + _SPARE_BYTES
+
+    def _take_summary(self, offset: int, size: int) -> None:
+        rest = os.pread(self._descriptor, size - offset, offset)
+        mark = self._record.summary_mark if isinstance(self._record, LaunchSpec) else b""
+        if size == os.fstat(self._descriptor).st_size:  # Or else a later summary may have freed this one.
+            self._offset, fields = marshal.loads(rest[rest.rindex(mark) + len(mark) :])
+            vars(self._notes).update(fields)
 
     def _take(self, part: "Any") -> None:
         if self._record is None:
             self._record = LaunchSpec(**part) if isinstance(part, dict) else part
             return
+        part.pop("summary", None)
         for name, value in part.items():
             if isinstance(value, dict):
                 (entries := vars(self._notes).setdefault(name, {})).update(value)
@@ -210,6 +242,13 @@ class Reader:
                     del entries[key]
             else:
                 setattr(self._notes, name, value)
+
+
+def _seek(descriptor: int, offset: int, what: int, size: int) -> int:
+    try:
+        return min(size, os.lseek(descriptor, offset, what))
+    except OSError:
+        return size  # The record has just been emptied.
 
 
 def read_record(descriptor: int) -> tuple[LaunchSpec | bytes | None, Notes]:

@@ -254,6 +254,7 @@ class LaunchSpecBuilder:
             holds_direct_reads=launched.holds_reads,
             main_copy=None if runtime.prestart else mount_of(self._root, start.spec.copy),
             further_copies=tuple(mount_of(self._root, copy) for copy in start.spec.with_versions.values()),
+            summary_mark=os.urandom(16),
             ready_text=(ready_text or "").encode(),
             stop_grace_s=runtime.stop_grace_s,
             files=given.log_files,
