@@ -83,17 +83,18 @@ def prestart(folder: Path, options: argparse.Namespace) -> None:
     runtimes = {"plain": plain, "prestarted": plain | {"prestart": True}}
     with full_machine(folder, runtimes, options.size, options.rate) as client:
         for run in range(options.runs):
-            took = {}
-            for runtime in ("pin", "prestarted", "plain"):
+            for runtime in runtimes:
                 version = publish_random(client, f"{runtime}{run}:1", folder, options.size)
-                took[runtime] = timed_start(client, version, runtime)
-            took["warm"] = timed_start(client, version, "plain")
-            longer_s = max(took["pin"], took["warm"])
-            print(
-                f"fetch alone {took['pin']:.2f} s, start-up alone {took['warm']:.2f} s;",
-                *(f"{name} {took[name]:.2f} s ({took[name] / longer_s:.3f})" for name in runtimes),
-                flush=True,
-            )
+                time.sleep(options.quiet)
+                starts: list[StartView] = []
+                took_s = timed_start(client, version, runtime, starts.append)
+                fetch_s = starts[0].placed_at - starts[0].created_at
+                start_up_s = timed_start(client, version, "plain")
+                print(
+                    f"{runtime}: {took_s:.2f} s, or {took_s / max(fetch_s, start_up_s):.3f} of the longer of",
+                    f"its fetch ({fetch_s:.2f} s) and a warm start ({start_up_s:.2f} s)",
+                    flush=True,
+                )
 
 
 def vllm(folder: Path, options: argparse.Namespace) -> None:
@@ -140,6 +141,9 @@ def main() -> None:
     parser.add_argument("case", choices=["prestart", "vllm"])
     parser.add_argument("--size", type=parse_bytes, default="1GB")
     parser.add_argument("--rate", type=parse_rate, default="125MB/s")
+    parser.add_argument(
+        "--quiet", type=float, default=10, help="seconds before each start, to get room ready"
+    )
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"))
     options = parser.parse_args()
