@@ -1,7 +1,9 @@
 """The stand-in origin: tokens, write-once objects, the throttle, cuts, TLS and crashes."""
 
 import asyncio
+import threading
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import aiohttp
@@ -22,6 +24,7 @@ from weightline.lab.cuts.network import network_of
 from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
+from weightline.origin import http_server
 from weightline.origin.store import Origin
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
@@ -191,3 +194,25 @@ async def test_a_connection_that_goes_quiet_is_closed_and_holds_up_no_other(tmp_
         assert await reader.read() == b""
         writer.close()
     assert origin.objects() == []
+
+
+async def test_a_thread_that_is_slow_to_start_holds_up_no_other_connection(tmp_path, monkeypatch):
+    stuck, over, start = threading.Event(), threading.Event(), http_server.try_to_start
+
+    def start_slowly(*arguments):
+        if not stuck.is_set():
+            stuck.set()
+            over.wait()
+        return start(*arguments)
+
+    async with origin_in_loop(tmp_path / "origin") as origin:
+        await call(origin, "GET", "/weightline/a", origin.admin_token)
+        monkeypatch.setattr(http_server, "try_to_start", start_slowly)
+        with ExitStack() as idle:
+            idle.callback(over.set)
+            while not stuck.is_set():
+                _, writer = await asyncio.open_connection(*origin.url.partition("//")[2].split(":"))
+                idle.callback(writer.close)
+                await asyncio.to_thread(stuck.wait, 5)
+            reply = call(origin, "GET", "/weightline/a", origin.admin_token)
+            assert (await asyncio.wait_for(reply, 60))[0] == 404

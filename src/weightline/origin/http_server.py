@@ -32,6 +32,7 @@ SEND_BYTES = 8 * 1024 * 1024
 IDLE_S = 300.0
 """A connection that has made no progress for this long is closed."""
 _POLL_S = 0.1
+_ACCEPTING_THREADS = 16
 _DISCARD_S = 10.0
 _spare_buffers: deque[memoryview] = deque(maxlen=32)
 _decrypting = threading.Lock()
@@ -171,7 +172,11 @@ class Request(BaseHTTPRequestHandler):
 
 
 class HttpServer:
-    """Accepts connections, and closes those that have gone quiet. Their sockets block with no time limit."""
+    """Accepts connections, and closes those that have gone quiet. Their sockets block with no time limit.
+
+    Each thread accepts the connection that it serves. A single one that accepted them all would get no more
+    turns at the interpreter lock and at a busy core than any other.
+    """
 
     def __init__(
         self, listener: socket.socket, tls: ssl.SSLContext | None, answer: Callable[[Request], Reply | None]
@@ -181,34 +186,51 @@ class HttpServer:
         self._answer = answer
         self._alive_at: dict[socket.socket, float] = {}
         self._closing = threading.Lock()
+        self._vacancies = threading.Semaphore(_ACCEPTING_THREADS)
 
     def serve(self, stop: threading.Event) -> None:
-        self._listener.settimeout(_POLL_S)
+        self._listener.setblocking(True)
         if is_loopback(self._listener.getsockname()[0]):
             # Connections inherit it. BBR would wake a reader for every few packets that it paces.
             with suppress(OSError):
                 self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
         sweep_at = 0.0
-        while not stop.is_set():
-            try:
-                self._accept()
-            except TimeoutError:
-                pass
-            except OSError as error:
-                log.debug("cannot accept a connection: %s", error)
-                stop.wait(_POLL_S / 10)
+        self._add_acceptors(stop, _ACCEPTING_THREADS)
+        while not stop.wait(_POLL_S):
+            self._add_acceptors(stop, _ACCEPTING_THREADS)
             if (now := time.monotonic()) > sweep_at:
                 sweep_at = now + IDLE_S / 10
                 self._hang_up(now - IDLE_S)
+        self._listener.shutdown(socket.SHUT_RDWR)
         self._hang_up(float("inf"))
 
-    def _accept(self) -> None:
-        connection = self._listener.accept()[0]
-        if self._tls:
-            connection = self._tls.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
-        self._note_alive(connection)
-        if not try_to_start("origin", partial(self._converse, connection)):
-            self._close(connection)
+    def _add_acceptors(self, stop: threading.Event, most: int) -> None:
+        while (most := most - 1) >= 0 and self._vacancies.acquire(blocking=False):
+            if not try_to_start("origin", partial(self._accept, stop)):
+                self._vacancies.release()
+
+    def _accept(self, stop: threading.Event) -> None:
+        while True:
+            try:
+                try:
+                    connection = self._listener.accept()[0]
+                finally:
+                    self._vacancies.release()
+                if self._tls:
+                    connection = self._tls.wrap_socket(
+                        connection, server_side=True, do_handshake_on_connect=False
+                    )
+            except OSError as error:
+                log.debug("cannot accept a connection: %s", error)
+                stop.wait(_POLL_S / 10)
+            else:
+                self._note_alive(connection)
+                if stop.is_set():
+                    return self._close(connection)
+                self._add_acceptors(stop, 2)
+                self._converse(connection)
+            if stop.is_set() or not self._vacancies.acquire(blocking=False):
+                return None
 
     def _converse(self, connection: socket.socket) -> None:
         try:
