@@ -31,6 +31,7 @@ CASES: dict[str, Callable[[Fleet], Figures]] = {
     "cut-out": storms.failover("cut-out", "heal"),
     "slow": storms.slow_leader,
     "cold-cut-in": storms.cold_cut_in,
+    "overload-kill": storms.overload_kill,
     "half-cut": storms.half_cut,
     "reconnect": storms.reconnect,
     "restart": storms.restart,

@@ -9,8 +9,10 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
+from http.client import HTTPException
 from itertools import chain, cycle
 from pathlib import Path
+from urllib.error import HTTPError
 
 from bench.control_plane.fleet import Fleet
 
@@ -40,7 +42,7 @@ def watch_usage(fleet: Fleet) -> Iterator[Figures]:
         process.cpu_percent()
     usage: Figures = {}
     spent_s = [sum(process.cpu_times()[:2]) for process in processes]
-    with _scraping(fleet) as scrapes:
+    with watch_metrics(fleet) as scrapes:
         yield usage
     usage |= scrapes | {"same_leader": fleet.client.cluster().leader == leader}
     usage["cpu_s"] = [round(sum(p.cpu_times()[:2]) - s, 1) for p, s in zip(processes, spent_s, strict=True)]
@@ -54,9 +56,9 @@ def watch_usage(fleet: Fleet) -> Iterator[Figures]:
 
 
 @contextmanager
-def _scraping(fleet: Fleet) -> Iterator[Figures]:
+def watch_metrics(fleet: Fleet) -> Iterator[Figures]:
     """Reads every controller's metrics in turn, as Prometheus would."""
-    seen, done = {"failed_scrapes": 0, "slowest_scrape_ms": 0}, threading.Event()
+    seen, done = {"refused_scrapes": 0, "unanswered_scrapes": 0, "slowest_scrape_ms": 0}, threading.Event()
 
     def scrape() -> None:
         for url in cycle(fleet.urls()):
@@ -65,8 +67,10 @@ def _scraping(fleet: Fleet) -> Iterator[Figures]:
             try:
                 took_ms = round(time_ms(partial(fleet.metrics, url)))
                 seen["slowest_scrape_ms"] = max(seen["slowest_scrape_ms"], took_ms)
-            except OSError:
-                seen["failed_scrapes"] += 1
+            except HTTPError:
+                seen["refused_scrapes"] += 1
+            except (OSError, HTTPException):
+                seen["unanswered_scrapes"] += 1
 
     with ThreadPoolExecutor(1) as thread:
         scraping = thread.submit(scrape)
@@ -82,7 +86,14 @@ def profile(fleet: Fleet, stem: Path) -> Iterator[None]:
     """Leaves the stacks of the leader and of one standby, folded, as py-spy saw them."""
     leader, controllers = fleet.client.cluster().leader, fleet.controllers()
     chosen = {"leader": controllers.pop(leader), "standby": controllers.popitem()[1]}
-    record = [Path(sys.executable).with_name("py-spy"), "record", "--nonblocking", "--gil", "--format=raw"]
+    record = [
+        Path(sys.executable).with_name("py-spy"),
+        "record",
+        "--nonblocking",
+        "--gil",
+        "--rate=400",
+        "--format=raw",
+    ]
     spies = [
         subprocess.Popen(
             [*record, f"--pid={process.pid}", f"--output={stem}-{role}.txt"], stdout=subprocess.DEVNULL

@@ -12,10 +12,18 @@ from itertools import chain
 import psutil
 
 from bench.api_load import quantiles, run_hammer
-from bench.control_plane.calm import begin_cold_bursts
+from bench.control_plane.calm import PEAK_PER_S, begin_cold_bursts
 from bench.control_plane.fleet import FIRST_RACK, WORKERS, Fleet
 from bench.control_plane.light_agent import LINK_BYTES_PER_S
-from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_silence, watch_usage
+from bench.control_plane.measuring import (
+    STARTS_PER_S,
+    Figures,
+    hold_s,
+    time_ms,
+    watch_metrics,
+    watch_silence,
+    watch_usage,
+)
 from bench.control_plane.traffic import LEAD_S, send
 from weightline.client import ClusterFile, State
 from weightline.lab.blueprint import Kind
@@ -78,6 +86,29 @@ def cold_cut_in(fleet: Fleet) -> Figures:
     """The slowest failover, to a leader that has three fan-outs of 1,000 to take over."""
     begin_cold_bursts(fleet)
     return failover("cut-in", "heal")(fleet)
+
+
+def overload_kill(fleet: Fleet) -> Figures:
+    """The leader is killed under a flood, beside three cold bursts. What was acknowledged is then audited."""
+    leader = fleet.client.cluster().leader
+    begin_cold_bursts(fleet)
+    seconds = 4 * fleet.machines / PEAK_PER_S
+    fault = threading.Timer(LEAD_S + seconds / 2, fleet.cluster.fault, ("kill", leader))
+    with watch_silence(fleet) as silence, watch_metrics(fleet) as scrapes:
+        fault.start()
+        answers = send(fleet, PEAK_PER_S / 25, 25, seconds, hold_s=None)
+        fault.join()
+        fleet.cluster.fault("restart", leader)
+        fleet.wait_until(lambda status: all(each.state == "voting" for each in status.controllers))
+    starts = fleet.client.lookup(answers.ids)
+    placed = [start for start in starts if start.state in (State.PLACED, State.RUNNING)]
+    gpus = Counter((start.machine, gpu) for start in placed for gpu in start.gpus)
+    audit = {
+        "missing": len(answers.ids) - len({start.id for start in starts if not start.ended_at}),
+        "booked_twice": sum(count > 1 for count in gpus.values()),
+        "refused_scrapes": scrapes["refused_scrapes"],
+    }
+    return answers.summary() | silence | audit
 
 
 def half_cut(fleet: Fleet) -> Figures:
