@@ -6,10 +6,10 @@
 
 **Cause.** The leader answers a repeat or a conflict of the body's key without recording the header's.
 
-**Fix.** It is open, and no code was tried. The write that the manual suggests, a `DELETE` of a deployment that does not exist, works.
+**Fix.** The leader records the header's key in all three cases: a repeat, a conflict, and a body's key that is out of time.
 
-**Test.** The last test of `tests/api/test_given_up_keys.py` is an expected failure.
+**Test.** The last two tests of `tests/api/test_given_up_keys.py`.
 
-**Cost.** None.
+**Cost.** A retry after `out_of_time` needs a new header as well as a new `key`.
 
-**Scripts.** `spent_body_key_gives_up_nothing`, which still exits 1.
+**Scripts.** `spent_body_key_gives_up_nothing`.

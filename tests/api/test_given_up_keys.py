@@ -114,12 +114,7 @@ def test_a_stop_can_be_repeated_whatever_has_ended_since(http):
         assert {item["state"] for item in reply.body["items"]} <= {"stopping", "stopped"}
 
 
-KEPT_APART = pytest.mark.xfail(strict=True, reason="given_up_stop_lands_late: starts have keys of their own")
-
-
-@pytest.mark.parametrize(
-    "write", ["stop", "unknown", "empty", "saved", "taken", "fleet", pytest.param("start", marks=KEPT_APART)]
-)
+@pytest.mark.parametrize("write", ["stop", "unknown", "empty", "saved", "taken", "fleet"])
 def test_these_writes_give_up_another_too(http, write):
     strangers = {"machines": [f"x{number}" for number in range(600)]}
     status = {
@@ -129,11 +124,16 @@ def test_these_writes_give_up_another_too(http, write):
         "saved": lambda: save(http, "a:1", "a:1", Idempotency_Key=write),
         "taken": lambda: save(http, "a:1", "b:1", Idempotency_Key=write),
         "fleet": lambda: http("POST", "/v1/fleet/cordon", strangers, Idempotency_Key=write),
-        "start": lambda: http("POST", "/v1/starts", PIN, Idempotency_Key=write),
     }[write]().status
     assert status == {"unknown": 404, "taken": 409, "fleet": 404}.get(write, 200)
     late = http("PUT", "/v1/deployments/late", {"version": "a:1", "replicas": 0}, Idempotency_Key=write)
     assert late.refusal == (409, "key_conflict")
+
+
+def test_a_start_and_its_later_stop_may_share_a_key(http):
+    id = http("POST", "/v1/starts", PIN, Idempotency_Key="job").body["items"][0]["id"]
+    assert stop(http, "DELETE", id, "job").status == 200
+    assert not is_live(http, id)
 
 
 def api_with(starts: list[Start]) -> AsyncMock:
@@ -187,9 +187,18 @@ def test_a_key_in_a_deployments_body_does_not_hide_the_headers(http, method):
     assert http("GET", f"/v1/deployments/{name}").status == 404
 
 
-@pytest.mark.xfail(strict=True, reason="spent_body_key_gives_up_nothing: a repeat records no key")
 def test_a_repeated_write_of_a_deployment_uses_up_its_header_too(http):
     body = {"version": "a:1", "replicas": 0, "key": "spent"}
     for header in ("spent-first", "spent-second"):
         assert http("PUT", "/v1/deployments/spent", body, Idempotency_Key=header).status == 200
     assert give_up(http, "spent-second").status == 409
+
+
+@pytest.mark.parametrize("own_key", ["used", timed(1e9, 9, "run out")])
+def test_so_does_one_whose_own_key_is_refused(http, own_key):
+    give_up(http, "used")
+    id, body = start(http), {"version": "a:1", "replicas": 0, "key": own_key}
+    for header in (f"{id}-first", f"{id}-second"):
+        assert http("PUT", "/v1/deployments/refused", body, Idempotency_Key=header).status == 409
+        assert stop(http, "DELETE", id, header).refusal == (409, "key_conflict")
+    assert is_live(http, id)

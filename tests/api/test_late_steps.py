@@ -33,7 +33,7 @@ async def test_a_forget_whose_key_was_used_up_meanwhile_drains_nothing():
 
     fence = Fence("c0", 1, 0)
     catalog = AsyncMock(generation=1, format=2, limits=Limits(), shortage=None, fence=fence, read=read)
-    scheduler = Mock(submit=Mock(return_value=Outcome()), step=lambda _: Step([], {}, False))
+    scheduler = Mock(submit=Mock(return_value=Outcome()), step=lambda *_, **__: Step([], {}, False))
     catalog.commit.return_value, catalog.scan.return_value = 1, []
     term = Term(fence, Clock(), catalog, scheduler, lambda _: None)
     submitter = Submitter(Clock(), catalog, Mock(send=send), Mock(hold_calls_s=60), Random(0))

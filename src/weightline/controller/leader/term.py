@@ -205,6 +205,15 @@ class Term:
         digest = blake3(encoded).hexdigest(16)
         keys = _keys_of(submit)
         if earlier := next(filter(None, map(used.get, keys)), None):
+            if submit.unless_used in keys and submit.unless_used not in used:
+                # The body's key is spent, but the header's may be meant to give up another call.
+                header = replace(submit, key=submit.unless_used)
+                brief = not self._history.has_room_for_calls
+                if brief and not _may_be_brief(header, self._clock.now()):
+                    return Outcome(refusal=_KEYS_FULL)
+                spent = earlier if earlier.body_digest == digest else Request("", "", ())
+                used[header.key] = replace(spent, name=header.key, brief=brief)
+                changes.append(used[header.key])
             if earlier.body_digest == digest:
                 written = msgpack.decode(earlier.deployment, type=Deployment) if earlier.deployment else None
                 return Outcome(repeated=earlier.all_start_ids, refusal=earlier.refusal, deployment=written)
@@ -238,8 +247,8 @@ class Term:
             if refusal is None and isinstance(submit.command, TakeShare):
                 request = replace(request, held=submit.command.held)
             request = request.shortened()
-            # A key that is not the one out of time stays free, for a retry with a new one beside it.
-            for key in (name for name in names if not late or times[name]):
+            # A body's key that is not the one out of time stays free, for a retry with a new header.
+            for key in (name for name in names if not late or times[name] or name == submit.unless_used):
                 used[key] = replace(request, name=key, brief=brief and key in call_keys)
                 changes.append(used[key])
         return outcome
