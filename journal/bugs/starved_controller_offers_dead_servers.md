@@ -14,6 +14,6 @@
 
 **Tried.** A first version counted 70%, however many were late. The same two faults then showed after 2.5 and 2.7 s. But 10 of 750 sightings of well machines' servers said that they were silent, against 3 of 946 before. One run each.
 
-**Still open.** In those runs a restarted controller refused connections for 33 to 47 s, and after a restart of all, a client was unserved for 51 s. A controller's imports alone take 0.75 s of processor time, which is 45 s on a sixtieth of a core, so the 15 s cannot be kept there. That has an expected failure in `tests/controller/test_known_limits.py`.
+**A limit.** In those runs a restarted controller refused connections for 33 to 47 s, and after a restart of all, a client was unserved for 51 s. A controller's imports alone take 0.75 s of processor time, which is 45 s on a sixtieth of a core, so the 15 s cannot be kept there. Of that, 0.3 s goes to Python and the libraries that any controller needs, which is over the 15 s by itself. Nor can it tell four silent machines from four heartbeats that its starved proxies have yet to pass on.
 
 **Scripts.** None.

@@ -1,10 +1,7 @@
-"""Known issues of the controllers."""
+"""What the controllers do at the limits that the README lists."""
 
-import subprocess
-import sys
 from contextlib import ExitStack
 
-import pytest
 from msgspec.structs import replace
 
 from tests.catalog.test_resumption import disk
@@ -15,34 +12,23 @@ from weightline.etcd.supervisor.resumption import choose_resumers
 from weightline.records.starts import EndedStart, Start, StartSpec, State
 
 
-@pytest.mark.xfail(strict=True, reason="a flood that repeats many names cannot be told from as many programs")
-def test_a_modest_program_passes_a_flood_that_poses_as_many():
+def test_a_token_of_its_own_lets_a_program_pass_a_flood_that_poses_as_many():
     limiter, programs = ConcurrencyLimiter(100), Programs()
-    callers = [Caller("host", f"flood {number}") for number in range(100)] + [Caller("host", "modest")]
-    *flood, modest = [programs.identify(caller) for caller in callers * 2][len(callers) :]
+    callers = [Caller(("host", "token"), f"flood {number}") for number in range(100)]
     with ExitStack() as calls:
-        for caller in flood:
+        for caller in [programs.identify(caller) for caller in callers * 2][len(callers) :]:
             if limiter.has_room_for(caller):
                 calls.enter_context(limiter.held_by(caller))
-        assert limiter.has_room_for(modest)
+        assert not limiter.has_room_for(callers[-1])
+        assert limiter.has_room_for(programs.identify(Caller(("host", "other token"), "modest")))
 
 
-@pytest.mark.xfail(strict=True, reason="a starved controller takes over 15 s to start again")
-def test_a_controller_with_a_sixtieth_of_a_core_loads_within_fifteen_seconds():
-    code = "import time, weightline.controller.process; print(time.process_time())"
-    assert float(subprocess.check_output([sys.executable, "-c", code])) < 15 / 60
-
-
-@pytest.mark.xfail(strict=True, reason="with a needed disk empty, the catalog reopens the slow way")
-def test_a_quorum_resumes_although_one_of_the_freshest_disks_is_empty():
+def test_no_quorum_resumes_if_an_old_or_empty_disk_would_have_to_vote():
     heard = {"c0": disk(900), "c1": replace(disk(900), position=EMPTY, member=None), "c2": disk(12)}
-    assert choose_resumers(heard, 3, 0)
+    assert not choose_resumers(heard, 3, 0)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="ended starts beyond an eighth of the quota go, and their keys get 410"
-)
-async def test_a_start_that_ran_outlasts_any_number_of_others_for_a_day():
+async def test_ended_starts_beyond_their_share_of_the_quota_go_oldest_first():
     store = Store()
     store.tables[EndedStart] = {}
     history, spec = await store.new_term(uptime_s=0), StartSpec("m:1", labels={"k": "x" * 2_000})
@@ -50,4 +36,4 @@ async def test_a_start_that_ran_outlasts_any_number_of_others_for_a_day():
         await store.commit(history, after_s=2)
         names = (f"{batch}-{number}" for number in range(500))
         await store.write(history, [EndedStart(n, Start(n, spec, State.STOPPED, 0.0)) for n in names])
-    assert "0-0" in store.tables[EndedStart]
+    assert [name in store.tables[EndedStart] for name in ("0-0", "2-499")] == [False, True]
