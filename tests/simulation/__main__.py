@@ -22,6 +22,7 @@ from tests.simulation.memberships import simulate_memberships
 from tests.simulation.names import simulate_names
 from tests.simulation.priorities import simulate_priorities
 from tests.simulation.queues import simulate_queue
+from tests.simulation.rebuilds import simulate_rebuilds
 from tests.simulation.reloads import simulate_reloading_rolls, simulate_reloads
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
@@ -49,6 +50,7 @@ def main() -> None:
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
+        ("--rebuilds", simulate_rebuilds, "simulate releases that come as deltas, onto full disks"),
         ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),
         ("--deadlines", simulate_deadlines, "simulate machines that must be empty by a deadline"),
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),
@@ -66,7 +68,7 @@ def main() -> None:
         "--controls", action="store_true", help="add canaries, rollbacks and min-ready to rolls"
     )
     parser.add_argument(
-        "--parts", action="store_true", help="divide versions into parts, in losses or groups"
+        "--parts", action="store_true", help="divide versions into parts, in losses, rebuilds or groups"
     )
     options = parser.parse_args()
     if options.parts:

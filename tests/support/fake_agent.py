@@ -20,8 +20,9 @@ from weightline.records.loads import HOOK_FAILED, HOOK_REFUSED, MAIN, Goal, Load
 from weightline.records.machines import Inventory
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.orders import Orders
+from weightline.records.plans import FetchDetail, Recipe, StripeState
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Meeting, Phase, Report
+from weightline.records.reports import CopyWork, Meeting, Phase, Report
 from weightline.records.starts import Start, State
 
 CHUNK_BYTES = 1 << 20
@@ -109,6 +110,8 @@ class FakeAgent:
     launches: list[str] = field(default_factory=list)
     fetched: list[str] = field(default_factory=list)
     """Every file that was downloaded, in order."""
+    rebuilt: list[str] = field(default_factory=list)
+    wrong_deltas: set[str] = field(default_factory=set)
     hashed: list[str] = field(default_factory=list)
     called_off: list[str] = field(default_factory=list)
     answers: list[actions.AnswerVerify] = field(default_factory=list)
@@ -150,7 +153,10 @@ class FakeAgent:
         """Mapped files that have been neither written nor dropped from memory since they were hashed."""
         self._disk_hashed_at: dict[File, float] = {}
         self.offered: dict[str, tuple[str, ...]] = {}
+        self.expected: frozenset[str] = frozenset()
         self.fetches: dict[int, Iterator[None]] = {}
+        self.downloading: dict[int, FileEntry] = {}
+        """By job: the file that its next step takes from a peer or the origin."""
         self.flushes: dict[int, Iterator[None]] = {}
         self.inspections: dict[int, Iterator[None]] = {}
         self._targets: dict[int, set[File]] = {}
@@ -539,8 +545,10 @@ class FakeAgent:
                 self.tell(self._failure(action.job, None) if failing else self.disk.survey(action.job))
             case actions.Withdraw():
                 self.offered = {d: paths for d, paths in self.offered.items() if d not in action.digests}
+            case actions.Expect():
+                self.expected = action.digests
             case actions.EndJob():
-                for jobs in (self.fetches, self.flushes, self._targets):
+                for jobs in (self.fetches, self.flushes, self._targets, self.downloading):
                     jobs.pop(action.job, None)
             case actions.Unmap():
                 self._unmapped.update(action.numbers)
@@ -609,8 +617,14 @@ class FakeAgent:
                     each.discard(file)
                 self._hashed_at.pop(file, None)
                 self.disk.write(path, Weights(right.size, None))
+                is_local = any(twin and twin.content == right for twin in at_hand)
+                if not is_local and order.recipe and self._can_make(entry.digest, order.recipe):
+                    self.rebuilt.append(entry.digest)
+                elif not is_local:
+                    self.downloading[order.job] = entry
                 yield
-                if not any(twin and twin.content == right for twin in at_hand):
+                is_twin_gone = is_local and not any(twin and twin.content == right for twin in at_hand)
+                if self.downloading.pop(order.job, None) or is_twin_gone:
                     if self.fetch_error:
                         return self.tell(events.Failed(order.job, self.fetch_error))
                     self.fetched.append(entry.digest)
@@ -630,6 +644,26 @@ class FakeAgent:
                 resident.append(number)
         spare_bytes = self.disk_is_slow * 2 * self.memory_bytes
         return self.tell(events.Fetched(order.job, self.disk.stamps(untouched), spare_bytes, tuple(resident)))
+
+    def _can_make(self, digest: str, recipe: Recipe) -> bool:
+        def is_right(digest: str) -> bool:
+            files = filter(None, map(self.disk.find, self.offered.get(digest, ())))
+            return any(file.content == Weights(len(file.content), digest) for file in files)
+
+        hop = next((hop for hop in recipe.hops if hop.target.digest == digest), None)
+        if hop is None or hop.delta in self.wrong_deltas or not is_right(hop.delta):
+            return False
+        return all(is_right(base) or self._can_make(base, recipe) for base in hop.bases)
+
+    def progress(self) -> dict[int, CopyWork]:
+        """Of the fetches that wait for a source, as a Tick has it."""
+        works = {}
+        for copy in self.state.store.usage.copies.values():
+            if file := self.downloading.get(copy.job):
+                lacking = sum(each.bytes for each in copy.targets[copy.targets.index(file) :])
+                size, detail = copy.manifest.bytes, FetchDetail(stripes=(StripeState(lacking),))
+                works[copy.job] = CopyWork(copy.version, Phase.FETCHING, size - lacking, size, detail=detail)
+        return works
 
     def _flush(self, order: actions.BeginFlush) -> Iterator[None]:
         for path in (*order.records, *(f"{order.folder}/{file.path}" for file in order.files)):

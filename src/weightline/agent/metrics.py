@@ -9,12 +9,13 @@ from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
 from weightline.policy.agent import AgentState
 from weightline.records.reports import Phase
+from weightline.transfer.service import Transfers
 
 Sample = tuple[str, str, float | dict[str, float]]
 """A name, its meaning, and a value or values by phase. A name that ends in _total is a counter."""
 
 
-def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[Sample]:
+def samples(state: AgentState, transfers: Transfers, connected: bool) -> Iterator[Sample]:
     phases = Counter(hold.phase for _, hold in state.holdings.starts())
     work = Counter(work.phase for work in (*state.store.work(), *state.verifier.work()))
     yield "connected", "Whether a controller has accepted this agent", connected
@@ -39,8 +40,11 @@ def samples(state: AgentState, fetched_bytes: int, connected: bool) -> Iterator[
         "Whether the largest version fits without a read",
         state.store.room.ready_bytes is None,
     )
-    yield "fetched_bytes_total", "Received from peers and the origin", fetched_bytes
+    yield "fetched_bytes_total", "Received from peers and the origin", transfers.fetched_bytes
     yield "wire_bytes_total", "What those bytes took on the link", state.wire_bytes
+    context = transfers.context
+    yield "rebuilt_bytes_total", "Made from a base and deltas, and found right", context.rebuilt_bytes
+    yield "unrebuilt_bytes_total", "What a rebuild got wrong, and left to a fetch", context.unrebuilt_bytes
     yield "evictions_total", "Copies given up for space", state.store.evictor.count
     yield "damaged_files_total", "Files that no longer matched their checksum", state.store.damaged_files
     yield "reread_bytes_total", "Hashed again after the fetch", state.verifier.read_bytes

@@ -379,7 +379,7 @@ class Agent:
         self._emit(events.RuntimesLoaded(loadings, self_checking, cache_only, prestarting))
 
     def _samples(self) -> list[metrics.Sample]:
-        return list(metrics.samples(self._state, self._transfers.fetched_bytes, self._link.welcomed))
+        return list(metrics.samples(self._state, self._transfers, self._link.welcomed))
 
     def _spec(self) -> MachineSpec:
         config = self._config

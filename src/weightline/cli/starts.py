@@ -201,11 +201,11 @@ def _member_line(it: MemberView) -> str:
 
 
 def _progress_text(progress: ProgressView) -> str:
-    text = str(progress.phase)
+    text = "rebuilding" if progress.base else str(progress.phase)
     if 0 < progress.done_bytes < progress.total_bytes:
         text += f" {format_bytes(progress.done_bytes)} of {format_bytes(progress.total_bytes)}"
-    if progress.sources:
-        text += f" from {', '.join(progress.sources)}"
+    if sources := progress.base or ", ".join(progress.sources):
+        text += f" from {sources}"
     return text + (f", {format_seconds(progress.eta_s)} left" if progress.eta_s else "")
 
 

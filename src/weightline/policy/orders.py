@@ -8,9 +8,11 @@ from weightline.records.commands import AdoptServers
 from weightline.records.custody import Custody, CustodyOrders, Read
 from weightline.records.leases import Lease
 from weightline.records.machines import Inventory, Machine
+from weightline.records.names import delta_name, is_delta, version_of
 from weightline.records.orders import Orders
 from weightline.records.parts import copy_names, parts_of
 from weightline.records.reports import Phase, Report
+from weightline.records.starts import State
 from weightline.records.versions import Version
 
 
@@ -28,7 +30,9 @@ def orders_for(
         if start.owner and (reason := state.pod_access.objection(generation, start.owner, start.spec))
     }
     leases = tuple(state.leases_on.get(machine.name, {}).values())
-    return Orders(generation, revision, machine, starts, unmountable, leases, custody)
+    lacking = [copy for start in starts if start.state is State.QUEUED for copy in start.spec.versions]
+    bases = tuple([rebuild.base for copy in lacking if (rebuild := state.rebuild_on(machine.name, copy))])
+    return Orders(generation, revision, machine, starts, unmountable, leases, custody, bases=bases)
 
 
 def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: int) -> CustodyOrders:
@@ -52,6 +56,8 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
         if machine in record.proving:
             prove.append(name)
     retired = [version for version in map(state.holdable, names) if version and version.retired]
+    deltas = (*inventory.deltas, *filter(is_delta, inventory.begun)) if inventory else ()
+    spent = (name for name in deltas if (made := state.versions.get(version_of(name))) and made.purged)
     return CustodyOrders(
         tuple(held),
         tuple(last),
@@ -61,7 +67,7 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
         tuple(guarded),
         tuple(prove),
         tuple(version.name for version in retired),
-        tuple(version.name for version in retired if version.purged),
+        (*(version.name for version in retired if version.purged), *spent),
         room_bytes,
     )
 
@@ -84,6 +90,7 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
         if record and concerns_all:
             for name in copy_names(record) if isinstance(record, Version) else [record.name]:
                 machines |= state.holders.get(name, {}) | state.remains_on.get(name, {})
+                machines |= state.delta_holders.get(delta_name(name), {})
     return machines
 
 

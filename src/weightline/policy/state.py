@@ -4,14 +4,16 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, cast
 
+from weightline.policy.lineage import Lineage
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.catalog import Change, Deletion, MirroredRecord
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
+from weightline.records.guidance import Rebuild
 from weightline.records.leases import Lease
 from weightline.records.machines import Enrolment, Inventory, Machine
-from weightline.records.names import version_of
+from weightline.records.names import delta_name, is_delta, target_of, version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.rulings import Consent, Ruling, Taken
@@ -50,6 +52,7 @@ class CatalogState:
         """The records of versions' parts, which are derived and never stored."""
         self._shares: dict[str, tuple[Version, list[str]]] = {}
         """The same for the files that parts have in common, each with the names of those parts."""
+        self.lineage = Lineage(self.holdable)
         self.machines: dict[str, Machine] = {}
         self._dead: set[str] = set()
         self.inventories: dict[str, Inventory] = {}
@@ -105,6 +108,7 @@ class CatalogState:
         self.members: dict[str, dict[int, Start]] = {}
         """The live members of each group, by rank. One on a silent machine may outlive its replica."""
         self.holders: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        self.delta_holders: dict[str, dict[str, None]] = {}
         self.remains_on: defaultdict[str, dict[str, None]] = defaultdict(dict)
         """By version: the machines that have some of its files, but no listed copy."""
         self.leases_on: defaultdict[str, dict[str, Lease]] = defaultdict(dict)
@@ -124,23 +128,36 @@ class CatalogState:
         return next(iter(self._deleted_deployments.values()), DeletedDeployments())
 
     def holdable(self, name: str) -> Version | None:
-        """The record of a version, of a part of one, or of a `Share` of several parts."""
+        """The record of a version, of a part of one, of a `Share` of several parts, or of their deltas."""
         if found := self.versions.get(name) or self.parts.get(name):
             return found
+        if is_delta(name):
+            return self.lineage.record(name)
         return self._shares[name][0] if name in self._shares else None
 
     def containing(self, name: str) -> list[str]:
         """The other copies that have all the files of this part or share."""
+        if is_delta(name):
+            return list(map(delta_name, self.containing(target_of(name))))
         if name in self._shares:
             return [version_of(name), *self._shares[name][1]]
         return [version_of(name)] if name in self.parts else []
 
     def sources(self, name: str) -> dict[str, None]:
         """The machines that could feed it: its holders, and those of a copy that contains it."""
-        found = self.holders.get(name, {})
+        holders = self.delta_holders if is_delta(name) else self.holders
+        found = holders.get(name, {})
         for other in self.containing(name):
-            found = found | self.holders.get(other, {})
+            found = found | holders.get(other, {})
         return found
+
+    def rebuild_on(self, machine: str, copy: str) -> Rebuild | None:
+        """From the nearest base that the machine holds."""
+        for way in self.lineage.ways(copy):
+            for base in (way.base, *self.containing(way.base)):
+                if machine in self.holders.get(base, ()):
+                    return Rebuild(base, way.deltas)
+        return None
 
     def holding_any(self, version: str) -> dict[str, None]:
         """The machines with the version or a part of it."""
@@ -154,7 +171,8 @@ class CatalogState:
 
     def count_copies(self, version: str) -> int:
         """Dead machines have none. One of each of its parts counts as a copy."""
-        holders, record = self.holders.get(version, {}), self.versions.get(version)
+        holders = self.holders.get(version) or self.delta_holders.get(version, {})
+        record = self.versions.get(version)
         sets = min(map(self.count_copies, part_names(record))) if record and record.terms.parts else 0
         return len(holders) - len(holders.keys() & self._dead) + sets
 
@@ -211,6 +229,7 @@ class CatalogState:
             self._index_inventory(change.name, old, new)
         elif table is self.versions:
             self._derive_parts(old, new)
+            self.lineage.forget(change.name)
         elif table is self.custody:
             self._index_custody(change.name, old, new)
         elif table is self.remote_starts:
@@ -283,6 +302,12 @@ class CatalogState:
             self.remains_on[version].pop(machine, None)
         for version in (*new.remains, *new.begun) if new else ():
             self.remains_on[version][machine] = None
+        for delta in old.deltas if old else ():
+            del self.delta_holders[delta][machine]
+            if not self.delta_holders[delta]:
+                del self.delta_holders[delta]
+        for delta in new.deltas if new else ():
+            self.delta_holders.setdefault(delta, {})[machine] = None
         before = set(old.versions) if old else set()
         after = set(new.versions) if new else set()
         for version in before - after:

@@ -38,6 +38,7 @@ class Progress(Data):
     total_bytes: int
     eta_s: float | None = None
     sources: tuple[str, ...] = ()
+    base: str | None = None
 
 
 class Telemetry:
@@ -267,7 +268,9 @@ class Telemetry:
         # The last rate of a machine that has gone quiet says nothing of when it will finish.
         eta_s = None if silent or still_s > STALL_NOTICE_S else work.eta_s
         sources = work.detail.sources if work.detail else ()
-        return Progress(work.phase, work.done_bytes, work.total_bytes, eta_s, sources), reason
+        return Progress(
+            work.phase, work.done_bytes, work.total_bytes, eta_s, sources, work.base or None
+        ), reason
 
     def _doubt(self, machine: str, silent_at: float) -> None:
         if self.presence(machine) is Presence.HEARD and not self.homes(machine):

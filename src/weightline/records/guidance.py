@@ -21,6 +21,15 @@ class Wants(Data):
     """The copies that have leases of `Purpose.KEEP`, for agents whose orders cannot name those yet."""
 
 
+class Rebuild(Data):
+    """How one machine can make a copy from another that it holds."""
+
+    base: str
+    deltas: tuple[str, ...]
+    for_others: bool = False
+    """It is to make room as for a start, since machines with no base wait for the copy."""
+
+
 class Guidance(Data, tag="guidance"):
     """The leader's advice to one agent. It replaces all earlier guidance."""
 
@@ -29,3 +38,5 @@ class Guidance(Data, tag="guidance"):
     wants: Wants
     plans: dict[str, FetchPlan]
     """By version, for everything in `wants.fetch`, and by name for the shares of its parts."""
+    rebuilds: dict[str, Rebuild] = {}
+    """By copy. Their deltas are in `wants.fetch` too."""

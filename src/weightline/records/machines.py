@@ -138,6 +138,8 @@ class Inventory(Data, tag="inventory"):
     """It may hold any other version too: its store is unlistable, or a restore set `sequence` to 0."""
     begun: tuple[str, ...] = ()
     """Versions of which it has only what a fetch that broke off has left. A purge removes that too."""
+    deltas: tuple[str, ...] = ()
+    """They feed other machines, but nothing relies on them."""
 
 
 def copy_folder(version: str) -> str:

@@ -9,6 +9,7 @@ MAX_NAME_LENGTH = 64
 """A machine's name is its certificate's common name, which holds no more."""
 PART_MARK = "~"
 """No version's name has it, and it means nothing within a path, a URL or a mount's options."""
+_DELTA = f"{PART_MARK}d"
 
 _WORD = r"[A-Za-z0-9_][A-Za-z0-9._-]*"
 _NAME = re.compile(_WORD)
@@ -46,6 +47,19 @@ def part_of(copy: str) -> int | None:
     """The rank, if the copy is not whole."""
     rank = copy.partition(PART_MARK)[2]
     return int(rank) if rank.isdecimal() else None
+
+
+def delta_name(copy: str) -> str:
+    """What the delta that rebuilds a version, a part or a share is called."""
+    return copy + _DELTA
+
+
+def is_delta(name: str) -> bool:
+    return name.endswith(_DELTA)
+
+
+def target_of(delta: str) -> str:
+    return delta.removesuffix(_DELTA)
 
 
 def check_name(kind: str, name: str) -> None:

@@ -28,6 +28,8 @@ class Orders(Data, tag="orders"):
     """The machine's, in seconds from when these were sent."""
     attachments: dict[str, tuple[Wanted, ...]] = {}
     """By the id of one of `starts`. Each is a lease too, until its goal is `GONE`."""
+    bases: tuple[str, ...] = ()
+    """Copies from which those that the starts lack can be rebuilt. Guidance may come after the eviction."""
 
     def wanted_by(self, start: Start) -> tuple[Wanted, ...]:
         """Every load of its server."""

@@ -83,7 +83,14 @@ class CopyWork(Data):
     proof_bytes: int = 0
     """It grows while the origin's files of a copy that has to make room are being read."""
     shares: "tuple[CopyWork, ...]" = ()
-    """For a part: the fetch of each of its shares. The sums above include them, but `detail` does not."""
+    """For a part: the fetch of each of its shares. The sums above include them, but `detail` does not.
+
+    For a copy that is being rebuilt, also the fetches of its deltas.
+    """
+    base: str = ""
+    """The copy from which it is being rebuilt."""
+    falls_back: bool = False
+    """It was advised to rebuild, and needs whole chunks all the same."""
 
     @property
     def eta_s(self) -> float | None:

@@ -53,6 +53,8 @@ class ProgressView(View):
     total_bytes: int
     eta_s: float | None
     sources: tuple[str, ...] = ()
+    base: str | None = None
+    """The copy on its machine from which it is being rebuilt."""
 
 
 class MemberView(View):

@@ -10,7 +10,7 @@ from weightline.policy.sites import flows
 from weightline.policy.sites.desk import TAKING_OVER_S, Desk, as_recorded, planner_of
 from weightline.policy.sites.entrances import Entrances
 from weightline.records.crossings import Feed, Need, Offer
-from weightline.records.names import version_of
+from weightline.records.names import delta_name, is_delta, version_of
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
@@ -83,7 +83,8 @@ class Feeding:
 
     def _copies_with(self, version: str) -> list[str]:
         """A whole copy can feed a part."""
-        return [*dict.fromkeys((version, version_of(version), *self._home.catalog.state.containing(version)))]
+        whole = delta_name(version_of(version)) if is_delta(version) else version_of(version)
+        return [*dict.fromkeys((version, whole, *self._home.catalog.state.containing(version)))]
 
     def _offers_of(self, sites: list[Site]) -> dict[str, Offer]:
         return {

@@ -38,7 +38,9 @@ class Holdings:
     def catalog_changed(self, transitions: Iterable[Transition]) -> None:
         for old, new in transitions if self._marks else ():
             if type(old) is Inventory or type(new) is Inventory:
-                before, after = (set(each.versions if type(each) is Inventory else ()) for each in (old, new))
+                before, after = (
+                    {*e.versions, *e.deltas} if type(e) is Inventory else set() for e in (old, new)
+                )
                 self._stale |= before ^ after
             elif type(old) is Machine and type(new) is Machine and old.dead != new.dead:
                 inventory = self._state.inventories.get(new.name)
@@ -47,7 +49,8 @@ class Holdings:
     def tick(self) -> None:
         changed = set[str]()
         if not self._marks:
-            self._marks, self._stale = {shard: {} for shard in _SHARDS}, set(self._state.holders)
+            self._marks = {shard: {} for shard in _SHARDS}
+            self._stale = {*self._state.holders, *self._state.delta_holders}
             changed.update(_SHARDS)
         while self._stale:
             shard, mark = _place(version := self._stale.pop())

@@ -19,6 +19,7 @@ from weightline.records.names import check_version, version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Taken
 from weightline.records.sites import Site
+from weightline.sites.ancestry import Ancestry
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.peers import ask_each, listed, nearest_trusted, shares_names
@@ -82,6 +83,7 @@ class SharedNames:
         self._hearsay = hearsay
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
         self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
+        self._ancestry = Ancestry(lambda: self._catalog.state, self._make_known)
         sites.serve(FIND, self._answer)
         sites.serve(TAKE, lambda _, taken: self._record(taken))
         sites.serve(ADMITS, lambda _, guest: self._admits(guest))
@@ -155,13 +157,15 @@ class SharedNames:
         await self._catalog.barrier(WAIT_S)
         if not self.are_shared:
             return
+        now = asyncio.get_running_loop().time
         try:
-            async with asyncio.timeout(WAIT_S):
+            async with asyncio.timeout_at(until := now() + WAIT_S):
                 troubles = await in_parallel(self._make_known, missing, MOST_AT_ONCE)
         except TimeoutError:
             troubles = [_nobody_answers(name) for name in missing if name not in known]
         if trouble := next(filter(None, troubles), None):
             raise trouble
+        await self._ancestry.trace(missing, until - now())
 
     async def _make_known(self, name: str) -> WeightlineError | None:
         if earlier := self._importing.get(name):

@@ -13,6 +13,7 @@ from weightline.transfer.codec import FloatCodec
 from weightline.transfer.cores import CoreBudget
 from weightline.transfer.frames import PLAIN
 from weightline.transfer.link import Direction, Inbound
+from weightline.transfer.native import fastest
 from weightline.transfer.origin_reader import OriginReader
 from weightline.transfer.pool import FetchPool
 from weightline.transfer.probing import Prober
@@ -32,6 +33,7 @@ class TransferContext:
     def __init__(self, config: AgentConfig, network: Network, codec: FloatCodec | None = None) -> None:
         self.config = config
         self.codec = codec
+        self.instructions = fastest()
         self.encodings = (PLAIN, codec.name) if codec else (PLAIN,)
         self.streams = Streams(Credentials(config.credentials), network, config.encrypt_transfers)
         self.prober = Prober(self.streams)

@@ -15,7 +15,7 @@ from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.descriptors import is_shortage
 from weightline.transfer.files import ArrivingFile, StoredFile
-from weightline.transfer.native import Room, Shared, check, fastest, fields, library
+from weightline.transfer.native import Room, Shared, check, fields, library
 from weightline.transfer.rebuild_inputs import Inputs, Made, chunks_of
 from weightline.transfer.stripes import cut, file_order
 
@@ -42,7 +42,7 @@ class Rebuilder(Shared):
         self._scratch, self._room = Room(), Room()
         self._scratch.reserve(library().delta_scratch_bytes())
         self._room.reserve((MOST_HOPS + 2) * slot_bytes)
-        shared = context.served.exchange.address, context.cores.cap.address, fastest()
+        shared = context.served.exchange.address, context.cores.cap.address, context.instructions
         super().__init__(*shared, self._scratch.address, self._room.address, slot_bytes, time.thread_time())
 
 

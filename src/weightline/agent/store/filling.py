@@ -126,8 +126,8 @@ class Filling:
     def _begin_transfer(self) -> Fetches:
         targets = {digest: Path(self._disk.path(path)) for digest, path in self._paths.items()}
         handles = {digest: self._leases[path] for digest, path in self._paths.items() if path in self._leases}
-        plan, urgent = self._steering.plan, self._steering.urgent
-        self._fetch = Fetches(self._transfers, self.order.manifest, targets, plan, urgent, handles)
+        order, plan, urgent = self.order, self._steering.plan, self._steering.urgent
+        self._fetch = Fetches(self._transfers, order.manifest, targets, plan, urgent, handles, order.recipe)
         return self._fetch
 
     async def _in_thread(self, work: Callable[[], T]) -> T:

@@ -21,7 +21,6 @@ from weightline.agent.store.rereading import Pass, inspect
 from weightline.agent.store.residency import MappedFile, Residency
 from weightline.common.chunks import hash_chunks
 from weightline.common.config import AgentConfig
-from weightline.common.rate_limiter import RateLimiter
 from weightline.common.threads import in_thread
 from weightline.policy.agent import actions, events, layout
 from weightline.policy.footprint import stored_list_bytes
@@ -65,7 +64,7 @@ class Storage:
         transfers.context.take_blocks = disk.reclaimer.take
         self._tasks = tasks
         self._emit = emit
-        self._limiter = RateLimiter(config.disk_bytes_per_s)
+        self._limiter = transfers.context.disk_reads
         self._queue: asyncio.Queue[actions.StoreAction] = asyncio.Queue()
         self._disk_delay_s = 0.0
         self._skipping = False
@@ -226,6 +225,8 @@ class Storage:
             case actions.Withdraw():
                 for digest in action.digests:
                     self._transfers.withdraw(digest)
+            case actions.Expect():
+                self._transfers.context.served.expected = action.digests
             case actions.EndJob():
                 await self._end(action.job)
             case actions.Unmap():

@@ -347,7 +347,9 @@ class Renderer:
 def _shown(seen: Progress | None) -> views.ProgressView | None:
     if seen is None:
         return None
-    return views.ProgressView(seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources)
+    return views.ProgressView(
+        seen.phase, seen.done_bytes, seen.total_bytes, seen.eta_s, seen.sources, seen.base
+    )
 
 
 def _together(replica: Start, by_rank: dict[int, _News]) -> _News:

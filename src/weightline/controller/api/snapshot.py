@@ -53,6 +53,7 @@ class WorkRow(View, array_like=True):
     bytes_per_s: int
     sources: tuple[str, ...]
     part: int | None = None
+    base: str = ""
 
 
 class MachineRow(View, array_like=True):
@@ -227,6 +228,7 @@ class _Survey:
                     int(job.bytes_per_s),
                     sources,
                     part_of(job.version),
+                    version_of(job.base),
                 )
             )
             if job.phase is Phase.FETCHING:

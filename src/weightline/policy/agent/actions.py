@@ -11,7 +11,7 @@ from weightline.records.base import Data
 from weightline.records.deadlines import Deadline
 from weightline.records.loads import LoadKey, Wanted
 from weightline.records.manifests import FileEntry, Manifest
-from weightline.records.plans import FetchPlan
+from weightline.records.plans import FetchPlan, Recipe
 from weightline.records.reasons import Reason
 from weightline.records.starts import Owner, Start, StartSpec
 
@@ -131,6 +131,8 @@ class BeginFetch(Data):
     urgent: bool
     mappings: dict[str, int] = {}
     """By path in the copy: the numbers of the files to keep in memory."""
+    recipe: Recipe | None = None
+    """The files that it reads are on offer."""
 
 
 class BeginFlush(Data):
@@ -159,6 +161,12 @@ class Offer(Data):
 
 class Withdraw(Data):
     digests: tuple[str, ...]
+
+
+class Expect(Data):
+    """Has peers wait for these files, which are about to be rebuilt. It replaces the last."""
+
+    digests: frozenset[str]
 
 
 class Unmap(Data):
@@ -200,7 +208,9 @@ class ConfirmElsewhere(Data):
     """No eviction waits for it."""
 
 
-StoreAction = DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Unmap | UnlockPages
+StoreAction = (
+    DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Expect | Unmap | UnlockPages
+)
 
 
 class SteerFetch(Data):

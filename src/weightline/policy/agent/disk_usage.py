@@ -13,6 +13,7 @@ from weightline.policy.agent.events import Stamp
 from weightline.policy.footprint import Footprint, Room, file_room, footprint, total_of
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.names import is_delta
 from weightline.records.plans import FetchPlan
 from weightline.records.reports import CopyWork
 
@@ -145,7 +146,10 @@ class Copy:
     resumed: bool = False
     """It has taken over a leftover that may have good files."""
 
+    is_delta: bool = field(init=False)
+
     def __post_init__(self) -> None:
+        self.is_delta = is_delta(self.version)
         self.folder = (layout.copy_path if self.committed else layout.staged_path)(self.version)
 
     @property
@@ -159,6 +163,8 @@ class Copy:
     @property
     def precious(self) -> bool:
         """Whether its folder may have a whole file that no other copy here has. A first fetch has none."""
+        if self.is_delta:
+            return False
         alone = (file.whole and len(file.holders) == 1 for file in self.files.values())
         return self.committed or self.exposed or self.resumed or any(alone)
 
@@ -224,6 +230,8 @@ class DiskUsage:
         self.capacity_bytes = capacity_bytes
         self.used_bytes = self._foreign_bytes = 0
         self.copies: dict[str, Copy] = {}
+        self.deltas: dict[str, Copy] = {}
+        """They are among `copies`."""
         self.leftovers: dict[str, Room] = {}
         """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
         self._links: dict[str, Links] = {}
@@ -259,6 +267,8 @@ class DiskUsage:
     def enter(self, copy: Copy, files: dict[str, HeldFile], shared: list[HeldFile], own: Room) -> None:
         copy.files, copy.shared, copy.own = files, shared, own
         self.copies[copy.version] = copy
+        if copy.is_delta:
+            self.deltas[copy.version] = copy
         self.used_bytes += own.bytes + sum(file.room.bytes for file in shared if not file.holders)
         for path, file in files.items():
             file.holders[copy] = path
@@ -273,6 +283,7 @@ class DiskUsage:
         damaged = frozenset(file for file in copy.shared if copy.committed and not file.whole)
         self.remains[copy_folder(copy.version)] = Remains(copy.manifest, copy.precious, damaged)
         del self.copies[copy.version]
+        self.deltas.pop(copy.version, None)
         for file in dict.fromkeys(copy.files.values()):
             del file.holders[copy]
             if not file.holders:
@@ -304,7 +315,8 @@ class DiskUsage:
         if remains := self.remains.get(name):
             return remains.precious
         # A name that is not text is no version's, and no message could carry it.
-        return name in self.leftovers and name.isprintable() and ":" in layout.version_in(name)
+        is_version = name.isprintable() and ":" in layout.version_in(name) and not is_delta(name)
+        return name in self.leftovers and is_version
 
     def at_stake(self, eviction: Eviction) -> dict[str, Manifest | None]:
         """The versions of which it may delete good files, with their manifests where those are known."""

@@ -11,6 +11,7 @@ from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.stages import Stages
 from weightline.policy.footprint import Footprint, Room, total_of
 from weightline.records.machines import copy_folder
+from weightline.records.names import target_of
 
 LAUNCH_ROOM = Room(128 * 1024, 8)
 """What the file system should have free for a server's log."""
@@ -72,10 +73,13 @@ class Evictor:
         """Leftovers whose confirmation is late are chosen only if nothing else can go sooner."""
 
         def plan(kept: set[str]) -> Eviction | None:
-            victims = self._victims(needs, urgent, now) if needs.guided or newcomers else ()
+            victims = self._victims(needs, urgent, now, outranks) if needs.guided or newcomers else ()
             candidates = (copy for copy in victims if copy.committed or not (lack and newcomers))
             return self._usage.plan_eviction(newcomers, candidates, kept, lack)
 
+        # Neither a delta nor a copy that is made for others is of any use without the base.
+        for_others = (version for version, each in needs.rebuilds.items() if each.for_others)
+        outranks = newcomers.keys().isdisjoint({*needs.spared, *for_others} - needs.awaited.keys())
         kept, late = self.kept_leftovers(needs), {*map(copy_folder, self._last_copies.late(now))}
         if late.isdisjoint(self._usage.leftovers):
             return plan(kept)
@@ -142,7 +146,11 @@ class Evictor:
         leased = (name for name in self._usage.leftovers if self.has_lease(version_in(name), needs))
         return {*self.stuck, *leased, *lost}
 
-    def unleased(self, needs: Needs, urgent: bool) -> list[Copy]:
+    def unleased(self, needs: Needs) -> list[Copy]:
+        spared = needs.spared
+        return [copy for copy in self._candidates(needs, True) if copy.version not in spared]
+
+    def _candidates(self, needs: Needs, urgent: bool) -> list[Copy]:
         wants, copies = needs.wants, self._usage.copies
         if urgent:
             # After the scheduler's list come the least recently used copies, and last those that are wanted
@@ -151,6 +159,7 @@ class Evictor:
             order = [*wants.evict, *sorted(copies, key=lambda v: (v in expected, copies[v].used_at))]
         else:
             order = [v for v in wants.evict[: wants.evict_for_warming] if v not in needs.ahead]
+        order[:0] = [name for name in self._usage.deltas if target_of(name) not in copies]
         return [copies[v] for v in dict.fromkeys(order) if v in copies and not self._must_stay(v, needs)]
 
     def _in_turn(self, *evictions: Eviction | None) -> Eviction | None:
@@ -161,6 +170,14 @@ class Evictor:
     def _must_stay(self, version: str, needs: Needs) -> bool:
         return self.has_lease(version, needs) or copy_folder(version) in self.stuck
 
-    def _victims(self, needs: Needs, urgent: bool, now: float) -> Iterator[Copy]:
-        """Nothing is sorted until the first is needed."""
-        yield from self._last_copies.order(self.unleased(needs, urgent), now)
+    def _victims(self, needs: Needs, urgent: bool, now: float, outranks: bool = True) -> Iterator[Copy]:
+        """Nothing is sorted until the first is needed.
+
+        If the need `outranks` rebuilds, what they read goes before any copy whose confirmation is late.
+        """
+        victims = self._last_copies.order(self._candidates(needs, urgent), now)
+        if spared := needs.spared:
+            late = set(self._last_copies.late(now))
+            victims = [copy for copy in victims if outranks or copy.version not in spared]
+            victims.sort(key=lambda copy: (copy.version in late, copy.version in spared))
+        yield from victims

@@ -93,6 +93,7 @@ class AgentState:
         """The generation and revision of the orders in force."""
         self._guidance = _NO_GUIDANCE
         self._guided_from = inf
+        self._bases: tuple[str, ...] = ()
         self._kept_before: tuple[str, ...] = ()
         self._alone_from = inf
         """From then on, an agent that has had no orders makes room by what the earlier one was told."""
@@ -153,7 +154,8 @@ class AgentState:
             in_use = self.holdings.pinned().keys() - self.store.damage.versions
             self._versions, self._unsynced, self._partial = tuple(sorted(in_use)), (), True
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
-        if (lists := (versions, unsynced, self._remains, self._partial, self._begun)) != self._sent_versions:
+        lists = versions, unsynced, self._remains, self._partial, self._begun, self.store.listed_deltas()
+        if lists != self._sent_versions:
             self._sent_versions = lists
             self._sequence += 1
             news.append(Inventory(name, self.incarnation, self._sequence, versions, folder, *lists[1:]))
@@ -261,7 +263,7 @@ class AgentState:
                 self._last_named[Orders] = {v for start in event.starts for v in start.spec.versions}
                 self._last_named[Orders].update(w.version for s in event.starts for w in event.wanted_by(s))
                 if (event.generation, event.revision) >= max(self._position, (self.generation, 0)):
-                    self._position = (event.generation, event.revision)
+                    self._position, self._bases = (event.generation, event.revision), event.bases
                     self._guided_from = min(self._guided_from, now + GUIDANCE_WAIT_S)
                     self.holdings.obey(event := self._aliases.inward(event))
                     self.deadlines.obey(event, now)
@@ -401,6 +403,9 @@ class AgentState:
             guided = now >= self._guided_from
             plans, has_line = self._guidance.plans, any(hold.is_in_line for hold in queued)
             needs = Needs(awaited, pinned, ahead, wants, plans, guided, unlaunched, waiting, has_line)
+            if self._bases or self._guidance.rebuilds:
+                rebuilds = {copy: each for copy, each in self._guidance.rebuilds.items() if copy in ahead}
+                needs = needs._replace(rebuilds=rebuilds, bases=self._bases)
             self.store.advance(needs, now, partial(self.verifier.admit_fetch, awaited, wants.reread))
             if not self._are_sound(pinned):
                 withdrawn = self._withdrawn()

@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from weightline.policy.agent.pins import Pin
-from weightline.records.guidance import Wants
+from weightline.records.guidance import Rebuild, Wants
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan
 
@@ -27,3 +27,19 @@ class Needs(NamedTuple):
     """The pins behind `awaited`. Without them, each version stands alone."""
     has_line: bool = False
     """Some starts of small versions are waiting for their turn."""
+    rebuilds: Mapping[str, Rebuild] = {}
+    """For some of `ahead`."""
+    bases: Collection[str] = ()
+    """As in `Orders`."""
+
+    @property
+    def spared(self) -> dict[str, None]:
+        """The bases and deltas of rebuilds. Their lease yields if a copy finds no other room."""
+        deltas = (name for each in self.rebuilds.values() for name in each.deltas)
+        return dict.fromkeys((*self.bases, *(each.base for each in self.rebuilds.values()), *deltas))
+
+    @property
+    def hurried(self) -> Collection[str]:
+        """`awaited`, with the deltas that those wait for."""
+        deltas = [name for v, each in self.rebuilds.items() if v in self.awaited for name in each.deltas]
+        return {*self.awaited, *deltas} if deltas else self.awaited

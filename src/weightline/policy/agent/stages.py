@@ -21,6 +21,7 @@ from weightline.policy.agent.actions import (
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
 from weightline.policy.agent.events import DiskDone, Fetched, Flushed, Tick
 from weightline.policy.agent.health import DiskHealth
+from weightline.policy.agent.recipes import ingredients
 from weightline.policy.footprint import SMALL_FILE_BYTES, Footprint, stored_list_bytes
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Share
@@ -127,14 +128,20 @@ class Stages:
             self._actions_due.add(Offer(sources))
 
     def advance(
-        self, awaited: Collection[str], plans: Mapping[str, FetchPlan], admit: Admit | None, now: float
+        self,
+        awaited: Collection[str],
+        plans: Mapping[str, FetchPlan],
+        admit: Admit | None,
+        now: float,
+        waiting: Collection[str] = (),
     ) -> None:
+        """Those that are `waiting` for their deltas stay reserved."""
         coming = [copy for copy in self.usage.copies.values() if not copy.committed]
         for copy in sorted(coming, key=lambda c: (c.version not in awaited, c.stage is Stage.FETCHING)):
             steering = (_plan_for(copy, plans), copy.version in awaited)
             if copy.stage is Stage.FETCHING and _split_in(steering[0]) != _split_in(copy.steering[0]):
                 self.end_job(copy)
-            if copy.stage is Stage.RESERVED and not copy.job:
+            if copy.stage is Stage.RESERVED and not copy.job and copy.version not in waiting:
                 copy.steering = steering
                 self._fetch_or_flush(copy, coming, awaited, admit, now)
             elif copy.stage is Stage.FETCHING and steering != copy.steering:
@@ -253,13 +260,14 @@ class Stages:
             twins = map(self.usage.whole_file, dict.fromkeys(entry.digest for entry in targets))
             local = tuple(file.source() for file in twins if file)
             files = {entry.path: copy.files[entry.path] for entry in targets}
-            if admit:
+            if admit and not copy.is_delta:
                 admit(copy, files.values())
             mappings = {path: file.mapping for path, file in files.items() if file.mapping}
             split = _split_in(copy.steering[0])
             manifest = replace(copy.manifest, shares=split) if split else copy.manifest
+            recipe = ingredients(self.usage, targets).recipe if self.usage.deltas else None
             self._actions_due.add(
-                BeginFetch(copy.job, manifest, copy.folder, targets, local, *copy.steering, mappings)
+                BeginFetch(copy.job, manifest, copy.folder, targets, local, *copy.steering, mappings, recipe)
             )
 
     def _order(self, copy: Copy, steps: list[Step], watched: dict[str, HeldFile]) -> None:

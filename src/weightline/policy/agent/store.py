@@ -27,12 +27,14 @@ from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.pins import Pin
+from weightline.policy.agent.rebuilds import Rebuilds
 from weightline.policy.agent.recovery import recover
 from weightline.policy.agent.room import ReadyRoom
 from weightline.policy.agent.stages import Admit, Stages
 from weightline.policy.footprint import Footprint, Room, footprint, total_of
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
+from weightline.records.names import is_delta
 from weightline.records.orders import Orders
 from weightline.records.pods import AWAITS_REPAIR
 from weightline.records.reasons import Code, Reason
@@ -84,6 +86,7 @@ class Store:
         self.last_copies = LastCopies(self.leases, actions_due)
         self.room = ReadyRoom(self.leases, self.last_copies)
         self.damage = KnownDamage(actions_due)
+        self.rebuilds = Rebuilds(actions_due)
         self.failures: dict[str, Reason] = {}
         """Versions that cannot be had. The caller rejects the pins that wait for them, and clears this."""
         self.refusals: dict[str, Reason] = {}
@@ -115,7 +118,10 @@ class Store:
 
     def listed_copies(self) -> list[Copy]:
         copies, listed = self.usage.copies.values() if self.condition is Condition.SOUND else (), Stage.LISTED
-        return [copy for copy in copies if copy.stage is listed]
+        return [copy for copy in copies if copy.stage is listed and not copy.is_delta]
+
+    def listed_deltas(self) -> tuple[str, ...]:
+        return tuple(sorted(filter(self.listed, self.usage.deltas)))
 
     def pinnable(self, version: str) -> Copy | None:
         """A listed copy, or one that may be pinned early and whose folder is not being renamed."""
@@ -137,9 +143,8 @@ class Store:
         self._stages.unmap(files, uncache)
 
     def work(self) -> Iterator[CopyWork]:
-        yield from self._stages.work(self.health)
-        yield from (setback.work for setback in self._setbacks.values())
-        yield from self._held_up.values()
+        setbacks = (setback.work for setback in self._setbacks.values())
+        return self.rebuilds.shown([*self._stages.work(self.health), *setbacks, *self._held_up.values()])
 
     def survey(self) -> None:
         """Drops the account of the store, which is rebuilt from a listing of the disk."""
@@ -211,7 +216,8 @@ class Store:
 
     def remains(self) -> tuple[str, ...]:
         """The versions that may have good files here, but no listed copy."""
-        unlisted = (c for c in self.usage.copies.values() if c.stage is Stage.WITHDRAWN or c.resumed)
+        copies = (copy for copy in self.usage.copies.values() if not copy.is_delta)
+        unlisted = (copy for copy in copies if copy.stage is Stage.WITHDRAWN or copy.resumed)
         leftovers = self.usage.at_stake(Eviction(list(self.usage.leftovers), []))
         return tuple(
             sorted({*(copy.version for copy in unlisted if copy.stage is not Stage.LISTED), *leftovers})
@@ -286,11 +292,12 @@ class Store:
             self.evictor.shrink(needs, now)
             self.evictor.discard_purged(needs, now)
             self.last_copies.settle()
-            self._stages.advance(needs.awaited, needs.plans, admit, now)
+            self.rebuilds.advance(needs, self._stages, self._setbacks, now)
+            self._stages.advance(needs.hurried, needs.plans, admit, now, self.rebuilds.waiting)
             if now >= self.room.review_at:
                 self.room.review(
                     self.usage,
-                    lambda: self.evictor.unleased(needs, True),
+                    lambda: self.evictor.unleased(needs),
                     self.evictor.kept_leftovers(needs),
                     now,
                 )
@@ -414,7 +421,8 @@ class Store:
         return True
 
     def _reserve(self, pin: Pin, attempts: list[_Attempt], needs: Needs, now: float) -> None:
-        urgent = pin.versions[0] in needs.awaited
+        rebuild = needs.rebuilds.get(first := pin.versions[0])
+        urgent = first in needs.awaited or is_delta(first) or bool(rebuild and rebuild.for_others)
         for attempt in attempts:
             attempt.awaited_since = min(attempt.awaited_since, now) if urgent else inf
         kin = self.usage.damaged_alike([attempt.manifest.version for attempt in attempts])

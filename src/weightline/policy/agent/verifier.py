@@ -211,10 +211,8 @@ class Verifier:
         if self._store.condition is not Condition.SOUND:
             self._actions_due.add(AnswerVerify(asked.question, (), (), _TAKING_STOCK))
             return
-        copies = self._store.usage.copies
-        versions = [
-            v for v, copy in copies.items() if copy.committed and asked.version in (None, v, version_of(v))
-        ]
+        held = (v for v, copy in self._store.usage.copies.items() if copy.committed and not copy.is_delta)
+        versions = [v for v in held if asked.version in (None, v, version_of(v))]
         self._verifications.append(_Verification(asked.question, self._actions_due.new_job(), versions))
 
     def progressed(self, done_bytes: dict[int, int], now: float) -> None:

@@ -6,7 +6,7 @@ from zlib import crc32
 
 from weightline.policy.fanout.members import Edge, Member
 from weightline.policy.fanout.repair import successors
-from weightline.records.plans import Route
+from weightline.records.plans import Peer, Route
 
 ANCESTORS = 3
 HOLDERS = 2
@@ -27,6 +27,13 @@ def routes_for(
                 stand_ins |= successors(parent)
         stripes = range(len(member.parents))
         yield member, tuple([_route(member, s, stand_ins.get((member, s)), spares) for s in stripes])
+
+
+def standby_route(machine: str, holders: Sequence[Peer]) -> Route:
+    """For a machine in no tree, since it rebuilds. It says so if it lacks chunks, and is then put in one."""
+    first = crc32(machine.encode())
+    peers = tuple(holders[(first + index) % len(holders)] for index in range(min(HOLDERS, len(holders))))
+    return Route(peers, ORIGIN_AFTER_S * (1 + first % 64 / 64))
 
 
 def _spares(member: Member, holders: Sequence[Member]) -> list[Member]:

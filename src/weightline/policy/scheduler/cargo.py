@@ -1,10 +1,11 @@
-"""Which trees bring a copy to a machine, and what flows down each. Only parts make that more than one."""
+"""Which trees bring a copy to a machine, and what flows down each. Parts and deltas make that several."""
 
 from msgspec.structs import replace
 
 from weightline.policy.state import CatalogState
 from weightline.records.levels import LEVEL
 from weightline.records.manifests import Share
+from weightline.records.names import is_delta
 from weightline.records.parts import part_names
 from weightline.records.versions import Version
 
@@ -16,6 +17,8 @@ def trees_for(state: CatalogState, machine: str, copy: str, split: tuple[Share, 
     shares = split if split and knows_parts(state, machine) else record.manifest.shares
 
     def is_here(tree: str) -> bool:
+        if is_delta(tree):
+            return machine in state.sources(tree)
         others = (name for name in (tree, *state.containing(tree)) if name != copy)
         return any(machine in state.holders.get(name, ()) for name in others)
 

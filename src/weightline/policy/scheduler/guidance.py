@@ -1,7 +1,8 @@
 """Joining what the planner wants on each disk with the fan-out's plan for getting it there."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 from math import inf
 from random import Random
 
@@ -9,15 +10,18 @@ from msgspec.structs import replace
 
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.policy.fanout.planner import FEEDS_A_STEP
+from weightline.policy.fanout.routes import standby_route
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import cargo
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.rebuilding import Rebuilding
 from weightline.policy.sites.entrances import Entrances
 from weightline.policy.sites.trees import stripes_among_sites
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.manifests import Share
+from weightline.records.names import is_delta
 from weightline.records.plans import FetchPlan, Peer
 from weightline.records.reports import CopyWork, Phase, Report
 from weightline.records.starts import State
@@ -56,6 +60,8 @@ class _Swarm:
     """Kept until the fan-out has seen the machine leave, since it repeats none for one that comes back."""
     unplanned: dict[str, None] = field(default_factory=dict)
     """The machines whose guidance waits for the next plan."""
+    standbys: dict[str, FetchPlan] = field(default_factory=dict)
+    """Those of `plans` that are for machines which rebuild, and so are in no tree."""
     replan_at: float = 0.0
     """Zero if a machine is waiting for its plan."""
     is_pressing: bool = False
@@ -89,6 +95,7 @@ class Guide:
         self._liveness = liveness
         self._fanout = fanout
         self._rng = rng
+        self._rebuilding = Rebuilding(cache, self._is_reachable)
         self._wants: dict[str, Wants] = {}
         self._fetching: dict[str, dict[str, str]] = {}
         """By machine: its trees, each with the copy that it fills."""
@@ -122,7 +129,10 @@ class Guide:
             under_way = (
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
             )
-            wanted = dict.fromkeys((*self._wants.get(name, _NO_WANTS).fetch, *under_way))
+            asked = (*self._wants.get(name, _NO_WANTS).fetch, *self._rebuilding.for_others.get(name, ()))
+            if self._rebuilding.review(name, asked):
+                self._unsent[name] = None
+            wanted = dict.fromkeys((*asked, *under_way))
             versions = {tree: copy for copy in wanted for tree in self._trees_for(name, copy)}
         before = self._fetching.pop(name, {})
         if versions:
@@ -146,7 +156,10 @@ class Guide:
 
     def _trees_for(self, machine: str, copy: str) -> list[str]:
         state, swarm = self._cache.state, self._swarms.get(copy)
-        return cargo.trees_for(state, machine, copy, swarm.split if swarm else cargo.split_of(state, copy))
+        trees = cargo.trees_for(state, machine, copy, swarm.split if swarm else cargo.split_of(state, copy))
+        if rebuild := self._rebuilding.advice.get(machine, {}).get(copy):
+            trees += (tree for delta in rebuild.deltas for tree in cargo.trees_for(state, machine, delta, ()))
+        return trees
 
     def _new_swarm(self, tree: str) -> _Swarm:
         return _Swarm(cargo.record_of(self._cache.state, tree), cargo.split_of(self._cache.state, tree))
@@ -163,9 +176,7 @@ class Guide:
         for version, swarm in sorted(self._swarms.items(), key=lambda each: each[1].last_step):
             if not swarm.receivers:
                 del self._swarms[version]
-                self._fanout.end(version)
-                self._entrances.end(version, bool(cache.state.sources(version)), cache.now)
-                self._planner.set_slow(version, set())
+                self._end_trees(version)
             elif feeds_left > 0:
                 at_once = swarm.owes_plans and (swarm.is_pressing or not behind)
                 if not at_once and cache.now < max(
@@ -190,6 +201,14 @@ class Guide:
         self._sequence += 1
         return self._take_unsent()
 
+    def _end_trees(self, version: str) -> None:
+        self._fanout.end(version)
+        self._entrances.end(version, bool(self._cache.state.sources(version)), self._cache.now)
+        self._planner.set_slow(version, set())
+        swarm = self._swarms.get(version)
+        for name in self._rebuilding.dismiss(version, swarm.receivers if swarm else ()):
+            self.review(name)
+
     def _take_unsent(self) -> dict[str, Guidance]:
         """The guidance to send now.
 
@@ -211,28 +230,40 @@ class Guide:
             if pause_s > 0:
                 self._sent_at[name] = self._cache.now
             plans = {
-                version: self._entrances.routed(version, swarm.plans[name])
+                version: swarm.standbys.get(name) or self._entrances.routed(version, swarm.plans[name])
                 for version, swarm in swarms.items()
                 if name in swarm.plans
             }
             for version, swarm in swarms.items():
                 if swarm.split and version in plans and cargo.knows_parts(self._cache.state, name):
                     plans[version] = replace(plans[version], split=swarm.split)
-            wants = self._wants.get(name, _NO_WANTS)
-            guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans)
+            wants, rebuilds = self._wants.get(name, _NO_WANTS), self._rebuilding.advice.get(name, {})
+            if rebuilds:
+                more = (each for copy, rebuild in rebuilds.items() for each in (copy, *rebuild.deltas))
+                wants = replace(wants, fetch=tuple(dict.fromkeys((*wants.fetch, *more))))
+            guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans, rebuilds)
         return guidance
 
     def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
         cache = self._cache
         swarm.replan_at = cache.now + REPLAN_S
         size = swarm.cargo.manifest.bytes
-        receivers = {}
+        receivers, rebuilders = {}, self._rebuilders(version, swarm)
         for count, name in enumerate(list(swarm.receivers), 1):
-            if name in swarm.receivers:
+            if name in swarm.receivers and name not in rebuilders:
                 receivers[name] = self._receiver(name, version)
             if count % RECEIVERS_A_STEP == 0:
                 yield False
         holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
+        if rebuilders or swarm.standbys:
+            self._stand_by(swarm, rebuilders, [*holders.values()])
+            holders |= {
+                n: self._peer(n) for n in islice(rebuilders, MIN_HOLDERS_OFFERED + 2 * len(receivers))
+            }
+        if not receivers:
+            self._take_plans(swarm, receivers, {})
+            self._end_trees(version)
+            yield True
         self._fanout.is_in_a_site = self._entrances.neighbours.own() is not None
         enters = self._entrances.concerns(version, bool(holders))
         stripes = stripes_among_sites(size) if enters else None
@@ -240,10 +271,7 @@ class Guide:
         steps = self._fanout.plan_in_steps(swarm.cargo, receivers, holders, began_at, stripes)
         while (changed := next(steps)) is None:
             yield False
-        swarm.plans = {name: plan for name, plan in swarm.plans.items() if name in receivers} | changed
-        self._unsent |= swarm.unplanned | dict.fromkeys(changed)
-        swarm.unplanned = {}
-        swarm.is_pressing &= not swarm.replan_at
+        self._take_plans(swarm, receivers, changed)
         burst = self._fanout.burst(version)
         burst.sent(changed, began_at, cache.now)
         self._planner.set_slow(version, self._fanout.slow(version))
@@ -252,10 +280,46 @@ class Guide:
             self._entrances.observe(swarm.cargo, tops, bool(holders), burst.spare_slots(), cache.now)
         yield True
 
+    def _take_plans(self, swarm: _Swarm, receivers: Container[str], changed: dict[str, FetchPlan]) -> None:
+        kept = {name: plan for name, plan in swarm.plans.items() if name in receivers}
+        swarm.plans = kept | changed | swarm.standbys
+        self._unsent |= swarm.unplanned | dict.fromkeys(changed)
+        swarm.unplanned = {}
+        swarm.is_pressing &= not swarm.replan_at
+
+    def _rebuilders(self, version: str, swarm: _Swarm) -> dict[str, None]:
+        """To the trees they are holders. With none of either, a holder of the base is asked to be one."""
+        rebuilding, state = self._rebuilding, self._cache.state
+        if not swarm.cargo.delta:
+            return {}
+
+        def find() -> dict[str, None]:
+            return {
+                n: None for n in swarm.receivers if rebuilding.is_rebuilding(n, self._fetching[n][version])
+            }
+
+        if (found := find()) or any(map(self._is_reachable, state.sources(version))):
+            return found
+        wanting = [name for name in swarm.receivers if version in self._wants.get(name, _NO_WANTS).fetch]
+        for name in rebuilding.find_volunteer(version, wanting):
+            self.review(name)
+        return find()
+
+    def _stand_by(self, swarm: _Swarm, rebuilders: dict[str, None], holders: list[Peer]) -> None:
+        before, swarm.standbys, stripes = swarm.standbys, {}, self._fanout.stripes(swarm.cargo)
+        for name in rebuilders:
+            plan = before.get(name)
+            if plan is None or plan.stripes != stripes or (holders and plan.reads_origin):
+                plan = self._entrances.confined(FetchPlan((standby_route(name, holders),), stripes=stripes))
+                self._unsent[name] = None
+            swarm.standbys[name] = plan
+
     def _receiver(self, name: str, version: str) -> Receiver:
         copy = self._fetching[name][version]
         work = work_on(report := self._cache.reports.get(name), copy)
-        if work:
+        if is_delta(version):
+            roomless = False
+        elif work:
             roomless = work.reason is not None and work.reason.cause == "last_copy"
         else:
             ready_bytes = report.custody.ready_bytes if report and report.custody else None
@@ -289,12 +353,9 @@ class Guide:
     def _is_awaited(self, machine: str, version: str) -> bool:
         if machine not in self._awaited:
             queued = (s for s in self._cache.state.starts_on[machine].values() if s.state is State.QUEUED)
-            self._awaited[machine] = {
-                tree
-                for start in queued
-                for copy in start.spec.versions
-                for tree in self._trees_for(machine, copy)
-            }
+            copies = [copy for start in queued for copy in start.spec.versions]
+            copies += self._rebuilding.for_others.get(machine, ())
+            self._awaited[machine] = {tree for copy in copies for tree in self._trees_for(machine, copy)}
         return version in self._awaited[machine]
 
     def _peer(self, name: str) -> Peer:

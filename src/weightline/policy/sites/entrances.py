@@ -167,14 +167,18 @@ class Entrances:
 
     def routed(self, version: str, plan: FetchPlan) -> FetchPlan:
         """A machine's plan, with the site's feeds in the origin's place."""
-        routes = plan.routes
         if entrance := self._entrances.get(version):
-            routes = tuple(
-                route if route.peers else self._route(entrance, s, route) for s, route in enumerate(routes)
+            routes = (
+                each if each.peers else self._route(entrance, s, each) for s, each in enumerate(plan.routes)
             )
-        if self.own.guest:
-            routes = tuple(Route(route.peers + route.last_resort, math.inf) for route in routes)
-        return plan if routes is plan.routes else replace(plan, routes=routes)
+            plan = replace(plan, routes=tuple(routes))
+        return self.confined(plan)
+
+    def confined(self, plan: FetchPlan) -> FetchPlan:
+        """A guest never turns to the origin."""
+        if not self.own.guest:
+            return plan
+        return replace(plan, routes=tuple(Route(r.peers + r.last_resort, math.inf) for r in plan.routes))
 
     def _plan_alone(self, version: str, need: Need, now: float) -> tuple[Feed, ...]:
         """What the planner will say if no other site is fetching, so that a lone request does not wait."""

@@ -26,7 +26,7 @@ export function catalog({ leader, controllers }) {
 }
 
 export const transferRate = (machines) =>
-  sum(machines, ({ work }) => sum(work, (one) => (one.phase === "fetching" ? one.bytes_per_s : 0)));
+  sum(machines, ({ work }) => sum(work, (one) => (one.phase === "fetching" && !one.base ? one.bytes_per_s : 0)));
 
 export function totals(machines, rates, waits) {
   const heard = machines.filter(answers);
@@ -67,6 +67,7 @@ export function bursts(items, machines) {
     const replicas = ready + in_doubt + waiting + failed;
     const ended = replicas > 0 && !waiting;
     const work = ended ? [] : fetches.filter((one) => one.version === version);
+    const rebuilding = work.filter(({ base }) => base).length;
     const fromOrigin = work.filter(({ sources }) => sources.includes("origin")).length;
     const whole = replicas || copies + coming;
     const done = ready + copies + progress;
@@ -79,7 +80,7 @@ export function bursts(items, machines) {
         dim(replicas ? `${count(ready)} of ${plural(replicas, "replica")} ready` : `Warming ahead: ${count(copies)} of ${plural(whole, "copy", "copies")}`),
         dim(phrases(replicas && `${duration(age_s)} ${ended ? "ago" : "so far"}`, eta_s && `about ${duration(eta_s)} left`))),
       work.length > 0 && row(
-        dim(phrases(`${plural(work.length, "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`)),
+        dim(phrases(`${plural(work.length, "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`, rebuilding && `${count(rebuilding)} from a delta`)),
         dim(`${bytes(sum(work, (one) => one.bytes_per_s))}/s`)),
       reason && el("span.warning", reason.message),
       failure && el("span.failure", failure.message),
@@ -140,8 +141,8 @@ export function versions(items, matching) {
 }
 
 export function summary(machine) {
-  const describe = ({ version, phase, done_bytes, total_bytes, sources, part }) =>
-    el("span.warning", `${phase} ${part == null ? "" : `part ${part} of `}${version}: ${percent(done_bytes, total_bytes)}`, sources.length > 0 && ` from ${sources.join(", ")}`);
+  const describe = ({ version, phase, done_bytes, total_bytes, sources, part, base }) =>
+    el("span.warning", `${base ? "rebuilding" : phase} ${part == null ? "" : `part ${part} of `}${version}: ${percent(done_bytes, total_bytes)}`, (base || sources.length > 0) && ` from ${base || sources.join(", ")}`);
   return [
     row(name(machine.name), dim(`rack ${machine.rack} · ${machine.state}`)),
     dim(`${plural(machine.running + machine.in_doubt, "server")} · ${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free`),

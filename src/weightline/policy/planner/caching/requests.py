@@ -211,7 +211,7 @@ class Requests:
                 ask.contested = ask.contested if spared and without(able, ask.contested) else 0
                 able = without(able, ask.contested)
             suited = prefer(shun(able, fleet.slow_disks), warmer.suited(version))
-            best = fleet.emptiest(shun(suited, version.of_other_ranks))
+            best = fleet.emptiest(prefer(shun(suited, version.of_other_ranks), version.with_base))
             if not best and begun < rescues:
                 best = warmer.lacking(version, fleet.dependable) & roomy
             if not best or self._index.effort <= 0:

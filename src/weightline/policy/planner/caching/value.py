@@ -78,7 +78,9 @@ class Values:
         """What a fetch that no start waits for should evict, or None if it would not fit."""
         if version.room_bytes <= host.free_bytes():
             return []
-        return host.first_to_evict(self.evictable(host, now, forced, spared), version)
+        base = next((base for base, _ in version.bases() if base in host.held), None)
+        order = sorted(self.evictable(host, now, forced, spared), key=lambda other: other is base)
+        return host.first_to_evict(order, version)
 
     def evictable(
         self, host: MachineEntry, now: float, forced: bool, spared: Spared = NONE_SPARED

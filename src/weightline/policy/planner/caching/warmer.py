@@ -77,7 +77,7 @@ class Warmer:
         """Has one of the machines that lack it fetch it, in place of copies that are worth less."""
         index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL), []
         others = shun(others, version.of_other_ranks)
-        for relative, _ in index.shared_files.relatives(version):
+        for relative, _ in (*version.bases(), *index.shared_files.relatives(version)):
             others = prefer(others, relative.holders)
         others = shun(shun(others, self._fleet.unready(version)), self._fleet.unready(version, "plain"))
         for host in index.some_of(others):

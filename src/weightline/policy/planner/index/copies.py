@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Collection
+from functools import partial
 from random import Random
 
 from msgspec.structs import replace
@@ -86,7 +87,13 @@ class CopyIndex:
         first, version.record, version.footprint = version.record is None, record, None
         if record and first:
             version.bytes, version.gpus = sum(version.files().values()), max(1, record.gpus)
+        if record and record.delta:
+            version.bases = partial(self._bases_of, version.name)
         self.shared_files.review(version)
+
+    def _bases_of(self, name: str) -> list[tuple[VersionState, int]]:
+        ways = self._state.lineage.ways(name)
+        return [(base, way.bytes) for way in ways if (base := self.version(way.base)).at_hand]
 
     def set_inventory(self, host: MachineEntry, names: tuple[str, ...], now: float) -> None:
         before, host.held = host.held, dict.fromkeys(map(self.version, names))
@@ -178,6 +185,9 @@ class CopyIndex:
         return version.bytes - max((size for other, size in relatives if other in host.held), default=0)
 
     def _time_to_fetch_s(self, host: MachineEntry, version: VersionState) -> float:
+        for base, delta_bytes in version.bases():
+            if base.at_hand & host.bit:
+                return self.rates.rebuild_s(version, delta_bytes)
         return self.rates.fetch_s(version) * self.missing_bytes(host, version) / max(1, version.bytes)
 
     def begin_fetch(self, host: MachineEntry, version: VersionState, purpose: Purpose, now: float) -> Fetch:
@@ -307,12 +317,16 @@ class CopyIndex:
         fetch.blocked = work.reason is not None
         received, elapsed_s = max(0, work.done_bytes - fetch.first_done_bytes), max(0.0, now - fetch.began_at)
         alone = len(fetch.host.fetches) == 1
-        if work.bytes_per_s and alone and received >= NEGLIGIBLE_SHARE * work.total_bytes:
+        is_measured = work.bytes_per_s and alone and received >= NEGLIGIBLE_SHARE * work.total_bytes
+        if is_measured and work.base:
+            self.rates.saw_rebuild(fetch.host.name, work.bytes_per_s)
+        elif is_measured and not work.falls_back:
             self.rates.saw_fetch(fetch.host.name, work.bytes_per_s)
             if elapsed_s and received >= _PRIOR_SHARE * work.total_bytes:
                 sustained = min(work.bytes_per_s, received / elapsed_s)
                 version.fetch_bytes_per_s = max(version.fetch_bytes_per_s, sustained)
-        prior_s = _PRIOR_SHARE * self.rates.fetch_s(version)
+        whole_s = self._time_to_fetch_s(fetch.host, version) if work.base else 0.0
+        prior_s = _PRIOR_SHARE * (whole_s or self.rates.fetch_s(version))
         rate = (received + _PRIOR_SHARE * max(1, version.bytes)) / (elapsed_s + prior_s)
         fetch.ready_at = now + max(0, work.total_bytes - work.done_bytes) / rate
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import reduce
@@ -200,6 +200,12 @@ class VersionState:
     fetches: dict[MachineEntry, Fetch] = field(default_factory=dict)
     spread: Spread | None = None
     """Its live starts by rack, if it has any."""
+    bases: Callable[[], Sequence[tuple[VersionState, int]]] = tuple
+    """The held versions from which it can be rebuilt, nearest first, each with the bytes of its deltas."""
+
+    @property
+    def with_base(self) -> Mask:
+        return reduce(or_, (base.at_hand for base, _ in self.bases()), 0)
 
     @property
     def at_hand(self) -> Mask:

@@ -10,6 +10,8 @@ NEGLIGIBLE_SHARE = 0.05
 _LEAST_FETCH_S = 0.05
 """The least time that a fetch is expected to take, since even an empty file takes a few messages."""
 _ASSUMED_LINK_BYTES_PER_S = 1e9
+ASSUMED_REBUILD_BYTES_PER_S = 4e9
+"""On the fewest cores that transfers get by default."""
 SAMPLED_MACHINES = 64
 _MACHINES_TO_OVERRULE = 5
 
@@ -24,6 +26,8 @@ class Rates:
         self.link = settings.link_bytes_per_s or _ASSUMED_LINK_BYTES_PER_S
         self.origin = settings.origin_bytes_per_s or math.inf
         self.read = math.inf
+        self._rebuilds: dict[str, float] = {}
+        self._rebuild = ASSUMED_REBUILD_BYTES_PER_S
 
     @property
     def known(self) -> bool:
@@ -40,6 +44,14 @@ class Rates:
 
     def read_s(self, version: VersionState) -> float:
         return version.bytes / self.read
+
+    def rebuild_s(self, version: VersionState, delta_bytes: int) -> float:
+        fetch_s = self.fetch_s(version)
+        seconds = fetch_s * delta_bytes / version.bytes + version.bytes / self._rebuild
+        return min(max(_LEAST_FETCH_S, seconds), fetch_s)
+
+    def saw_rebuild(self, machine: str, bytes_per_s: float) -> None:
+        self._rebuild = _sampled(self._rebuilds, machine, bytes_per_s)[len(self._rebuilds) // 2]
 
     def saw_fetch(self, machine: str, bytes_per_s: float) -> None:
         upper = _sampled(self._fetches, machine, bytes_per_s)[3 * len(self._fetches) // 4]

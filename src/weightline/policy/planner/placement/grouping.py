@@ -90,7 +90,7 @@ def _has_parts(needs: Sequence[Need]) -> bool:
 
 
 def _holders(need: Need) -> Mask:
-    return need.version.at_hand | need.version.incoming
+    return need.version.at_hand | need.version.incoming | need.version.with_base
 
 
 def _match(ranks: Mapping[int, tuple[Need, Mask]]) -> dict[int, Mask]:
@@ -100,7 +100,8 @@ def _match(ranks: Mapping[int, tuple[Need, Mask]]) -> dict[int, Mask]:
     def seat(rank: int, tried: set[int]) -> bool:
         need, among = ranks[rank]
         ready = among & need.version.holders & need.version.verified
-        for machine in chain(members(ready), members(without(among & _holders(need), ready))):
+        held = among & (need.version.at_hand | need.version.incoming)
+        for machine in chain(*map(members, (ready, held, without(among & _holders(need), held)))):
             if machine not in tried:
                 tried.add(machine)
                 if machine not in rank_on or seat(rank_on[machine], tried):

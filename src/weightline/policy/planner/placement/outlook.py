@@ -100,7 +100,13 @@ def _groups(index: CopyIndex, version: VersionState, among: Mask, now: float) ->
     reread_s = read_s * (0 < memory < version.bytes)
     for position in members(without(among & version.incoming, version.holders)):
         yield version.fetches[fleet.hosts[position]].remaining_s(now) + reread_s, source, 1 << position
-    if lacking := without(among, version.holders | version.incoming):
+    lacking = without(among, version.holders | version.incoming)
+    for base, delta_bytes in version.bases():
+        rebuild_s, near = index.rates.rebuild_s(version, delta_bytes), lacking & base.at_hand
+        yield rebuild_s + reread_s, source, near & base.verified
+        yield max(rebuild_s, read_s) + reread_s, source, without(near, base.verified)
+        lacking ^= near
+    if lacking:
         fetch_s = index.rates.fetch_s(version) if version.at_hand else _entering_s(index, version)
         hindered = fleet.awaited | fleet.slow | fleet.slow_disks | fleet.unready(version)
         yield fetch_s + reread_s, source, without(lacking, hindered)
@@ -110,6 +116,8 @@ def _groups(index: CopyIndex, version: VersionState, among: Mask, now: float) ->
 def _entering_s(index: CopyIndex, version: VersionState) -> float:
     """For a version that no machine has. It shares the way in with each other one, until that has arrived."""
     rates, size = index.rates, version.bytes
+    for _, delta_bytes in version.bases():
+        return max(rates.rebuild_s(version, delta_bytes), (size + delta_bytes) / rates.link)
     left = (
         other.bytes - max(fetch.done_bytes for fetch in other.fetches.values())
         for other in index.in_flight

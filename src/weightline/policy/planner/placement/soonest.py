@@ -44,9 +44,9 @@ class SoonestReady:
     def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
         """Chooses among candidates that all have enough free GPUs. There must be at least one."""
         idle, fetch_s = self._fleet.idle, self._index.rates.fetch_s(version)
-        best, least, begun = [], (math.inf, 0.0), version.holders | version.incoming
+        best, least, untolled = [], (math.inf, 0.0), version.holders | version.incoming | version.with_base
         for seconds, machines, why in self._groups(version, candidates, fetch_s, now):
-            cost_s = seconds + (0 if machines & begun else FETCH_TOLL * fetch_s)
+            cost_s = seconds + (0 if machines & untolled else FETCH_TOLL * fetch_s)
             for host in self._best_fits(version, gpus, machines) if machines and cost_s < least[0] else ():
                 harm_s = self._values.stranded_s(host, version, gpus, now)
                 if idle & host.bit and gpus < host.spec.gpus:
@@ -92,6 +92,10 @@ class SoonestReady:
         clear = without(candidates, fleet.awaited | fleet.slow | version.slow | holders | version.incoming)
         if version.whole:
             clear = shun(clear, without(version.of_other_ranks, version.at_hand))
+        for base, delta_bytes in version.bases():
+            seconds = max(index.rates.rebuild_s(version, delta_bytes), read_s)
+            why = f"holds {base.name}, from which it rebuilds it"
+            yield seconds, shun(clear & base.at_hand, fleet.unready(version)), why
         for other, shared in index.shared_files.relatives(version) if clear and not verified else ():
             share = shared / version.bytes
             seconds = fetch_s * (1 - share) + read_s * share

@@ -1,0 +1,52 @@
+"""Which files a machine can make from what its own disk holds. It needs no word from a controller."""
+
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, HeldFile
+from weightline.records.manifests import FileEntry, Hop
+from weightline.records.plans import Recipe
+
+
+class Ingredients(NamedTuple):
+    hops: dict[str, Hop]
+    """By the digest that each makes. Those of releases in between are among them."""
+    bases: list[HeldFile]
+    deltas: list[Copy]
+
+    @property
+    def recipe(self) -> Recipe | None:
+        cold = tuple(file.entry.digest for file in self.bases if file.mappable and not file.resident)
+        return Recipe(tuple(self.hops.values()), cold) if self.hops else None
+
+
+def ingredients(
+    usage: DiskUsage, files: Iterable[FileEntry], usable: Callable[[HeldFile], bool] = lambda _: True
+) -> Ingredients:
+    """For as many of the files as can be made, each from the nearest bases that are whole and `usable`."""
+
+    def held(digest: str) -> HeldFile | None:
+        return next((file for file in usage.by_digest.get(digest, ()) if file.whole and usable(file)), None)
+
+    choices: dict[str, list[tuple[Hop, Copy]]] = {}
+    for copy in usage.deltas.values():
+        for hop in copy.manifest.hops:
+            choices.setdefault(hop.target.digest, []).append((hop, copy))
+    chosen: dict[str, tuple[Hop, Copy] | None] = {}
+
+    def can_make(digest: str) -> bool:
+        if digest not in chosen:
+            chosen[digest] = None
+            able = (c for c in choices.get(digest, ()) if all(held(d) or can_make(d) for d in c[0].bases))
+            chosen[digest] = next((choice for choice in able if held(choice[0].delta)), None)
+        return chosen[digest] is not None
+
+    hops, bases, deltas = dict[str, Hop](), dict[HeldFile, None](), dict[Copy, None]()
+    due = [file.digest for file in files if choices and not held(file.digest) and can_make(file.digest)]
+    for digest in due:
+        if base := held(digest):
+            bases[base] = None
+        elif digest not in hops and (choice := chosen[digest]):
+            hops[digest], deltas[choice[1]] = choice[0], None
+            due += choice[0].bases
+    return Ingredients(hops, list(bases), list(deltas))
