@@ -24,6 +24,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [parts](parts.md) | A part as a derived version, and trees for the files that ranks share | |
 | [one-place-to-ask](one-place-to-ask.md) | Forwarding calls, estimates, and starts that run in any site but never twice | |
 | [one-set-of-names](one-set-of-names.md) | Importing versions, consent to retiring, and last copies among sites | |
+| [retention](retention.md) | A standing rule for older tags, their order, and last uses | |
 | [bytes-between-sites](bytes-between-sites.md) | Gateways, many connections under one stream, and trees among uneven sites | |
 | [holding-back](holding-back.md) | Letting a machine empty for a large replica | Its whole machines, by one-queue |
 | [one-queue](one-queue.md) | Reserving GPUs in turn, booking groups whole, and preemption | |

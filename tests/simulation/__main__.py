@@ -24,6 +24,7 @@ from tests.simulation.priorities import simulate_priorities
 from tests.simulation.queues import simulate_queue
 from tests.simulation.rebuilds import simulate_rebuilds
 from tests.simulation.reloads import simulate_reloading_rolls, simulate_reloads
+from tests.simulation.retention import simulate_retention
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.world import simulate
@@ -48,6 +49,7 @@ def main() -> None:
     for option, play, about in (
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
+        ("--retention", simulate_retention, "simulate a stream of releases under a rule of retain"),
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--rebuilds", simulate_rebuilds, "simulate releases that come as deltas, onto full disks"),

@@ -17,7 +17,11 @@ from weightline.records.reasons import Code, WeightlineError
 
 _COMMANDS = {
     "Try it": {"lab": "demo up down fault bench", "simulate": "simulate workload"},
-    "Models": {"publish": "publish purge", "versions": "versions copies warm retire verify"},
+    "Models": {
+        "publish": "publish purge",
+        "versions": "versions copies warm retire verify",
+        "retention": "retain",
+    },
     "Servers": {
         "starts": "start stop starts explain logs",
         "estimates": "estimate",

@@ -1,11 +1,12 @@
 """Commands about versions and their copies."""
 
 import sys
+import time
 from collections.abc import Sequence
 from itertools import compress
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, LabelOption, parse_pairs, split_commas
-from weightline.cli.output import print_json, print_table
+from weightline.cli.output import format_seconds, print_json, print_table
 from weightline.client import Client
 from weightline.records.reasons import WeightlineError
 from weightline.records.units import format_bytes
@@ -147,8 +148,9 @@ def _print_version(version: VersionView, json: bool) -> None:
 
 def _table(found: Sequence[VersionView]) -> None:
     places, deltas = any(each.only_in or each.allow_guest for each in found), any(each.base for each in found)
-    is_shown = (*[True] * 6, deltas, deltas, places, places)
-    headings = ("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE", "BASE", "DELTA", "ONLY IN", "GUESTS")
+    is_shown = (*[True] * 6, any(each.last_used_at for each in found), deltas, deltas, places, places)
+    always = ("VERSION", "SIZE", "GPUS", "COPIES", "KEEP", "STATE")
+    headings = (*always, "IDLE", "BASE", "DELTA", "ONLY IN", "GUESTS")
     rows = (
         (
             each.version,
@@ -157,6 +159,7 @@ def _table(found: Sequence[VersionView]) -> None:
             each.copies,
             each.keep or None,
             _state(each),
+            each.last_used_at and format_seconds(max(0, round(time.time() - each.last_used_at))),
             each.base,
             each.delta_bytes and format_bytes(each.delta_bytes),
             ",".join(each.only_in),

@@ -20,6 +20,7 @@ from weightline.controller.messages import AgentNews, Ask, BetweenControllers, D
 from weightline.controller.origin_probe import OriginProbe
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.controller.recovery import Recovery
+from weightline.controller.retaining import Retainer
 from weightline.controller.sessions import agents
 from weightline.controller.sessions.balancer import Balancer
 from weightline.controller.sessions.holders import Holders
@@ -139,6 +140,7 @@ class Core:
         self._hearsay = Hearsay(self.sites)
         self.names = SharedNames(self.sites, self.origin, self._hearsay, self.recovery.lists_at_origin)
         self.consents = Consents(self.sites, self.recovery.secure, self.await_fleet, self.recovery.saver_ids)
+        self.retainer = Retainer(self)
         for_guests = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         proofs = Proofs(self.sites, self.names, for_guests, self.audit.look_into)
         self._sessions.on_visited = Visitors(
@@ -186,6 +188,7 @@ class Core:
             for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
                 tasks.create_task(work())
             tasks.create_task(self._feeding.run())
+            tasks.create_task(self.retainer.run(lambda: self.leader() == self.config.name))
             for work in (self.sites.run, self.names.run, self._hearsay.run):
                 tasks.create_task(work())
 

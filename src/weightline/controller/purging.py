@@ -1,13 +1,14 @@
 """Retiring and purging a version, in every site, and deleting its files unless a cluster still has it."""
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
-from weightline.controller.core import Core
 from weightline.etcd.lasting import Lasting
+from weightline.origin.tasks import in_parallel
 from weightline.policy.scheduler.versions import require_retired
 from weightline.policy.sites.membership import news_in, own_site
 from weightline.policy.sites.places import unknown_version
@@ -16,22 +17,31 @@ from weightline.records.commands import PurgeVersion, RetireVersion
 from weightline.records.deltas import all_stored
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.retention import Retention
 from weightline.records.sites import Site
 from weightline.records.versions import Version
 from weightline.records.views import Purged
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
 
 Final = Callable[[], AbstractAsyncContextManager[None]]
 """Surrounds the checks that come before a call's command, so that no late copy of a refused call lands."""
 
 
 async def retire(
-    core: Core, name: str, force: bool, key: str | None = None, final: Final = nullcontext
+    core: "Core",
+    name: str,
+    force: bool,
+    key: str | None = None,
+    final: Final = nullcontext,
+    rule: Retention | None = None,
 ) -> tuple[str, ...]:
     """Returns the trusted sites that have yet to hear of it. There are none unless it is forced."""
     await core.barrier()
     core.names.refuse_in_guest("retire a version")
     await core.names.make_known([name])
-    command = RetireVersion(name, force, everywhere=core.names.are_shared)
+    command = RetireVersion(name, force, core.names.are_shared, rule)
     if not command.everywhere:
         await core.submit(command, key)
         await core.recovery.secure()
@@ -39,7 +49,7 @@ async def retire(
     if force:
         await core.submit(command, key)
         return await core.consents.announce(name)
-    async with core.consents.retiring(name) as collect_consents:
+    async with core.consents.retiring(name, rule) as collect_consents:
         async with final():
             _saved(core, name)
             await collect_consents()
@@ -48,8 +58,21 @@ async def retire(
 
 
 async def purge(
-    core: Core, name: str, force: bool, key: str | None = None, final: Final = nullcontext
+    core: "Core", name: str, force: bool, key: str | None = None, final: Final = nullcontext
 ) -> Purged:
+    consenting, unheard = await withdraw(core, name, force, key, final)
+    return replace(await _clear(core, [_saved(core, name)], force, consenting), unheard=unheard)
+
+
+async def withdraw(
+    core: "Core",
+    name: str,
+    force: bool,
+    key: str | None = None,
+    final: Final = nullcontext,
+    unattended: bool = False,
+) -> tuple[set[str], tuple[str, ...]]:
+    """All of a purge but the deletion. Gives the clusters that consented, and the sites yet to hear."""
     core.recovery.refuse_in_drill("purge a version")
     await core.barrier()
     core.names.refuse_in_guest("purge a version")
@@ -61,58 +84,82 @@ async def purge(
             if not (name in state.rulings and state.rulings[name].binding):
                 await retire(core, name, force=False)
             consenting = await core.consents.to_purge(name)
-    await core.submit(PurgeVersion(name, everywhere, force and everywhere), key)
-    if not (version := _saved(core, name)).purged:
+    await core.submit(PurgeVersion(name, everywhere, force and everywhere, unattended), key)
+    if not _saved(core, name).purged:
         raise WeightlineError(Code.CONFLICT, f"{name} was published again meanwhile")
-    unheard = await core.consents.announce(name) if everywhere else ()
-    others = [all_stored(each.manifest, each.delta) for each in state.versions.values() if not each.purged]
-    version = await with_files(core.catalog, version)
-    manifest = all_stored(version.manifest, version.delta)
-    if everywhere:
+    return consenting, await core.consents.announce(name) if everywhere else ()
+
+
+async def clear(core: "Core", withdrawn: Sequence[Version]) -> None:
+    """Finishes their purges together."""
+    consenting = await core.consents.to_purge(withdrawn[0].name) if core.names.are_shared else ()
+    await _clear(core, withdrawn, False, consenting)
+
+
+async def _clear(core: "Core", purged: Sequence[Version], force: bool, consenting: Collection[str]) -> Purged:
+    known, whole = core.catalog.state.versions, [await with_files(core.catalog, each) for each in purged]
+    others = [all_stored(each.manifest, each.delta) for each in known.values() if not each.purged]
+    first, *more = manifests = [all_stored(each.manifest, each.delta) for each in whole]
+    if core.names.are_shared:
         # The origin may have lost the holds of other sites' versions.
-        uses = await core.shared_files.uses_of(frozenset(f.sha256 for f in manifest.files), manifest.files)
-        others += [replace(manifest, version="", files=each.needed) for each in uses]
-    return replace(await delete_files(core, manifest, others, force, consenting), unheard=unheard)
+        files = tuple(file for manifest in manifests for file in manifest.files)
+        uses = await core.shared_files.uses_of(frozenset(file.sha256 for file in files), files)
+        others += [replace(first, version="", files=each.needed) for each in uses]
+    return await delete_files(core, first, others, force, consenting, *more)
 
 
-def _saved(core: Core, name: str) -> Version:
+def _saved(core: "Core", name: str) -> Version:
     if version := core.catalog.state.versions.get(name):
         return version
     raise WeightlineError.of(unknown_version(name, core.sites.me))
 
 
 async def delete_files(
-    core: Core, manifest: Manifest, others: list[Manifest], force: bool, consenting: Collection[str] = ()
+    core: "Core",
+    manifest: Manifest,
+    others: list[Manifest],
+    force: bool,
+    consenting: Collection[str] = (),
+    *more: Manifest,
 ) -> Purged:
-    """For a version that the catalog shows as purged, and with the `others` that it has. Safe to repeat.
+    """For versions that the catalog shows as purged, and with the `others` that it has. Safe to repeat.
 
     Each side writes before it looks. So of two clusters that purge at once, one sees that the other has. And
     a cluster that saves the version meanwhile is seen by the second look, or is refused.
     """
-    name = manifest.version
+    manifests = {each.version: each for each in (manifest, *more)}
     await core.recovery.secure()
-    if users := await _other_users(core, name, force, consenting):
-        return Purged(name, 0, users)
-    await core.origin.announce_purge(name)
-    if users := await _other_users(core, name, force, consenting):
-        return Purged(name, 0, users)
-    freed = await core.origin.purge(manifest, others, core.now())
-    await abort_old_uploads(core.origin.bucket.access, core.now())
-    return Purged(name, freed)
+    users = await _other_users(core, list(manifests), force, consenting)
+    await in_parallel(core.origin.announce_purge, free := [name for name in users if not users[name]])
+    users |= await _other_users(core, free, force, consenting)
+    freed = 0
+    if doomed := [manifests[name] for name in users if not users[name]]:
+        spared = [*others, *(manifests[name] for name in users if users[name])]
+        freed = await core.origin.purge(doomed[0], spared, core.now(), *doomed[1:])
+        await abort_old_uploads(core.origin.bucket.access, core.now())
+    return Purged(manifest.version, freed, users[manifest.version])
 
 
-async def _other_users(core: Core, version: str, force: bool, consenting: Collection[str]) -> tuple[str, ...]:
+async def _other_users(
+    core: "Core", versions: list[str], force: bool, consenting: Collection[str]
+) -> dict[str, tuple[str, ...]]:
     """Force overrules all but a fleet from which this site was removed."""
-    if (me := core.sites.me) is None and force:
-        return ()
+    if ((me := core.sites.me) is None and force) or not versions:
+        return dict.fromkeys(versions, ())
     own = core.recovery.saver_ids().union(consenting)
-    savers, lists = await core.origin.savers_of(version), await core.recovery.lists_at_origin(but=own)
-    users, fleet = set(users_of(version, savers, lists, own)), former_fleet(me, lists) if me else {}
-    if fleet and core.catalog.state.versions[version].claimant.site:
-        # It is the fleet's, even if no other site has used it yet.
-        rulings = filter(None, (each.rulings.get(version) for each in fleet.values()))
-        users.update(() if any(ruling.purged for ruling in rulings) else fleet)
-    return tuple(sorted(users & fleet.keys() if force else users))
+    savers = dict(zip(versions, await in_parallel(core.origin.savers_of, versions), strict=True))
+    lists = await core.recovery.lists_at_origin(but=own)
+    fleet = former_fleet(me, lists) if me else {}
+
+    def users_beside(version: str) -> tuple[str, ...]:
+        users = set(users_of(version, savers[version], lists, own))
+        if fleet and core.catalog.state.versions[version].claimant.site:
+            # It is the fleet's, even if no other site has used it yet.
+            rulings = filter(None, (each.rulings.get(version) for each in fleet.values()))
+            users.update(() if any(ruling.purged for ruling in rulings) else fleet)
+        return tuple(sorted(users & fleet.keys() if force else users))
+
+    return {version: users_beside(version) for version in versions}
 
 
 def former_fleet(me: Site, lists: Mapping[str, Lasting]) -> dict[str, Lasting]:

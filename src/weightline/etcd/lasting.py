@@ -22,6 +22,7 @@ from weightline.policy.sites import membership
 from weightline.records.base import Data
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
+from weightline.records.retention import Retention
 from weightline.records.rulings import Ruling
 from weightline.records.sites import Site
 from weightline.records.versions import Damage, Version
@@ -97,7 +98,7 @@ def release_digest(deployment: Deployment | None) -> str:
     return blake3(json.encode((release, deployment.canary), order="sorted")).hexdigest(16)
 
 
-_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting)
+_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Retention)
 
 
 class Lasting(Data):
@@ -124,6 +125,7 @@ class Lasting(Data):
     sites: dict[str, Site] = {}
     """If there are any, its own is among them."""
     rulings: dict[str, Ruling] = {}
+    retention: dict[str, Retention] = {}
 
     @property
     def keys(self) -> set[tuple[str, str]]:
@@ -156,6 +158,7 @@ class Lasting(Data):
             claimants=self.claimants | newer.claimants,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
             rulings=self.rulings | {n: each.merged(self.rulings.get(n)) for n, each in newer.rulings.items()},
+            retention=_latest(self.retention, newer.retention),
         )
 
     def without_keys(self) -> "Lasting":
@@ -171,6 +174,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     enrolled: dict[str, Enrolled] = {}
     kept: dict[str, Kept] = {}
     rulings: dict[str, Ruling] = {}
+    retention: dict[str, Retention] = {}
     retired, purged = set[str](), set[str]()
     revoked, released = set[tuple[str, str]](), set[tuple[str, str]]()
     for record in records:
@@ -182,6 +186,8 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
             kept[record.name] = request
         elif type(record) is Ruling:
             rulings[record.name] = record
+        elif type(record) is Retention:
+            retention[record.name] = record
         elif type(record) is Enrolment:
             revoked.update((record.name, credential) for credential in record.revoked)
             if record.credential:
@@ -197,6 +203,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
         kept,
         released=frozenset(released),
         rulings=rulings,
+        retention=retention,
     )
 
 

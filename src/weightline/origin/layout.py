@@ -102,7 +102,7 @@ class Claim(Data):
 
     @property
     def taken(self) -> Taken:
-        return Taken.of(self.manifest.version, Archived.of(self.manifest), self.terms, self.site)
+        return Taken.of(self.manifest.version, Archived.of(self.manifest), self.terms, self.site, self.at)
 
     def encoded(self) -> bytes:
         """JSON whose last field is a checksum of all before it. Releases up to 0.5.0 ignore that."""

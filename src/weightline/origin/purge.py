@@ -25,7 +25,7 @@ _VERSIONS_AT_A_TIME = 500
 
 
 class Purge:
-    """The deletion of those files of a version that no other version needs.
+    """The deletion of those files of some versions that no other version needs.
 
     Its listings can be strict, since the purged version has keys under versions/, which sorts late.
     """
@@ -37,7 +37,7 @@ class Purge:
         self._copies = copies
         self._abandoned_before = now - ABANDONED_S
 
-    async def run(self, manifest: Manifest, others: Sequence[Manifest]) -> int:
+    async def run(self, purged: Sequence[Manifest], others: Sequence[Manifest]) -> int:
         used: dict[str, int] = {}
         known: set[str] = set()
         for count, other in enumerate(others, 1):
@@ -45,17 +45,20 @@ class Purge:
             known.add(layout.holds_folder(other.version))
             if count % _VERSIONS_AT_A_TIME == 0:
                 await asyncio.sleep(0)
-        await self._bucket.put(layout.purged_key(manifest.version), b"")
-        await self._bucket.delete(layout.purging_key(manifest.version))
-        own_holds = await whole_sizes(self._bucket, layout.holds_folder(manifest.version), strict=True)
-        await in_parallel(self._bucket.delete, own_holds)
+        await in_parallel(self._give_up, [manifest.version for manifest in purged])
         await self._drop_abandoned_holds(known)
-        doomed, unlisted = await self._survey(used, {file.sha256 for file in manifest.files})
+        doomed, unlisted = await self._survey(used, {file.sha256 for each in purged for file in each.files})
         freed = await self._clear_unrecorded({used[sha256] for sha256 in unlisted})
         # A mark is for good, and the cluster that holds the copy would take it for a sign of damage.
         doomed = await self._unheld(doomed, known)
         await in_parallel(lambda copy: self._bucket.put(copy.mark_key, b""), doomed)
         return freed + sum(await in_parallel(self._delete, await self._unheld(doomed, known)))
+
+    async def _give_up(self, version: str) -> None:
+        await self._bucket.put(layout.purged_key(version), b"")
+        await self._bucket.delete(layout.purging_key(version))
+        own_holds = await whole_sizes(self._bucket, layout.holds_folder(version), strict=True)
+        await in_parallel(self._bucket.delete, own_holds)
 
     async def _unheld(self, copies: list[StoredCopy], known: set[str]) -> list[StoredCopy]:
         holds = await whole_sizes(self._bucket, layout.HOLDS, strict=True) if copies else {}

@@ -362,15 +362,17 @@ class Origin:
         except Gone:
             return None
 
-    async def purge(self, manifest: Manifest, others: Iterable[Manifest], now: float | None = None) -> int:
+    async def purge(
+        self, manifest: Manifest, others: Iterable[Manifest], now: float | None = None, *more: Manifest
+    ) -> int:
         """Deletes the files of a purged version that nothing else needs, and returns the bytes freed.
 
         `others` are the versions that the catalog has and has not purged. It is safe to repeat.
-        `now` is the controllers' time, and by default this host's.
+        `now` is the controllers' time, and by default this host's. `more` versions share its listings.
         """
         purge = Purge(self.bucket, self.copies, time.time() if now is None else now, self._holds)
         try:
-            return await purge.run(manifest, list(others))
+            return await purge.run([manifest, *more], list(others))
         except Gone:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None

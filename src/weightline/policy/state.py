@@ -16,7 +16,8 @@ from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.names import delta_name, is_delta, target_of, version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup
-from weightline.records.rulings import Consent, Ruling, Taken
+from weightline.records.retention import LastUse, Retention
+from weightline.records.rulings import Consent, Fact, Ruling, Taken
 from weightline.records.sites import Invitation, Site
 from weightline.records.starts import Start
 from weightline.records.teams import NamedToken, Team
@@ -67,6 +68,8 @@ class CatalogState:
         self.pod_groups: dict[str, PodGroup] = {}
         self.rulings: dict[str, Ruling] = {}
         self.taken: dict[str, Taken] = {}
+        self.retention: dict[str, Retention] = {}
+        self.last_uses: dict[str, LastUse] = {}
         self.consents: dict[str, Consent] = {}
         self.leases: dict[str, Lease] = {}
         self.custody: dict[str, Custody] = {}
@@ -90,6 +93,8 @@ class CatalogState:
             PodGroup: self.pod_groups,
             Ruling: self.rulings,
             Taken: self.taken,
+            Retention: self.retention,
+            LastUse: self.last_uses,
             Consent: self.consents,
             Lease: self.leases,
             Custody: self.custody,
@@ -126,6 +131,11 @@ class CatalogState:
     @property
     def deleted_deployments(self) -> DeletedDeployments:
         return next(iter(self._deleted_deployments.values()), DeletedDeployments())
+
+    def news_in(self, fact: Fact) -> Fact | None:
+        """What the record becomes by it, unless that is what it is already."""
+        known = self.tables[type(fact)].get(fact.name)
+        return merged if (merged := fact.merged(known)) != known else None
 
     def holdable(self, name: str) -> Version | None:
         """The record of a version, of a part of one, of a `Share` of several parts, or of their deltas."""

@@ -10,6 +10,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.pods import PodAccess, PodGroup
 from weightline.records.reasons import Code, Reason
+from weightline.records.retention import LastUse, Retention
 from weightline.records.rulings import Consent, Ruling, Taken
 from weightline.records.sites import Invitation, Site
 from weightline.records.starts import EndedStart, Request, Start
@@ -60,6 +61,8 @@ MirroredRecord = (
     | Custody
     | Ruling
     | Taken
+    | Retention
+    | LastUse
     | Consent
     | Site
     | Invitation

@@ -12,7 +12,8 @@ from weightline.records.manifests import Manifest
 from weightline.records.pods import PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
-from weightline.records.rulings import Ruling, Taken
+from weightline.records.retention import Retention
+from weightline.records.rulings import Fact, Ruling
 from weightline.records.sites import Invitation, Site
 from weightline.records.starts import Start, StartSpec
 from weightline.records.versions import Claimant, Damage, Terms
@@ -63,6 +64,8 @@ class RetireVersion(Data, tag=True):
     """Even if a deployment needs it."""
     everywhere: bool = False
     """It is a ruling for all sites, which have consented unless it is forced."""
+    rule: Retention | None = None
+    """It is refused if that rule spares the version, or has been replaced."""
 
 
 class PurgeVersion(Data, tag=True):
@@ -72,6 +75,8 @@ class PurgeVersion(Data, tag=True):
     everywhere: bool = False
     force: bool = False
     """As for `RetireVersion`, but it overrules only other sites."""
+    unattended: bool = False
+    """No caller will try again, so the version is `uncleared` until `NoteCleared`."""
 
 
 class GiveConsent(Data, tag=True):
@@ -81,13 +86,28 @@ class GiveConsent(Data, tag=True):
     motion: str
     """Names this try."""
     purge: bool = False
+    rule: Retention | None = None
 
 
 class HearRulings(Data, tag=True):
     rulings: tuple[Ruling, ...]
     motion: str = ""
     """The try that has ended, with these rulings or without any."""
-    taken: tuple[Taken, ...] = ()
+    facts: tuple[Fact, ...] = ()
+
+
+class SetRetention(Data, tag=True):
+    """Needs format 3."""
+
+    name: str
+    last: int
+    used_within_s: float = 0.0
+
+
+class NoteCleared(Data, tag=True):
+    """The files of these purged versions have been dealt with at the origin. Needs format 3."""
+
+    versions: tuple[str, ...]
 
 
 class RecordDamage(Data, tag=True):
@@ -351,6 +371,8 @@ Command = (
     | PurgeVersion
     | GiveConsent
     | HearRulings
+    | SetRetention
+    | NoteCleared
     | RecordDamage
     | SetDeployment
     | ChangeDeployment

@@ -29,6 +29,12 @@ def check_version(name: str) -> None:
     raise WeightlineError(Code.BAD_REQUEST, f"{shown(name)} is not a version name: {problem}")
 
 
+def check_model(name: str) -> None:
+    if len(name) > MAX_VERSION_LENGTH or not _VERSION.fullmatch(f"{name}:v1"):
+        problem = "leave out the tag" if ":" in name else f"each part must be of {_WORD_RULE}"
+        raise WeightlineError(Code.BAD_REQUEST, f"{shown(name)} is not the NAME of a NAME:TAG: {problem}")
+
+
 def copy_name(version: str, part: int | None) -> str:
     """What a machine's copy is called: as its version, or `NAME:TAG~RANK` if it is one rank's part."""
     return version if part is None else f"{version}{PART_MARK}{part}"

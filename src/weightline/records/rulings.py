@@ -6,6 +6,7 @@ from msgspec import msgpack
 from msgspec.structs import astuple
 
 from weightline.records.base import Data
+from weightline.records.retention import Retention
 from weightline.records.versions import Archived, Terms
 
 MOST_RULINGS = 500
@@ -47,21 +48,27 @@ class Taken(Data, tag="taken"):
     """A hash of its files and terms. There are two only if the origin let two sites claim it during a cut."""
     site: str = ""
     """The one that saved it, and so can say which files it has."""
+    at: float = 0.0
 
     @classmethod
-    def of(cls, name: str, files: Archived, terms: Terms, site: str) -> "Taken":
+    def of(cls, name: str, files: Archived, terms: Terms, site: str, at: float) -> "Taken":
         # Without the defaults, so that a later release's further terms change no hash.
         fields = zip(terms.__struct_fields__, astuple(terms), astuple(Terms()), strict=True)
         given = {field: value for field, value, default in fields if value != default}
-        return cls(name, (sha256(msgpack.encode((files.identity, given))).hexdigest()[:24],), site)
+        return cls(name, (sha256(msgpack.encode((files.identity, given))).hexdigest()[:24],), site, at)
 
     def merged(self, other: "Taken | None") -> "Taken":
         if other is None:
             return self
-        return Taken(self.name, tuple(sorted({*self.contents, *other.contents})), max(self.site, other.site))
+        contents = tuple(sorted({*self.contents, *other.contents}))
+        return Taken(self.name, contents, *max((self.site, self.at), (other.site, other.at)))
 
     def agrees_with(self, known: "Taken") -> bool:
         return {*self.contents} <= {*known.contents}
+
+
+Fact = Taken | Retention
+"""What trusted sites tell each other beside rulings. It too may be heard twice and in any order."""
 
 
 class Consent(Data, tag="consent"):

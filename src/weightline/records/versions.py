@@ -100,6 +100,8 @@ class Version(Data, tag="version"):
     claimant: Claimant = Claimant()
     barred: bool = False
     """Its terms do not admit this site, which therefore only knows of it."""
+    uncleared: bool = False
+    """A rule of this site has purged it, and its files have yet to be deleted at the origin."""
     delta: Delta | None = None
 
     def has_bytes_of(self, manifest: Manifest) -> bool:

@@ -209,6 +209,8 @@ class VersionView(View):
     """The version from which its delta rebuilds it, if it has one."""
     delta_bytes: int | None = None
     """What a machine that holds the base has to fetch."""
+    last_used_at: float | None = None
+    """In this site. It is the present while a start has the version."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """Sent only if a forced retirement has yet to reach these sites."""
     site: ItsSite = UNSET
@@ -250,6 +252,7 @@ class VersionBody(Body):
     retired: bool = False
     purged: bool = False
     origin_broken: bool = False
+    last_used_at: float | None = None
     unheard: tuple[str, ...] = ()
     site: str | None = None
 

@@ -12,6 +12,7 @@ from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import GiveConsent, HearRulings
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.retention import Retention
 from weightline.records.rulings import Ruling
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
@@ -59,13 +60,15 @@ class Consents:
         sites.serve(MOVE, self._answer)
 
     @asynccontextmanager
-    async def retiring(self, version: str) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+    async def retiring(
+        self, version: str, rule: Retention | None = None
+    ) -> AsyncIterator[Callable[[], Awaitable[None]]]:
         """Inside it, call what it gives and commit the ruling. It ends once all trusted sites obey."""
         motion, assents = self._home.rng.randbytes(12).hex(), dict[str, Assent]()
 
         async def collect() -> None:
             if not self._ruling(version).binding:
-                asked = Motion(consent=GiveConsent(version, motion))
+                asked = Motion(consent=GiveConsent(version, motion, rule=rule))
                 _require_all(await self._put(asked, assents), f"{version} was not retired")
 
         try:

@@ -17,7 +17,7 @@ from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.names import check_version, version_of
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.rulings import Taken
+from weightline.records.rulings import Fact, Taken
 from weightline.records.sites import Site
 from weightline.sites.ancestry import Ancestry
 from weightline.sites.calls import Call
@@ -62,7 +62,7 @@ class Finding(Data):
 
 FIND = Call("find_version", Search, Finding, from_guests=True)
 ADMITS = Call("admits_guest", str, bool)
-TAKE = Call("take_name", Taken, bool)
+TELL = Call("tell", tuple[Fact], bool)
 
 
 class SharedNames:
@@ -85,7 +85,7 @@ class SharedNames:
         self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
         self._ancestry = Ancestry(lambda: self._catalog.state, self._make_known)
         sites.serve(FIND, self._answer)
-        sites.serve(TAKE, lambda _, taken: self._record(taken))
+        sites.serve(TELL, lambda _, told: self._record(*told))
         sites.serve(ADMITS, lambda _, guest: self._admits(guest))
         sites.joining.require_unadmitted = self._require_unadmitted
 
@@ -106,15 +106,15 @@ class SharedNames:
         known = self._catalog.state.taken.get(claim.manifest.version)
         return known is not None and not claim.taken.agrees_with(known)
 
-    async def announce(self, claim: Claim) -> None:
-        """Call it before a save is acknowledged. Sites that are away hear of it from any other, later."""
+    async def announce(self, fact: Fact) -> None:
+        """Call it before that is acknowledged. Sites that are away hear of it from any other, later."""
         if self.are_shared:
             peers = filter(self._sites.is_reachable, nearest_trusted(self._sites))
-            await ask_each(self._sites, peers, TAKE, claim.taken, TELL_S)
+            await ask_each(self._sites, peers, TELL, (fact,), TELL_S)
 
-    async def _record(self, taken: Taken) -> bool:
-        if taken != self._catalog.state.taken.get(taken.name):
-            await self._sites.home.submit(commands.HearRulings((), taken=(taken,)))
+    async def _record(self, fact: Fact) -> bool:
+        if self._catalog.state.news_in(fact):
+            await self._sites.home.submit(commands.HearRulings((), facts=(fact,)))
         return True
 
     async def _require_unadmitted(self, guest: str) -> None:

@@ -1,4 +1,4 @@
-"""Catching up on the rulings and taken names that this site has missed, as in a cut or before it joined."""
+"""Catching up on the rulings and facts that this site has missed, as in a cut or before it joined."""
 
 import asyncio
 from contextlib import suppress
@@ -8,7 +8,7 @@ from weightline.policy.state import Transition
 from weightline.records.base import Data
 from weightline.records.commands import HearRulings
 from weightline.records.reasons import WeightlineError
-from weightline.records.rulings import MOST_RULINGS, Ruling, Taken
+from weightline.records.rulings import MOST_RULINGS, Fact, Ruling
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
@@ -25,7 +25,7 @@ class Checksums(Data):
 
 class Missed(Data):
     rulings: list[Ruling]
-    taken: list[Taken] = []
+    facts: list[Fact] = []
 
 
 COMPARE = Call("compare_rulings", Checksums, Missed, from_guests=True)
@@ -91,10 +91,10 @@ class Hearsay:
                 missed = [r for r in asking.result().rulings if r.merged(own := known.get(r.name)) != own]
                 for first in range(0, len(missed), MOST_RULINGS):
                     await self._home.submit(HearRulings(tuple(missed[first : first + MOST_RULINGS])))
-                self._caught_up_in, taken = generation, self._home.catalog.state.taken
-                new = tuple(t for t in asking.result().taken if t.merged(had := taken.get(t.name)) != had)
+                self._caught_up_in = generation
+                new = tuple(filter(self._home.catalog.state.news_in, asking.result().facts))
                 for first in range(0, len(new), MOST_RULINGS):
-                    await self._home.submit(HearRulings((), taken=new[first : first + MOST_RULINGS]))
+                    await self._home.submit(HearRulings((), facts=new[first : first + MOST_RULINGS]))
         except WeightlineError:
             pass
         finally:
@@ -103,4 +103,4 @@ class Hearsay:
     async def _answer(self, sender: Site, theirs: Checksums) -> Missed:
         if sender.guest:
             return Missed(self._index.unlike(theirs.sums, sender.name))
-        return Missed(self._index.unlike(theirs.sums, TRUSTED), self._index.taken_unlike(theirs.sums))
+        return Missed(self._index.unlike(theirs.sums, TRUSTED), self._index.facts_unlike(theirs.sums))

@@ -4,9 +4,12 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
 
+from msgspec.structs import replace
+
 from weightline.client.calls.base import LONG_CALL_S, AnyPath, Caller, Reply, log, names_in, segment
 from weightline.records import views
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.retention import RetentionBody, RetentionView
 from weightline.records.views import Page, StartView
 
 if TYPE_CHECKING:
@@ -154,6 +157,25 @@ class VersionCalls(Caller):
         """Spares the files while another cluster on the origin has the version, unless forced."""
         path = f"/v1/versions/{segment(version)}/purge" + ("?force=true" if force else "")
         return self._long_call(path, views.Purged, None)
+
+    def retain(
+        self, name: str, last: int, *, used_within_s: float | None = None, dry_run: bool = False
+    ) -> RetentionView:
+        """Sets the name's standing rule, and returns once it has been applied for the first time."""
+        path = f"/v1/retention/{segment(name)}"
+        before = self._change("PUT", path, RetentionView, RetentionBody(last, used_within_s, dry_run))
+        if dry_run or before.problem or not before.due:
+            return before
+        after = self._long_call(path, RetentionView, None)
+        # The leader may have been quicker.
+        gone = {*before.due, *after.purged} - {*after.due, *after.spared}
+        return after if after.problem else replace(after, purged=tuple(sorted(gone)))
+
+    def retention(self) -> Iterator[RetentionView]:
+        return self._pages("/v1/retention", Page[RetentionView], {})
+
+    def delete_retention(self, name: str) -> RetentionView:
+        return self._change("DELETE", f"/v1/retention/{segment(name)}", RetentionView)
 
     def copies(self, *, version: str | None = None, machine: str | None = None) -> Iterator[views.CopyView]:
         return self._pages("/v1/copies", Page[views.CopyView], {"version": version, "machine": machine})

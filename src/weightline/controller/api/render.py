@@ -8,6 +8,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from weightline.controller.core import Core
+from weightline.policy.retention import in_use
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import Progress, runs_outdated_runtime
 from weightline.records import views
@@ -40,6 +41,7 @@ class Renderer:
         self._core = core
         self._state = core.catalog.state
         self._sizes: dict[str, int] = {}
+        self._in_use = (0, 0), set[str]()
 
     @property
     def site(self) -> str | None:
@@ -157,7 +159,16 @@ class Renderer:
             part_copies=tuple(map(self._state.count_copies, part_names(version))),
             base=delta.base if delta else None,
             delta_bytes=delta.bytes if delta else None,
+            last_used_at=self._last_use(version.name),
         )
+
+    def _last_use(self, version: str) -> float | None:
+        catalog = self._core.catalog
+        if self._in_use[0] != (position := (catalog.generation, catalog.revision)):
+            self._in_use = position, in_use(self._state)
+        if version in self._in_use[1]:
+            return self._core.now()
+        return last.at if (last := self._state.last_uses.get(version)) else None
 
     def machine(self, machine: Machine) -> views.MachineView:
         starts = self._state.starts_on.get(machine.name, {})

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
 from weightline.origin.layout import Claim, holds_folder, new_id
+from weightline.policy.retention import time_of_save
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import check_places
 from weightline.records.commands import SaveVersion, StopStarts
@@ -60,7 +61,7 @@ async def save_new(
     manifest = await origin.complete_manifest(
         version, files, body.folders, hold, [each[2] for each in patches]
     )
-    cluster, now = api.core.catalog.cluster, api.core.now()
+    cluster, now = api.core.catalog.cluster, time_of_save(api.state, version, api.core.now())
     member = site.name if site and not site.removed else ""
     claim = Claim(manifest, body.gpus, body.warm, cluster, terms, member, now)
     if base:
@@ -85,7 +86,7 @@ async def save_new(
             )
             raise WeightlineError(Code.VERSION_CONFLICT, message) from None
         raise
-    announcing = asyncio.create_task(api.core.names.announce(claim))
+    announcing = asyncio.create_task(api.core.names.announce(claim.taken))
     try:
         await origin.confirm_hold(version, hold)
         if member:

@@ -81,6 +81,10 @@ class VersionRow(View):
     copies: int
     running: int
     note: str | None
+    last_used_at: float | None = None
+    """Only while it has no server."""
+    retained: int | None = None
+    """How many of its name's tags are."""
 
 
 class BurstRow(View):
@@ -337,7 +341,9 @@ class _Survey:
             f"only in {', '.join(view.only_in)}": bool(view.only_in),
         }
         note = next((note for note, applies in notes.items() if applies), None)
-        return VersionRow(name, view.bytes, view.copies, len(self.activity[name].running), note)
+        running, use = len(self.activity[name].running), self._state.last_uses.get(name)
+        used_at, rule = use.at if use and not running else None, self._state.retention.get(version.model)
+        return VersionRow(name, view.bytes, view.copies, running, note, used_at, rule.last if rule else None)
 
     def focus(self, version: str) -> VersionFocus:
         activity, record = self.activity[version], self._state.versions.get(version)

@@ -121,4 +121,4 @@ async def _names_for(api: Api, sender: Site, wanted: NamesWanted) -> list[str]:
 async def _views_for(api: Api, sender: Site, wanted: ViewsWanted) -> Page[VersionView]:
     names = [version.name for version in _shown_to(sender, api, wanted.names[:MAX_PAGE_ITEMS]) if version]
     page = await _views(api, names, wanted.files)
-    return replace(page, items=[replace(view, copies=0, keep=0) for view in page.items])
+    return replace(page, items=[replace(view, copies=0, keep=0, last_used_at=None) for view in page.items])

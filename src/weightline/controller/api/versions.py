@@ -111,7 +111,7 @@ async def get_version(api: Api, version: str, request: web.Request) -> VersionVi
     await finish_save(api, version)
     saved = await api.whole_version(version)
     if views.PUBLISHING_HEADER in request.headers:
-        await api.core.names.announce(Claim.of(saved))
+        await api.core.names.announce(Claim.of(saved).taken)
     return api.render.version(saved)
 
 
@@ -139,7 +139,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         raise name_taken(version)
     if saved:
         require_same_terms(version, saved.terms, terms)
-        await api.core.names.announce(Claim.of(saved))
+        await api.core.names.announce(Claim.of(saved).taken)
     if body.bytes not in (None, total := sum(size for _, size, _ in files)):
         raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
     if saved and (saved.purged or not saved.origin_broken):

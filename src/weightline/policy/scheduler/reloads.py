@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.health import Health
+from weightline.policy.scheduler.retention import note_use
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.telemetry import holding_of
 from weightline.records.loads import MAIN, Goal, Load, Step, Wanted
@@ -132,6 +133,7 @@ class Reloads:
                 each, spec=spec, model_dir=held.model_dir, reload=None, has_turn=False, reloaded=reloaded
             )
 
+        note_use(cache, [replica.spec.version])
         self._rewrite(replica, as_served)
 
     def _holding(self, start: Start) -> Holding | None:

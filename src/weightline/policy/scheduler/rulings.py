@@ -5,13 +5,13 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler import versions
+from weightline.policy.scheduler import retention, versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites.places import may_hold
 from weightline.records.catalog import Deletion
 from weightline.records.commands import GiveConsent, HearRulings, PurgeVersion, RetireVersion
 from weightline.records.reasons import WeightlineError
-from weightline.records.rulings import MOST_RULINGS, Consent, Ruling, Taken
+from weightline.records.rulings import MOST_RULINGS, Consent, Fact, Ruling, Taken
 from weightline.records.sites import Site
 from weightline.records.versions import Archived, Version
 
@@ -37,6 +37,8 @@ class Rulings:
     def consent(self, command: GiveConsent) -> None:
         """Consent to a purge needs no record, since nothing can begin to use a retired version."""
         cache, name = self._cache, command.version
+        if command.rule:
+            retention.refuse_if_spared(cache, name, command.rule)
         if name in cache.state.versions:
             (versions.refuse_to_purge if command.purge else versions.refuse_to_retire)(cache, name)
         if not command.purge:
@@ -48,8 +50,8 @@ class Rulings:
             versions.rule(cache, ruling)
             if ruling.name in self._unmet:
                 self._obey(ruling.name)
-        for taken in command.taken:
-            self._record(taken)
+        for fact in command.facts:
+            self._record(fact)
         if command.motion in cache.state.consents:
             cache.write(Deletion(Consent, command.motion))
 
@@ -64,17 +66,16 @@ class Rulings:
                 del self._unrecorded[name]
                 if saved := cache.state.versions.get(name):
                     files = saved.archived or Archived.of(saved.manifest)
-                    self._record(Taken.of(name, files, saved.terms, saved.claimant.site))
+                    self._record(Taken.of(name, files, saved.terms, saved.claimant.site, saved.claimant.at))
         if self._has_moved:
             self._has_moved, site = False, cache.site
             for version in list(cache.state.versions.values()):
                 if version.barred == may_hold(site, version.terms):
                     cache.write(replace(version, barred=not version.barred))
 
-    def _record(self, taken: Taken) -> None:
-        known = self._cache.state.taken.get(taken.name)
-        if (merged := taken.merged(known)) != known:
-            self._cache.write(merged)
+    def _record(self, fact: Fact) -> None:
+        if news := self._cache.state.news_in(fact):
+            self._cache.write(news)
 
     def _obey(self, name: str) -> None:
         cache, ruling = self._cache, self._cache.state.rulings[name]

@@ -1,6 +1,7 @@
 """The scheduler's outside: what a controller, or a simulation of one, calls."""
 
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 from random import Random
 from typing import Protocol, assert_never
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
-from weightline.policy.scheduler import machines, membership, versions
+from weightline.policy.scheduler import machines, membership, retention, versions
 from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.custody import Custodies, end_custody
@@ -90,6 +91,7 @@ class Scheduler:
         for kind in cache.state.tables.keys() - {Start}:
             cache.listen(kind, self._tell_planner)
         cache.listen(Machine, self._machine_changed)
+        cache.end_listeners.append(partial(retention.note_end, cache))
         self.liveness = Liveness(cache, self.planner, settings.dead_after_s)
         self._registrations = Registrations(cache)
         self._faulty = FaultyMachines(cache)
@@ -281,6 +283,10 @@ class Scheduler:
                 self._rulings.consent(command)
             case commands.HearRulings():
                 self._rulings.hear(command)
+            case commands.SetRetention():
+                retention.set_rule(cache, command)
+            case commands.NoteCleared():
+                retention.note_cleared(cache, command)
             case commands.SetDeployment():
                 self._deployments.set(command)
             case commands.ChangeDeployment():
@@ -405,6 +411,7 @@ class Scheduler:
         self._faulty.sweep(self.liveness.alive)
         self._registrations.sweep()
         self._rulings.sweep()
+        retention.note_gap(cache)
         self.liveness.remove_long_dead()
         self._deployments.sweep()
         if cache.working_s >= self._save_demand_s:

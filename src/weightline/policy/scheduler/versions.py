@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.retention import refuse_if_spared
 from weightline.policy.sites.places import may_hold, not_allowed, unknown_version
 from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
 from weightline.records.names import version_of
@@ -101,6 +102,8 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
 
 def retire(cache: SchedulerCache, command: RetireVersion) -> None:
     version = cache.version(command.version)
+    if command.rule:
+        refuse_if_spared(cache, version.name, command.rule)
     if not command.force:
         refuse_to_retire(cache, version.name)
     cache.write(replace(version, retired=True, warm=0, keep=0))
@@ -111,7 +114,8 @@ def retire(cache: SchedulerCache, command: RetireVersion) -> None:
 def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
     version = cache.version(command.version)
     refuse_to_purge(cache, version.name)
-    cache.write(replace(version, purged=True, origin_broken=False, damage=()))
+    uncleared = version.uncleared or command.unattended
+    cache.write(replace(version, purged=True, origin_broken=False, damage=(), uncleared=uncleared))
     _archive(cache, cache.version(version.name))
     if command.everywhere:
         rule(cache, Ruling(version.name, True, command.force, True, version.terms.guests))

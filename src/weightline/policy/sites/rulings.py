@@ -1,4 +1,4 @@
-"""Finding the rulings and taken names that another site lacks, without listing those that both have."""
+"""Finding the rulings and facts that another site lacks, without listing those that both have."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -9,7 +9,7 @@ from msgspec import msgpack
 from msgspec.structs import astuple
 
 from weightline.policy.state import CatalogState, Transition
-from weightline.records.rulings import Ruling, Taken
+from weightline.records.rulings import Fact, Ruling
 from weightline.records.versions import Version
 
 SHELVES = 64
@@ -22,7 +22,7 @@ class RulingIndex:
 
     def __init__(self) -> None:
         self._shelves: list[dict[str, Ruling]] = [{} for _ in range(SHELVES)]
-        self._taken: list[dict[str, Taken]] = [{} for _ in range(SHELVES)]
+        self._facts: list[dict[str, Fact]] = [{} for _ in range(SHELVES)]
         self._sums = defaultdict[str, list[int]](lambda: [0] * SHELVES)
 
     def follow(self, state: CatalogState, transitions: Iterable[Transition]) -> None:
@@ -37,12 +37,12 @@ class RulingIndex:
                         self._sums[hearer][number] ^= _checksum(each)
                 if ruling:
                     self._shelves[number][name] = ruling
-            elif isinstance(record, Taken):
-                number, taken = _shelf_of(record.name), state.taken.get(record.name)
-                for one in filter(None, (self._taken[number].pop(record.name, None), taken)):
+            elif isinstance(record, Fact):
+                number, fact = _shelf_of(record.name), state.tables[type(record)].get(record.name)
+                for one in filter(None, (self._facts[number].pop(record.name, None), fact)):
                     self._sums[TRUSTED][number] ^= _checksum(one)
-                if taken:
-                    self._taken[number][taken.name] = taken
+                if fact:
+                    self._facts[number][fact.name] = fact
 
     def sums(self, hearer: str = TRUSTED) -> tuple[int, ...]:
         return tuple(self._sums[hearer])
@@ -57,15 +57,15 @@ class RulingIndex:
             if hearer == TRUSTED or hearer in ruling.guests
         ]
 
-    def taken_unlike(self, theirs: Sequence[int]) -> list[Taken]:
-        """The same for a trusted site and the names that are taken."""
-        shelves = zip(self._taken, self._sums[TRUSTED], theirs, strict=False)
-        return [taken for shelf, own, other in shelves if own != other for taken in shelf.values()]
+    def facts_unlike(self, theirs: Sequence[int]) -> list[Fact]:
+        """The same for the facts, which only a trusted site may hear."""
+        shelves = zip(self._facts, self._sums[TRUSTED], theirs, strict=False)
+        return [fact for shelf, own, other in shelves if own != other for fact in shelf.values()]
 
 
 def _shelf_of(name: str) -> int:
     return crc32(name.encode()) % SHELVES
 
 
-def _checksum(record: Ruling | Taken) -> int:
+def _checksum(record: Ruling | Fact) -> int:
     return int.from_bytes(blake2b(msgpack.encode(astuple(record)), digest_size=8).digest())

@@ -130,9 +130,12 @@ export function holders(focus, machines, faded) {
 
 export function versions(items, matching) {
   if (!items.length) return orElse([], "No version to show.");
-  const item = ({ version, bytes: size, copies, running, note }) =>
+  const item = ({ version, bytes: size, copies, running, note, last_used_at, retained }) =>
     versionLink(version, "item.columns",
-      row(name(version), note && el("span.warning", note)), dim(bytes(size)), el("span", count(copies)), el("span", count(running)));
+      Object.assign(row(name(version), note && el("span.warning", note)), {
+        title: phrases(last_used_at && `last used ${new Date(last_used_at * 1000).toLocaleString()}`, retained && `the last ${plural(retained, "tag")} retained`),
+      }),
+      dim(bytes(size)), el("span", count(copies)), el("span", count(running)));
   return [
     el(".item.columns", ...["Name", "Size", "Copies", "Servers"].map(dim)),
     ...items.map(item),

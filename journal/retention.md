@@ -1,0 +1,34 @@
+# Retaining the latest tags
+
+## The problem
+
+A release every five minutes fills the origin. And a retired release that is not purged is read at the origin before its last copy goes, which doubled a roll in an early trial (5.2 s to 10.2 s for 600 MB).
+A rule that deletes by itself must not act on an old view, since a purge is final.
+
+## Where the rule lives
+
+| Option | Why not |
+|---|---|
+| A command that purges once | Every training loop would need its own timer, and its own retries after a cut |
+| A rule in each site | The strictest would win. Raising `--last` in one site would look successful while another went on purging |
+| **One rule for all sites, of which the latest counts** | Chosen. Each retirement carries its rule, and a site that knows a later one refuses its consent |
+
+The rule is among the facts that outlast a restore, or an old backup would bring back a rule that had been withdrawn.
+
+The first look at all sites is only advice. Each site checks deployments, starts and last uses again in the commit of its consent.
+A purged version is marked `uncleared` until its files have gone, since no caller is there to repeat the purge after a crash.
+
+## Which tags are the last
+
+We first ordered them by the time of their claims. The seeded simulation then retired one of the two newest releases in 1 of 4 seeds, and left an old one in another, because the sites' clocks differed by under a second.
+A counter would put a release last in line if its site had missed the ones before. So a claim's time is now the clock's, but later than every tag of that name that the site has heard of.
+Clocks decide only between two sites that could not hear each other.
+
+## Last uses
+
+| Option | Why not |
+|---|---|
+| A field of the version | Each use would write the whole manifest again |
+| The history of starts | It lasts a day, and `--used-within 7d` is the likely setting |
+| In the leader's memory, saved now and then | A change of leader could lose the only use in a week |
+| **A small record, written in the commit that ends a start, at most every 5 s** | Chosen. A placement pays nothing, and the rule adds the 5 s |

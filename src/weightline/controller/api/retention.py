@@ -1,0 +1,79 @@
+"""Calls about the rules that say which of a name's tags are kept."""
+
+from math import inf
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.paging import PageQuery, cursor_after
+from weightline.controller.api.routes import Lane, Routes
+from weightline.records.commands import SetRetention
+from weightline.records.names import check_model, shown
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.retention import Retention, RetentionBody, RetentionView
+from weightline.records.views import Page
+
+_RULE = "/v1/retention/{name:.+}"
+
+routes = Routes()
+
+
+@routes("GET /v1/retention", "read", Lane.LIST)
+async def list_retention(api: Api, query: PageQuery) -> Page[RetentionView]:
+    """List the rules of `retain`, each with the older versions that it spares, and why."""
+    after = query.after
+    await api.catch_up()
+    rules = sorted(rule for rule in api.state.retention.values() if rule.last and rule.name > after)
+    items = list(await api.core.retainer.look(rules[: query.limit]))
+    return Page(items, cursor_after(items[-1].name) if len(rules) > len(items) else None)
+
+
+@routes(f"PUT {_RULE}", "admin", Lane.WRITE)
+async def set_retention(api: Api, name: str, body: RetentionBody, key: str | None) -> RetentionView:
+    """From now on, retire and purge in every site all but the `last` tags that were saved under a name.
+
+    It spares any that a deployment names or would go back to, that is pinned or kept, or was used lately.
+    """
+    await _check(api, name)
+    rule = Retention(name, inf, body.last, body.used_within_s or 0.0)
+    (view,) = await api.core.retainer.look([rule])
+    if not body.dry_run:
+        await _set(api, SetRetention(name, rule.last, rule.used_within_s), key)
+    return view
+
+
+@routes(f"POST {_RULE}", "admin", Lane.LONG)
+async def apply_retention(api: Api, name: str) -> RetentionView:
+    """Apply a name's rule at once, and wait for the purge."""
+    await _check(api, name)
+    if not (rule := api.state.retention.get(name)) or not rule.last:
+        raise _no_rule(name)
+    return (await api.core.retainer.apply([rule]))[0]
+
+
+@routes(f"DELETE {_RULE}", "admin", Lane.WRITE)
+async def delete_retention(api: Api, name: str, key: str | None) -> RetentionView:
+    """Withdraw a name's rule, so that all its tags are kept."""
+    await _check(api, name)
+    # A site may have yet to hear of the rule.
+    if name not in api.state.retention and not api.core.names.are_shared:
+        raise _no_rule(name)
+    await _set(api, SetRetention(name, 0), key)
+    return RetentionView(name, None, None)
+
+
+async def _check(api: Api, name: str) -> None:
+    check_model(name)
+    await api.catch_up()
+    await api.require_upgrade("`retain`")
+    api.core.recovery.refuse_in_drill("purge versions")
+    api.core.names.refuse_in_guest("purge versions")
+
+
+async def _set(api: Api, command: SetRetention, key: str | None) -> None:
+    await api.core.submit(command, key)
+    await api.core.recovery.secure()
+    if rule := api.state.retention.get(command.name):
+        await api.core.names.announce(rule)
+
+
+def _no_rule(name: str) -> WeightlineError:
+    return WeightlineError(Code.NOT_FOUND, f"{shown(name)} has no rule; `weightline retain` lists them")

@@ -1,0 +1,143 @@
+"""Applies the rules of `retain`: it asks every site about the tags, and purges those that may go."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from weightline.controller import purging
+from weightline.policy.retention import Tag, judge, reason_to_keep, tags_in
+from weightline.policy.sites.places import is_guest
+from weightline.records.catalog import STILL_RECOVERING
+from weightline.records.commands import NoteCleared
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.retention import Retention, RetentionView
+from weightline.sites import Call
+from weightline.sites.peers import ask_each, listed, nearest_trusted
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
+
+LOOK_EVERY_S = 2.0
+REST = (9.0, 600.0)
+"""A purge lists the whole origin. So a rest of so many times its length follows, up to so many seconds."""
+MOST_AT_ONCE = 64
+ANSWER_S = 3.0
+
+TAGS = Call("tags", list[str], list[Tag])
+
+log = logging.getLogger(__name__)
+
+
+class Retainer:
+    """The leader takes a turn now and then. Any controller may take one at any time, and stop anywhere."""
+
+    def __init__(self, core: "Core") -> None:
+        self._core = core
+        self._state = core.catalog.state
+        self._turn = asyncio.Lock()
+        core.sites.serve(TAGS, lambda _, names: self._own_tags(names))
+
+    async def run(self, leads: Callable[[], bool]) -> None:
+        core, (times, longest_s), rest_s = self._core, REST, 0.0
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S + rest_s)
+            began, rest_s = core.monotonic(), 0.0
+            if self._state.retention and leads() and not core.recovery.is_drill:
+                try:
+                    if any(view.purged for view in await self.apply(self._own_rules())):
+                        rest_s = min(times * (core.monotonic() - began), longest_s)
+                except Exception as error:  # Nothing that the origin answers may stop the controller.
+                    log.warning("cannot apply the rules of `retain` yet: %s", error)
+                    rest_s = times * LOOK_EVERY_S
+
+    async def apply(self, rules: Sequence[Retention]) -> list[RetentionView]:
+        """All that these rules let go shares one purge at the origin."""
+        async with self._turn:
+            views = list(await self.look(rules))
+            for index, (rule, view) in enumerate(zip(rules, views, strict=True)):
+                for first in range(0, 0 if view.problem else len(view.due), MOST_AT_ONCE):
+                    some = view.due[first : first + MOST_AT_ONCE]
+                    problems = await asyncio.gather(*(self._withdraw(name, rule) for name in some))
+                    view = replace(view, problem=next(filter(None, problems), view.problem))
+                gone = {n: None for n in view.due if (known := self._state.versions.get(n)) and known.purged}
+                views[index] = replace(view, purged=(*gone,), due=tuple(n for n in view.due if n not in gone))
+            if uncleared := [each for each in self._state.versions.values() if each.uncleared]:
+                await purging.clear(self._core, uncleared)
+                for first in range(0, len(uncleared), MOST_AT_ONCE):
+                    names = (each.name for each in uncleared[first : first + MOST_AT_ONCE])
+                    await self._core.submit(NoteCleared(tuple(names)))
+            return views
+
+    async def look(self, rules: Sequence[Retention]) -> Sequence[RetentionView]:
+        state, tags = self._state, defaultdict[str, list[str]](list)
+        for name in {**state.taken, **state.versions} if rules else ():
+            fate = state.versions.get(name) or state.rulings.get(name)
+            if not (fate and fate.purged):
+                tags[name.rpartition(":")[0]].append(name)
+        return await asyncio.gather(*(self._look(rule, tags[rule.name]) for rule in rules))
+
+    def _own_rules(self) -> list[Retention]:
+        """A rule whose site has left falls to the first of the others."""
+        sites, rules = self._core.sites, [rule for rule in self._state.retention.values() if rule.last]
+        own, others = sites.me.name if sites.me else "", nearest_trusted(sites)
+        first = min([own, *others])
+        return [r for r in rules if (r.site if r.site in (own, *others) else first) == own]
+
+    async def _look(self, rule: Retention, names: list[str]) -> RetentionView:
+        sites, view = self._core.sites, RetentionView(rule.name, rule.last, rule.used_within_s or None)
+        if len(names) <= rule.last or is_guest(self._state.sites):
+            return view
+        peers = nearest_trusted(sites)
+        answers, _ = await ask_each(sites, filter(sites.is_reachable, peers), TAGS, names, ANSWER_S)
+        by_site = {"": await self._own_tags(names)} | dict(sorted(answers.items()))
+        older = judge(rule, by_site)
+        admitted = {t.name: t.guests for tags in by_site.values() for t in tags if older.get(t.name) == ""}
+        older |= await self._needed_by_guests(rule, admitted)
+        silent = {*peers} - answers.keys()
+        return replace(
+            view,
+            due=tuple(name for name, reason in older.items() if not reason),
+            spared={name: reason for name, reason in older.items() if reason},
+            problem=f"nothing goes until {listed(silent)} can be asked" if silent else None,
+        )
+
+    async def _needed_by_guests(
+        self, rule: Retention, admitted: dict[str, tuple[str, ...]]
+    ) -> dict[str, str]:
+        """A guest's word can only keep a version that admits it."""
+        sites, reasons = self._core.sites, dict[str, str]()
+
+        async def ask(guest: str) -> None:
+            names = [name for name, guests in admitted.items() if guest in guests]
+            answers, _ = await ask_each(sites, [guest], TAGS, names, ANSWER_S / 2)
+            for tag in answers.get(guest, ()):
+                if tag.name in names and reason_to_keep(rule, tag):
+                    reasons[tag.name] = f"the guest {guest} needs it"
+            if not answers:
+                reasons.update(dict.fromkeys(names, f"the guest {guest} cannot be asked"))
+
+        await asyncio.gather(*map(ask, sorted(set[str]().union(*admitted.values()) & sites.others().keys())))
+        return reasons
+
+    async def _own_tags(self, names: list[str]) -> list[Tag]:
+        core = self._core
+        await core.barrier()
+        # A restored catalog learns what runs only from its machines.
+        await core.await_fleet()
+        if core.catalog.recovering:
+            raise WeightlineError.of(STILL_RECOVERING)
+        return tags_in(self._state, names, core.now())
+
+    async def _withdraw(self, name: str, rule: Retention) -> str | None:
+        """Gives the problem, if there is one."""
+        try:
+            await purging.retire(self._core, name, False, rule=rule)
+            await purging.withdraw(self._core, name, False, unattended=True)
+        except WeightlineError as error:
+            return None if error.reason.code is Code.UNKNOWN_VERSION else str(error)
+        log.info("purged %s by its rule of `retain`", name)
+        return None

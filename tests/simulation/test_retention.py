@@ -1,0 +1,30 @@
+"""The seeded simulation of `retain`, and that it notices what it should."""
+
+import pytest
+
+from tests.simulation.running import run
+
+BREAKAGES = {
+    "a rule takes too much": """
+from weightline.policy import retention
+retention._age = lambda version: (2, int(version.name[-8:], 16))
+""",
+    "a rule leaves old releases": """
+from weightline.controller import purging
+async def nothing(*_):
+    pass
+purging.clear = nothing
+""",
+}
+
+
+def test_a_rule_takes_all_that_it_should_and_no_more_through_every_fault():
+    counts, failures = run("--retention", "--seeds", 6)
+    assert "failures" not in counts, failures
+    assert all(counts[each] for each in ("cut", "power cut", "restore", "purged by a rule"))
+
+
+@pytest.mark.parametrize("invariant", BREAKAGES)
+def test_the_simulation_of_retention_notices(invariant):
+    _, failures = run("--retention", "--seeds", 1, before=BREAKAGES[invariant])
+    assert f"AssertionError: {invariant}" in failures
