@@ -6,6 +6,7 @@ from weightline.controller.clock import Clock
 from weightline.controller.leader.term import MAX_BATCH_COMMANDS, Term
 from weightline.controller.messages import Submit
 from weightline.etcd.supervisor.upkeep import Limits
+from weightline.policy.scheduler.scheduler import Step
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Fence
 from weightline.records.commands import ChangeDeployment, CreateStarts, Outcome, StopStarts
@@ -46,3 +47,30 @@ async def test_a_modest_caller_passes_a_flood_whose_own_order_is_kept():
         term.submit(Submit(number, key, CreateStarts(key, StartSpec("m:1"), 1), backlog), lambda *_: None)
     batches = [[waiting.submit.key for waiting in term._take_commands()] for _ in range(2)]
     assert batches[0] + batches[1] == ["modest", *flood]
+
+
+async def test_a_leader_that_stays_behind_refuses_old_requests_for_starts_but_answers_repeats_and_stops():
+    host = SimpleNamespace(now=0.0)
+
+    def decide_slowly(*_):
+        host.now += 1.0
+        return Outcome()
+
+    catalog = SimpleNamespace(generation=1, format=2, limits=Limits(), shortage=None)
+    scheduler = SimpleNamespace(
+        state=CatalogState(), submit=decide_slowly, step=lambda *_: Step([], {}, False)
+    )
+    term = Term(Fence("c0", 1, 0), SimpleNamespace(now=lambda: host.now), catalog, scheduler, lambda _: None)
+    term._monotonic, scheduler.liveness = lambda: host.now, SimpleNamespace(settled=True)
+    commands = [*(CreateStarts(key, StartSpec("m:1"), 1) for key in "abcdefga"), StopStarts(("s-1",))]
+    submits = [Submit(number, f"call-{number}", command) for number, command in enumerate(commands)]
+    for submit in submits:
+        term.submit(submit, lambda *_: None)
+    outcomes, used = [], {}
+    while taken := term._take_commands():
+        outcomes += term._decide(taken, used)[0]
+    term.submit(submits[6], lambda outcome, _: outcomes.append(outcome))
+    assert {n: each.refusal.code for n, each in enumerate(outcomes) if each.refusal} == {
+        6: Code.OVERLOADED,
+        9: Code.OVERLOADED,
+    }

@@ -50,6 +50,7 @@ class Submitter:
             await self.prepare(command)
         name = ONCE_KEY_PREFIX + (key or self._rng.randbytes(12).hex())
         call = ONCE_KEY_PREFIX + unless_used if unless_used else ""
+        term = self._term
         try:
             async with asyncio.timeout(self._health.hold_calls_s):
                 decided = await self._ask_leader(
@@ -65,6 +66,9 @@ class Submitter:
             message = "the catalog did not answer, so the outcome is unknown; retry with the same key"
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
         outcome = decided.outcome
+        if outcome.refusal and outcome.refusal.code is Code.OVERLOADED and term != self._term:
+            message = "a new leader is overloaded, so the outcome is unknown; retry with the same key"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
         if outcome.refusal:
             raise WeightlineError.of(outcome.refusal)
         if len(repeated) < len(outcome.repeated):

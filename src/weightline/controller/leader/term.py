@@ -1,8 +1,9 @@
 """One term of leadership: take commands, decide, commit under the fence, answer."""
 
 import asyncio
-from collections import deque
-from collections.abc import Awaitable, Callable
+import math
+from collections import OrderedDict, deque
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -64,6 +65,13 @@ HOLD_S = 4.0
 """While other machines could take it, a start waits no longer for those that are about to report."""
 BATCH_DECIDING_S = 0.04
 MAX_BATCH_COMMANDS = 500
+BEHIND_S = 0.25
+"""Once every batch has left commands waiting for this long, advice gives way to them."""
+SHED_AFTER_S = 4.0
+"""Once every batch has for this long, requests for starts that have waited as long are refused.
+
+Otherwise every call would outlast its deadline, and start servers of which its caller never hears.
+"""
 YIELD_S_A_CALL = 0.004
 """A command is held back this long for each other call that its caller has in progress.
 
@@ -91,6 +99,7 @@ class _Waiting:
     replies: dict[int, Callable[[Outcome, int], None]]
     """By the id of each copy of the call."""
     due_at: float
+    came_at: float
 
 
 class Term:
@@ -115,6 +124,10 @@ class Term:
         self._waiting: deque[_Waiting] = deque()
         self._unanswered: dict[str, _Waiting] = {}
         self._woken = asyncio.Event()
+        self._level_at = math.inf
+        """When a batch last took all the commands, unless the latest did."""
+        self._shed: OrderedDict[int, None] = OrderedDict()
+        """The ids of the latest calls that were refused for want of time. A copy may be on its way."""
         self._next_step_in_s = BEAT_S
 
     def wake(self) -> None:
@@ -123,15 +136,28 @@ class Term:
     def submit(self, submit: Submit, reply: Callable[[Outcome, int], None]) -> None:
         # While commits are stuck, callers repeat themselves. Their copies must not fill the queue.
         earlier = self._unanswered.get(submit.key)
-        if earlier and earlier.submit.command == submit.command:
+        if earlier and earlier.submit.command == submit.command and submit.id not in self._shed:
             earlier.replies[submit.id] = reply
-        elif len(self._waiting) >= MAX_WAITING:
-            reply(Outcome(refusal=Reason(Code.OVERLOADED, "the scheduler's queue is full")), 0)
+        elif len(self._waiting) >= MAX_WAITING or submit.id in self._shed:
+            reply(self._refuse_for_time([submit.id]), 0)
         else:
             due_at = self._monotonic() + submit.backlog * YIELD_S_A_CALL
-            self._unanswered[submit.key] = _Waiting(submit, {submit.id: reply}, due_at)
+            self._unanswered[submit.key] = _Waiting(submit, {submit.id: reply}, due_at, self._monotonic())
             self._waiting.append(self._unanswered[submit.key])
             self.wake()
+
+    def _refuse_for_time(self, ids: Iterable[int]) -> Outcome:
+        self._shed.update(dict.fromkeys(ids))
+        while len(self._shed) > 4 * MAX_WAITING:
+            self._shed.popitem(last=False)
+        return Outcome(refusal=Reason(Code.OVERLOADED, "the scheduler's queue is full"))
+
+    def _has_waited_too_long(self, waiting: _Waiting, used: dict[str, Request]) -> bool:
+        return (
+            self._monotonic() > max(waiting.came_at, self._level_at) + SHED_AFTER_S
+            and isinstance(waiting.submit.command, CreateStarts)
+            and used.keys().isdisjoint(_keys_of(waiting.submit))
+        )
 
     async def run(self) -> None:
         """Ends with DeposedError."""
@@ -185,12 +211,19 @@ class Term:
         changes: list[Change] = []
         began = self._clock.now()
         for waiting in taken:
-            outcomes.append(self._apply_once(waiting.submit, used, changes))
+            if self._has_waited_too_long(waiting, used):
+                outcomes.append(self._refuse_for_time(waiting.replies))
+            else:
+                outcomes.append(self._apply_once(waiting.submit, used, changes))
             if self._clock.now() - began > BATCH_DECIDING_S:
                 self._waiting.extendleft(reversed(taken[len(outcomes) :]))
                 self.wake()
                 break
-        step = self._scheduler.step(self._clock.now(), behind=bool(self._waiting and taken))
+        if len(outcomes) == len(taken) < MAX_BATCH_COMMANDS:
+            self._level_at = math.inf
+        else:
+            self._level_at = min(self._level_at, self._monotonic())
+        step = self._scheduler.step(self._clock.now(), self._monotonic() > self._level_at + BEHIND_S)
         self._next_step_in_s = step.next_in_s
         self._send_guidance(step.guidance)
         if step.unfinished:
