@@ -1,13 +1,20 @@
 """Reports of mere progress cost a controller a bounded effort, and hide nothing."""
 
+from random import Random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from weightline.controller.messages import AgentNews
+from weightline.controller.sessions import agents
 from weightline.controller.sessions.relay import STUDIED_A_TICK, Relay
+from weightline.policy.progress import CROWD
 from weightline.policy.telemetry import Telemetry
+from weightline.protocol.controller_connection import ControllerConnection
+from weightline.protocol.messages import HEARTBEAT_S, Heartbeat
 from weightline.records.plans import FetchDetail, UnreachablePeer
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Holding, Phase, Report
@@ -72,3 +79,25 @@ def test_an_overtaken_report_is_dropped():
     controller = Controller()
     controller.hear(fetching("m0", 3), fetching("m0", 2, done_bytes=50))
     assert (controller.studied, controller.telemetry.reports["m0"].sequence) == ([], 3)
+
+
+async def test_in_a_crowd_an_agent_reports_progress_once_a_round_and_anything_else_at_once():
+    clock = SimpleNamespace(awake_s=0.0, listening_s=0.0)
+    sessions = agents.AgentSessions(clock, Mock(), Mock(still_s=0.0), Mock(), Mock())
+    link, sent = ControllerConnection([], Mock(), Mock(), Mock(), Mock(), Random(0)), []
+    link._active, link.welcomed = Mock(channel=Mock(send=sent.append)), True
+    channel = Mock(send_framed=lambda framed: link._hear(msgpack.decode(framed[4:], type=Heartbeat)))
+    session = sessions._sessions["m0"] = agents._Session("m0", channel)
+
+    def beat(number: int, working: int, **work) -> None:
+        clock.now = lambda: number * HEARTBEAT_S
+        sessions.pace_progress(working)
+        link.send(fetching("m0", number, **work))
+        sessions._receive(session, Heartbeat())
+
+    for number in range(1, 14):
+        beat(number, CROWD + 1)
+    beat(14, CROWD + 1, done_bytes=13)
+    beat(15, CROWD)
+    beat(16, CROWD)
+    assert [report.sequence for report in sent] == [1, 2, 4, 8, 12, 14, 15, 16]

@@ -263,6 +263,7 @@ class Core:
         while True:
             for part in (self._clock, *links, self._sessions, self._relay, self._balancer):
                 part.tick()
+            self._sessions.pace_progress(self.telemetry.working)
             self.replica.stretch_limits(self._clock.stretch)
             if self._newly_silent:
                 # A line for each would hold up the loop for most of a second when a whole fleet is cut off.

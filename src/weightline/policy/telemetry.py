@@ -7,6 +7,7 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from weightline.policy.fanout.reachability import Reachability
+from weightline.policy.progress import has_only_advanced
 from weightline.policy.sites.flows import Flows
 from weightline.records.base import Data
 from weightline.records.machines import Inventory, Machine
@@ -74,6 +75,11 @@ class Telemetry:
     def awaited(self) -> int:
         """How many machines are neither heard nor yet silent."""
         return len(self._silent_at)
+
+    @property
+    def working(self) -> int:
+        """How many machines are fetching or reading a copy."""
+        return len(self._advanced_at)
 
     def presence(self, machine: str) -> Presence:
         return self._presence.get(machine, Presence.UNKNOWN)
@@ -181,7 +187,7 @@ class Telemetry:
 
     def skim(self, report: Report, now: float) -> bool:
         """Keeps a report and tells nobody, if all that it says is that the same fetches have advanced."""
-        if (last := self.reports.get(report.machine)) is None or not _has_only_advanced(last, report):
+        if (last := self.reports.get(report.machine)) is None or not has_only_advanced(last, report):
             return False
         self.reports[report.machine] = report
         self._advanced_at[report.machine] = dict.fromkeys(self._advanced_at[report.machine], now)
@@ -363,24 +369,6 @@ def runs_outdated_runtime(machine: Machine, held: Holding | None) -> bool:
         return False
     runtime = held.spec.runtime or machine.spec.default_runtime or ""
     return held.runtime_digest != machine.spec.runtime_digests.get(runtime)
-
-
-def _has_only_advanced(old: Report, new: Report) -> bool:
-    if not new.work or len(old.work) != len(new.work) or old.sequence >= new.sequence:
-        return False
-    for was, work in zip(old.work, new.work):  # noqa: B905
-        if work.done_bytes <= was.done_bytes or work.version != was.version or work.phase is not was.phase:
-            return False
-        if work.reason or was.reason or (work.detail and work.detail.unreachable):
-            return False
-    return old == replace(
-        new,
-        sequence=old.sequence,
-        work=old.work,
-        used_bytes=old.used_bytes,
-        fetched_bytes=old.fetched_bytes,
-        wire_bytes=old.wire_bytes,
-    )
 
 
 def _is_newer(news: Report | Inventory, last: Report | Inventory | None) -> bool:

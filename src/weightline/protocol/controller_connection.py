@@ -5,6 +5,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
+from itertools import filterfalse
 from random import Random
 from ssl import SSLContext
 from typing import NamedTuple, NoReturn
@@ -15,6 +16,7 @@ from weightline.net.channel import Channel
 from weightline.net.network import Network
 from weightline.net.pki.identity import Role
 from weightline.net.pki.refusals import REFUSED
+from weightline.policy.progress import has_only_advanced
 from weightline.protocol.messages import (
     HEARTBEAT_S,
     FromAgent,
@@ -28,6 +30,7 @@ from weightline.protocol.messages import (
 from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reports import Report
 
 log = logging.getLogger(__name__)
 
@@ -97,6 +100,9 @@ class ControllerConnection:
         """The controllers that were left since the last Welcome, and in which order. They are tried last."""
         self._invited_to: str | None = None
         self._crowded = False
+        self._hushed = False
+        self._reported: Report | None = None
+        self._held: Report | None = None
         self._turned_away = 0
         self._mute = 0
         self._unanswered = 0
@@ -115,9 +121,18 @@ class ControllerConnection:
         return asyncio.get_running_loop().time() - self._orders_current_at
 
     def send(self, *messages: FromAgent) -> bool:
-        if self._active and self.welcomed:
-            self._active.channel.send(*messages)
+        if self._active and self.welcomed and (due := list(filterfalse(self._hold_back, messages))):
+            self._active.channel.send(*due)
         return self.welcomed
+
+    def _hold_back(self, message: FromAgent) -> bool:
+        if not isinstance(message, Report):
+            return False
+        if self._hushed and self._reported and has_only_advanced(self._held or self._reported, message):
+            self._held = message
+        else:
+            self._held, self._reported = None, message
+        return self._held is not None
 
     def set_spec(self, spec: MachineSpec) -> None:
         if spec != self._spec:
@@ -242,6 +257,10 @@ class ControllerConnection:
                 sent_at = self._beats_sent_at.popleft() if self._beats_sent_at else -math.inf
                 if self._has_orders and not message.stale:
                     self._orders_current_at = max(self._orders_current_at, sent_at)
+                self._hushed = message.hush
+                if message.new_round or not message.hush:
+                    self._reported = None
+                    self.send(*filter(None, [self._held]))
                 if message.move_to:
                     # Afresh, since a standby connection from before that controller's fault may be dead.
                     self._start_dialling(message.move_to)
@@ -255,6 +274,7 @@ class ControllerConnection:
                 self._controllers = message.controllers or self._controllers
                 self.welcomed, self._unanswered, self._failures, self._complaint = True, 0, 0, ""
                 self._left.clear()
+                self._held = self._reported = None
                 self._bar(message.barred)
                 self._on_message(message)
             case Revoked():

@@ -41,6 +41,9 @@ class Heartbeat(Data, tag="beat"):
     """In an echo: many agents are arriving, so a standby connection should wait."""
     stale: bool = False
     """In an echo: no leader has committed lately, so marks that should be withdrawn may not have been."""
+    hush: bool = False
+    """In an echo: reports of mere progress should wait for `new_round`, since a crowd is fetching."""
+    new_round: bool = False
 
 
 class Welcome(Data, tag="welcome"):

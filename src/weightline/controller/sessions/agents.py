@@ -18,6 +18,7 @@ from weightline.controller.sessions.relay import Relay
 from weightline.controller.sessions.revocations import Revocations
 from weightline.controller.sessions.tls_proxy import HEARTBEAT
 from weightline.net.channel import Channel, frame
+from weightline.policy import progress
 from weightline.policy.agent.line import stands_in_line
 from weightline.policy.orders import LargestVersion, adoption_for, custody_for, leases_changed, orders_for
 from weightline.policy.state import Transition, machines_in
@@ -73,6 +74,7 @@ STALE_AFTER_S = 3.0
 """With no commit for this long, agents are told that their orders may be out of date."""
 
 DECODER: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)
+_HUSH, _NEW_ROUND = frame(Heartbeat(hush=True)), frame(Heartbeat(hush=True, new_round=True))
 log = logging.getLogger(__name__)
 
 
@@ -98,6 +100,7 @@ class _Session:
     """These two wait for the rest of their manifests."""
     unechoed: int = 0
     """Heartbeats that came while this controller was unfit. The agent tells echoes apart by counting them."""
+    round: float | None = None
     adopting: bool = False
     announcing: bool = False
     claiming: set[str] = field(default_factory=set)
@@ -135,6 +138,8 @@ class AgentSessions:
         self._hellos_s: deque[float] = deque(maxlen=CROWD)
         self._leaving: dict[_Session, tuple[str, float]] = {}
         """Where each was asked to go, and when. Oldest first."""
+        self._round: float | None = None
+        """The present round of reports of progress, while there are rounds."""
         self._invitations_left = 0
         self._invite_to = ""
         self._early_guidance: dict[str, Guidance] = {}
@@ -164,6 +169,9 @@ class AgentSessions:
     def hand_on(self, count: int, address: str) -> None:
         """The next agents to send a heartbeat are asked to move to that controller."""
         self._invitations_left, self._invite_to = count, address
+
+    def pace_progress(self, working: int) -> None:
+        self._round = self._clock.now() // progress.ROUND_S if working > progress.CROWD else None
 
     def accept(self, channel: Channel[FromAgent]) -> None:
         session = _Session(channel.peer.name, channel)
@@ -324,7 +332,12 @@ class AgentSessions:
         if active and self._invitations_left > 0 and session not in leaving and not session.open_questions:
             self._invitations_left -= 1
             leaving[session] = self._invite_to, self._clock.awake_s
-        return frame(Heartbeat(leaving[session][0])) if session in leaving else HEARTBEAT
+        if session in leaving:
+            return frame(Heartbeat(leaving[session][0]))
+        if self._round is None:
+            return HEARTBEAT
+        told, session.round = session.round, self._round
+        return _HUSH if told == self._round else _NEW_ROUND
 
     def _greet_waiting(self) -> None:
         """Greets a limited number of agents a tick, so that a crowd of them holds up nothing else."""

@@ -116,11 +116,11 @@ class Burst:
         )
         self._paused = {*paused, *unbegun}
 
-    def arrange(self, link_bytes_per_s: float, now: float) -> Effort:
+    def arrange(self, link_bytes_per_s: float, now: float, may_review: bool) -> Effort:
         if self._holder_came:
             self._relieve_origin()
         newcomers = yield from self._adopt([member for member in self._receivers if not member.is_placed])
-        is_due = now >= self._reviewed_at + REVIEW_EVERY_S
+        is_due = may_review and now >= self._reviewed_at + REVIEW_EVERY_S
         regrouped = (yield from self._review(link_bytes_per_s, now)) if is_due else []
         if newcomers or regrouped:
             yield from self._build([*newcomers, *(regrouped or self._tiers_to_merge(len(newcomers)))])

@@ -52,6 +52,8 @@ class Fanout:
     ) -> None:
         """The rates are only hints, since real ones are measured from the reports."""
         self.is_in_a_site = False
+        self.may_review = True
+        """False while the reports are of unlike ages."""
         self._stripes_for = stripes_for
         self._link_bytes_per_s = link_bytes_per_s
         self._best_seen_bytes_per_s = 0.0
@@ -108,7 +110,7 @@ class Fanout:
         now: float,
     ) -> Effort:
         yield from burst.observe(receivers, holders, paused, now)
-        yield from burst.arrange(self._link_bytes_per_s or 0, now)
+        yield from burst.arrange(self._link_bytes_per_s or 0, now, self.may_review)
         self._best_seen_bytes_per_s = max(self._best_seen_bytes_per_s, burst.stragglers.link_bytes_per_s)
         unrouted, burst.unrouted = dict.fromkeys(burst.unrouted), []
         yield from burst.route(unrouted, now)

@@ -470,8 +470,8 @@ class Planner:
         for version in versions if self._by_seconds else ():
             yield from self._placer.moves(version, need_of, now)
 
-    def wants(self, now: float) -> dict[str, Wants]:
-        """What has changed since the last call."""
+    def wants(self, now: float, behind: bool = False) -> dict[str, Wants]:
+        """What has changed since the last call. A leader that is `behind` begins no fetch on a guess."""
         index, dirty = self._index, self._index.dirty_versions
         index.effort = EFFORT_PER_CALL
         self._fleet.count_slots()
@@ -481,7 +481,7 @@ class Planner:
         for version in list(dirty):
             index.effort -= 1 + len(version.fetches) // 50
             self._warmer.call_off_hopeless(version, now)
-            if self._requests.steer(version, now) | self._bursts.steer(version, now):
+            if self._requests.steer(version, now) | self._bursts.steer(version, now, behind):
                 pause_s = 2 * NEGLIGIBLE_SHARE * max(1.0, index.rates.fetch_s(version))
                 self._review_at.setdefault(version, now + pause_s)
             dirty.pop(version, None)
@@ -489,7 +489,8 @@ class Planner:
                 # It may have been cut short. It goes on at the next call, after the others.
                 dirty[version] = None
                 break
-        self._background.advance(now)
+        if not behind:
+            self._background.advance(now)
         index.effort = EFFORT_PER_CALL
         return self._advisor.changes(now)
 

@@ -8,6 +8,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from weightline.policy import progress
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.policy.fanout.planner import FEEDS_A_STEP
 from weightline.policy.fanout.routes import standby_route
@@ -167,10 +168,13 @@ class Guide:
     def step(self, behind: bool = False) -> dict[str, Guidance]:
         cache = self._cache
         self._awaited.clear()
-        for machine, wants in self._planner.wants(cache.now).items():
+        for machine, wants in self._planner.wants(cache.now, behind).items():
             self._wants[machine] = wants
             self._unsent[machine] = None
             self.review(machine)
+        # In a crowd, a review needs a new round's reports, and all of them.
+        is_crowd = len(self._fetching) > progress.CROWD
+        self._fanout.may_review = not is_crowd or progress.is_gathered(cache.now)
         # A new leader first answers the calls that have waited for it.
         feeds_left = FEEDS_A_STEP if self._sequence else 0
         for version, swarm in sorted(self._swarms.items(), key=lambda each: each[1].last_step):
@@ -182,6 +186,8 @@ class Guide:
                 if not at_once and cache.now < max(
                     self._rested_at, 0 if swarm.replanning else swarm.replan_at
                 ):
+                    continue
+                if not (swarm.owes_plans or self._fanout.may_review):
                     continue
                 feeds = len(swarm.receivers) * self._fanout.stripes(swarm.cargo) + len(swarm.sources)
                 # The other swarms may have to wait for the next step, so that commits go on in between.
@@ -246,7 +252,8 @@ class Guide:
 
     def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
         cache = self._cache
-        swarm.replan_at = cache.now + REPLAN_S
+        is_crowd = len(self._fetching) > progress.CROWD
+        swarm.replan_at = progress.next_gathered_at(cache.now) if is_crowd else cache.now + REPLAN_S
         size = swarm.cargo.manifest.bytes
         receivers, rebuilders = {}, self._rebuilders(version, swarm)
         for count, name in enumerate(list(swarm.receivers), 1):
@@ -285,7 +292,10 @@ class Guide:
         swarm.plans = kept | changed | swarm.standbys
         self._unsent |= swarm.unplanned | dict.fromkeys(changed)
         swarm.unplanned = {}
-        swarm.is_pressing &= not swarm.replan_at
+        swarm.is_pressing &= not swarm.replan_at and (
+            any(map(self._planner.is_awaited_on, swarm.receivers.keys() - swarm.plans.keys()))
+            or not all(map(self._is_reachable, swarm.plans.keys() - swarm.receivers.keys()))
+        )
 
     def _rebuilders(self, version: str, swarm: _Swarm) -> dict[str, None]:
         """To the trees they are holders. With none of either, a holder of the base is asked to be one."""

@@ -1,10 +1,12 @@
 """Starts that wait: moving them off machines that will not deliver, and failing them in the end."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import islice
 
 from msgspec.structs import replace
 
+from weightline.policy import progress
 from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.custody import Custodies
@@ -35,6 +37,7 @@ class _Wait:
     mark: list[tuple[Phase, int]] | None = None
     attempt_in_line: int | None = None
     rejections: int = 0
+    has_machine: bool = True
 
 
 class Waiting:
@@ -155,7 +158,13 @@ class Waiting:
     def sweep(self) -> None:
         cache = self._cache
         live = cache.state.starts
-        for name in sorted(islice(self._queued, SWEEP_STARTS), key=lambda name: -live[name].spec.priority):
+        names: Iterable[str] = self._queued
+        if len(self._queued) > progress.CROWD:
+            since_s = cache.working_s - progress.ROUND_S
+            names = (
+                n for n, wait in self._queued.items() if wait.advanced_s < since_s or not wait.has_machine
+            )
+        for name in sorted(islice(names, SWEEP_STARTS), key=lambda name: -live[name].spec.priority):
             if name not in self._queued:
                 continue  # Its group has ended.
             # To the back of the queue, so that the next sweep goes on with the others.
@@ -219,6 +228,7 @@ class Waiting:
         if new and new.state is State.QUEUED and not new.group:
             now = self._cache.working_s
             wait = self._queued.setdefault(new.name, _Wait(now, now))
+            wait.has_machine = new.machine is not None
             if old and old.attempt != new.attempt:
                 wait.attempted_s = now
         elif old:

@@ -62,9 +62,11 @@ class BurstPrefetcher:
                 runs.append((evidence, min(likely, per_clump * gaps + _GROWTH * total)))
         return max(runs)[1]
 
-    def steer(self, version: VersionState, now: float) -> bool:
+    def steer(self, version: VersionState, now: float, behind: bool = False) -> bool:
         """Returns whether it must be steered again soon."""
         fleet, warmer = self._index.fleet, self._warmer
+        if behind and not version.incoming & fleet.awaited:
+            return True
         ahead = version.startable and Feature.AHEAD not in self._without
         expected = round(self._forecast(version, now)) if ahead else 0
         if not (expected or version.fetches):
@@ -75,7 +77,7 @@ class BurstPrefetcher:
         # While no machine can get it, more receivers would only evict.
         stuck = not version.holders and any(fetch.blocked for fetch in version.fetches.values())
         if not stuck:
-            supply = self._supply(version, supply, max(expected, late_spares), now)
+            supply = self._supply(version, supply, max(0 if behind else expected, late_spares), now)
         if not expected:
             self._trim(version, supply - spares, now)
         return True
