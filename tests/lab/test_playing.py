@@ -134,7 +134,6 @@ def test_each_breach_of_an_expectation_is_a_violation(play):
     ("change", "more", "field"),
     [
         ({}, [event(1, "update", "a:1", of="first")], "`update`"),
-        ({}, [event(1, "attach", "a:1", of="first", hold_s=1)], "`attach`"),
     ],
 )
 def test_what_weightline_cannot_do_yet_is_refused(tmp_path, command, change, more, field):
@@ -142,6 +141,23 @@ def test_what_weightline_cannot_do_yet_is_refused(tmp_path, command, change, mor
     result = weightline(command, write_workload(tmp_path, two_sites(), [A | change], events), "--json")
     assert result.returncode and field in result.stderr and "this release has no" in result.stderr
     assert "starts" not in result.stdout
+
+
+def test_an_attachment_waits_for_its_fetch_and_goes_to_the_replica_that_holds_it(play):
+    events = [
+        start(0, "a:1", 2, label="base", hold_s=600),
+        event(0, "attach", "b:1", of="base", hold_s=0, label="cold"),
+        event(12, "attach", "c:1", of="base", hold_s=1, label="warm"),
+    ]
+    models = [A, *(each | {"warm": 0, "adapter_of": "a:1"} for each in (B, C))]
+    preload = [{"machine": 0, "versions": ["a:1"]}, {"machine": 1, "versions": ["a:1", "c:1"]}]
+    result = play(lone_fleet(2), models, events, preload=preload)
+    cold, warm = result["labels"]["cold"], result["labels"]["warm"]
+    assert (result["starts"], result["failed"], result["refused"], result["violations"]) == (4, 0, 0, 0)
+    assert (cold["replicas"], warm["replicas"]) == (1, 1) and cold["wait_p99_s"] > 0.9 * cold["floor_s"] > 0
+    if not play.is_live:
+        # On a loaded host, the holder may not be running yet.
+        assert result["fetched_bytes"] == pytest.approx(2 * MB) and warm["wait_p99_s"] < 0.1
 
 
 def test_each_member_of_a_replica_needs_the_files_of_its_rank_and_those_of_none(play):

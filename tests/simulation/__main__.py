@@ -12,6 +12,7 @@ from functools import partial
 from multiprocessing import Pool
 
 from tests.simulation.anywhere import simulate_anywhere
+from tests.simulation.attachments import simulate_attachments
 from tests.simulation.contests import simulate_contest
 from tests.simulation.deadlines import simulate_deadlines
 from tests.simulation.disasters import simulate_disasters
@@ -57,6 +58,7 @@ def main() -> None:
         ("--deadlines", simulate_deadlines, "simulate machines that must be empty by a deadline"),
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),
         ("--priorities", simulate_priorities, "simulate faults while starts preempt each other"),
+        ("--attachments", simulate_attachments, "simulate faults while attachments come, change and go"),
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),
         ("--reloads", simulate_reloads, "simulate reloads and prestarts, with faults at every step"),
         ("--reloading-rolls", simulate_reloading_rolls, "simulate one deployment that mostly reloads"),

@@ -96,7 +96,7 @@ async def a_deaf_standby_shows_what_is_committed_or_refuses(stage: Stage) -> Non
     stage.deafen(deaf)
     await asyncio.sleep(15)
     render, starts = Renderer(deaf.core), deaf.core.catalog.state.starts.values()
-    assert all(render.is_serving(start) and not render.start(start).reason for start in starts)
+    assert all(start.is_serving and not render.start(start).reason for start in starts)
     assert await stage.ask(deaf, deaf.core.await_fleet()) is Code.CATALOG_UNAVAILABLE
     stage.network.severed.clear()
     await asyncio.sleep(10)

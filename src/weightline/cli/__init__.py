@@ -26,6 +26,7 @@ _COMMANDS = {
         "starts": "start stop starts explain logs",
         "estimates": "estimate",
         "deployments": "scale promote rollback deployments releases",
+        "attachments": "attach detach attachments endpoints",
     },
     "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget", "leave": "leave"},
     "Real clusters": {

@@ -1,23 +1,28 @@
-"""The stream of changes to starts, carried on from controller to controller."""
+"""Server-sent events, carried on from controller to controller."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from http.client import HTTPException
-from typing import Self
+from typing import Generic, Self, TypeVar
 
 import msgspec
 
-from weightline.client.controllers import Attempt, Call, Controllers, at_site
+from weightline.client.controllers import Attempt, Call, Controllers
 from weightline.records.views import StartView
 
 SILENCE_S = 1.2
 """A controller that is keeping up with the catalog writes several times within this."""
 FORWARDED_SILENCE_S = 3.0
 
-_decode_start = msgspec.json.Decoder(StartView).decode
+Item = TypeVar("Item")
+Event = tuple[str, bytes]
+"""Its kind and its data."""
+
+decode_start = msgspec.json.Decoder(StartView).decode
 
 
-class EventStream:
+class Stream(ABC, Generic[Item]):
     """Connected once made. Iterating gives each change once, in order, until `close`.
 
     Raises WeightlineError if no controller can be reached, or EVENTS_EXPIRED if changes were missed.
@@ -26,16 +31,18 @@ class EventStream:
     def __init__(
         self,
         controllers: Controllers,
+        path: str,
         headers: Mapping[str, str],
         after: str | None,
         timeout_s: float,
-        site: str | None = None,
+        is_forwarded: bool,
     ) -> None:
         self.last_id = after
         self._controllers = controllers
         self._headers = headers
         self._timeout_s = timeout_s
-        self._site = site
+        self._path = path
+        self._silence_s = FORWARDED_SILENCE_S if is_forwarded else SILENCE_S
         self._closed = False
         self._attempt = self._connect()
 
@@ -50,7 +57,7 @@ class EventStream:
         self._closed = True
         self._attempt.abandon()
 
-    def __iter__(self) -> Iterator[StartView]:
+    def __iter__(self) -> Iterator[Item]:
         while True:
             try:
                 with suppress(OSError, HTTPException):
@@ -64,24 +71,40 @@ class EventStream:
 
     def _connect(self) -> Attempt:
         headers = {**self._headers, "Last-Event-ID": self.last_id} if self.last_id else self._headers
-        attempt = self._controllers.ask(
-            Call("GET", at_site("/v1/events", self._site), None, headers, self._timeout_s, stream=True)
-        )
+        attempt = self._controllers.ask(Call("GET", self._path, None, headers, self._timeout_s, stream=True))
         self.last_id = attempt.response.getheader("Last-Event-ID", self.last_id)
         if attempt.connection.sock:
-            attempt.connection.sock.settimeout(FORWARDED_SILENCE_S if self._site else SILENCE_S)
+            attempt.connection.sock.settimeout(self._silence_s)
         return attempt
 
-    def _read(self) -> Iterator[StartView]:
-        partial = b""
+    def _read(self) -> Iterator[Item]:
+        partial = bytearray()
         while not self._closed and (received := self._attempt.response.read1(1 << 16)):
-            *events, partial = (partial + received).split(b"\n\n")
-            for event in events:
-                fields = dict(line.partition(b": ")[::2] for line in event.split(b"\n"))
-                if b"id" in fields:
-                    self.last_id = fields[b"id"].decode()
-                if fields.get(b"event") == b"start":
-                    yield _decode_start(fields[b"data"])
+            partial += received
+            # One event may be megabytes long, so only what is new is searched.
+            if (end := partial.rfind(b"\n\n", -len(received) - 1)) >= 0:
+                events = bytes(partial[:end]).split(b"\n\n")
+                del partial[: end + 2]
+                yield from self._take(self._parse(events))
             # A slow controller's events come steadily but late. Only calls can show that.
             if self._controllers.has_better_than(self._attempt.controller):
                 return
+
+    def _parse(self, events: list[bytes]) -> Iterator[Event]:
+        for event in events:
+            fields = dict(line.partition(b": ")[::2] for line in event.split(b"\n"))
+            if b"id" in fields:
+                self.last_id = fields[b"id"].decode()
+            if b"event" in fields:
+                yield fields[b"event"].decode(), fields.get(b"data", b"")
+
+    @abstractmethod
+    def _take(self, events: Iterator[Event]) -> Iterator[Item]:
+        """Turns the events that arrived together into items."""
+
+
+class EventStream(Stream[StartView]):
+    """The changes to starts."""
+
+    def _take(self, events: Iterator[Event]) -> Iterator[StartView]:
+        return (decode_start(data) for kind, data in events if kind == "start")

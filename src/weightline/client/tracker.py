@@ -32,14 +32,14 @@ def _health(start: StartView) -> tuple[object, ...]:
     """What can change in a server that stays in its state. Before it runs, a reason is no event."""
     if start.state not in (State.RUNNING, State.STOPPING):
         return ()
-    return start.endpoint, start.reason and (start.reason.code, start.reason.cause)
+    return start.endpoint, start.reason and (start.reason.code, start.reason.cause), start.attachments
 
 
 class Tracker:
     """Safe to share between threads. It outlasts any outage, and looks up whatever it may have missed.
 
     `on_change` is called for each followed start's first form, each later state or attempt, and each
-    change in a server's reason or endpoint, one call at a time. It must be quick.
+    change in a server's reason, endpoint or attachments, one call at a time. It must be quick.
     """
 
     def __init__(

@@ -1,11 +1,12 @@
 """The mirrored records, with the indexes that every reader needs."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, cast
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, TypeVar, cast
 
 from weightline.policy.lineage import Lineage
 from weightline.records.anywhere import Dealings, RemoteStart, Split
+from weightline.records.attachments import Attachment, Binding, Target
 from weightline.records.catalog import Change, Deletion, MirroredRecord
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
@@ -23,6 +24,8 @@ from weightline.records.starts import Start
 from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Version
 
+Key = TypeVar("Key")
+Filed = TypeVar("Filed", Attachment, Binding)
 Transition = tuple[MirroredRecord | None, MirroredRecord | None]
 """A record before and after a change."""
 
@@ -42,6 +45,23 @@ def machines_in(
                 yield old.machine
         elif new is None and type(old) in kinds and old:
             yield old.name
+
+
+def _file(
+    index: dict[Key, dict[str, Filed]],
+    keys: Callable[[Filed], Iterable[Key]],
+    old: Filed | None,
+    new: Filed | None,
+) -> None:
+    """For records whose keys never change."""
+    if new:
+        for key in keys(new):
+            index.setdefault(key, {})[new.name] = new
+    elif old:
+        for key in keys(old):
+            del index[key][old.name]
+            if not index[key]:
+                del index[key]
 
 
 class CatalogState:
@@ -72,6 +92,8 @@ class CatalogState:
         self.last_uses: dict[str, LastUse] = {}
         self.consents: dict[str, Consent] = {}
         self.leases: dict[str, Lease] = {}
+        self.attachments: dict[str, Attachment] = {}
+        self.bindings: dict[str, Binding] = {}
         self.custody: dict[str, Custody] = {}
         self.sites: dict[str, Site] = {}
         self.invitations: dict[str, Invitation] = {}
@@ -97,6 +119,8 @@ class CatalogState:
             LastUse: self.last_uses,
             Consent: self.consents,
             Lease: self.leases,
+            Attachment: self.attachments,
+            Binding: self.bindings,
             Custody: self.custody,
             Site: self.sites,
             Invitation: self.invitations,
@@ -117,6 +141,11 @@ class CatalogState:
         self.remains_on: defaultdict[str, dict[str, None]] = defaultdict(dict)
         """By version: the machines that have some of its files, but no listed copy."""
         self.leases_on: defaultdict[str, dict[str, Lease]] = defaultdict(dict)
+        self.attachments_of: dict[Target, dict[str, Attachment]] = {}
+        self.bindings_of: dict[str, dict[str, Binding]] = {}
+        self.bindings_on: dict[str, dict[str, Binding]] = {}
+        self.bound_on: dict[str, dict[str, Binding]] = {}
+        """The bindings by attachment, by replica and by machine. These have no empty entries."""
         self.custody_on: defaultdict[str, dict[str, None]] = defaultdict(dict)
         """By machine: the versions of which it has custody."""
         self.remote_starts_at: defaultdict[str, dict[str, RemoteStart]] = defaultdict(dict)
@@ -204,6 +233,19 @@ class CatalogState:
         """The bookings of the replica that it is, or belongs to."""
         return self.bookings(self.replica_of(start))
 
+    def replicas_of(self, target: Target) -> Iterable[Start]:
+        if target.is_start:
+            return filter(None, [self.starts.get(target.name)])
+        return self.starts_of_deployment.get(target.name, {}).values()
+
+    def loads_on(self, machine: str) -> Iterator[tuple[str, str]]:
+        """The copies that its servers are given while they run, each with the replica's id."""
+        for start in self.starts_on.get(machine, {}).values():
+            if start.reload:
+                yield start.reload.version, start.replica_id
+        for binding in self.bound_on.get(machine, {}).values():
+            yield from ((copy, binding.start) for name, copy in binding.leases if name == machine)
+
     def holders_of_awaited(self, start: Start) -> list[Start]:
         """The other starts that hold or await any GPU that this one awaits."""
         gpus = set(start.awaited_gpus)
@@ -244,6 +286,12 @@ class CatalogState:
             self._index_custody(change.name, old, new)
         elif table is self.remote_starts:
             self._index_remote(old, new)
+        elif table is self.attachments:
+            _file(self.attachments_of, lambda each: [each.target], old, new)
+        elif table is self.bindings:
+            _file(self.bindings_of, lambda each: [each.attachment], old, new)
+            _file(self.bindings_on, lambda each: [each.start], old, new)
+            _file(self.bound_on, lambda each: each.machines, old, new)
         elif table is self.leases:
             self._index_lease(old, new)
         elif table is self.machines and new and new.dead:

@@ -353,7 +353,9 @@ def in_line(held: Holding | None) -> Reason | None:
 def trouble_of(start: Start, silent: bool, held: Holding | None) -> Reason | None:
     """What is wrong with a start's machine or server. With no word from its agent, what was known stands."""
     if silent:
-        return Reason(Code.MACHINE_SILENT, f"machine {start.machine} has stopped answering")
+        was = start.reason if start.state is State.RUNNING else None
+        cause = was and (was.cause if was.code is Code.MACHINE_SILENT else "was_not_serving")
+        return Reason(Code.MACHINE_SILENT, f"machine {start.machine} has stopped answering", cause or None)
     if held is None:
         return start.reason
     if start.state is State.RUNNING and held.phase in (Phase.STOPPING, Phase.EXITED):

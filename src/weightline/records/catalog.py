@@ -1,6 +1,7 @@
 """Everything that the catalog stores. A record's key is its tag and its name."""
 
 from weightline.records.anywhere import Dealings, RemoteStart, Split
+from weightline.records.attachments import Attachment, Binding
 from weightline.records.base import Data
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
@@ -58,6 +59,8 @@ MirroredRecord = (
     | PodAccess
     | PodGroup
     | Lease
+    | Attachment
+    | Binding
     | Custody
     | Ruling
     | Taken

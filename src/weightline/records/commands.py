@@ -3,6 +3,7 @@
 from typing import Literal
 
 from weightline.records.anywhere import Dealings, Offer, Split
+from weightline.records.attachments import Target
 from weightline.records.base import Data
 from weightline.records.deadlines import Deadline
 from weightline.records.deltas import Delta
@@ -143,6 +144,20 @@ class ChangeDeployment(Data, tag=True):
 class DeleteDeployment(Data, tag=True):
     name: str
     if_match: tuple[str, ...] | None = None
+
+
+class Attach(Data, tag=True):
+    """This and the next need format 3."""
+
+    target: Target
+    alias: str
+    version: str
+    replicas: int | None = None
+
+
+class Detach(Data, tag=True):
+    target: Target
+    alias: str
 
 
 class SetDuty(Data, tag=True):
@@ -377,6 +392,8 @@ Command = (
     | SetDeployment
     | ChangeDeployment
     | DeleteDeployment
+    | Attach
+    | Detach
     | SetDuty
     | DrainBy
     | DeclareDead

@@ -8,14 +8,12 @@ class Purpose(OpenEnum):
     """An operator asked for it with `warm --keep`, or it is among the last of what the origin has lost."""
     CUSTODY = "custody"
     """The fleet relies on this copy, so that others may go without a question. It is stored in `Custody`."""
-    ATTACHMENT = "attachment"
-    """A running server has been given it."""
     BASE = "base"
     """Another version is rebuilt from it."""
 
 
 class Lease(Data, tag="lease"):
-    """One owner's hold on one copy. A start's own lease is its `Start`, so a placement is still one write."""
+    """One owner's hold on one copy. A `Start` and a `Binding` are leases themselves, which saves a write."""
 
     name: str
     """As `lease_name` gives it."""

@@ -8,6 +8,9 @@ MAX_FILES = 20_000
 MAX_QUEUED_STARTS = 100_000
 MAX_MACHINE_START_BYTES = 24 * 1024 * 1024
 """Of one machine's live starts, which its orders and its reports each carry whole."""
+MAX_SERVER_ATTACHMENTS = 1_000
+MAX_SITE_ATTACHMENTS = 200_000
+"""One that several replicas have counts for each."""
 MAX_PAGE_ITEMS = 5_000
 MAX_GPUS = 1_024
 MAX_SPEC_BYTES = 2_048

@@ -76,6 +76,12 @@ def check_name(kind: str, name: str) -> None:
         )
 
 
+def check_attachment(name: str) -> None:
+    if len(name) > MAX_VERSION_LENGTH or not all(map(_NAME.fullmatch, name.split("/"))):
+        rule = f"use 1 to {MAX_VERSION_LENGTH} {_WORD_RULE}, with '/' between parts"
+        raise WeightlineError(Code.BAD_REQUEST, f"{shown(name)} cannot name an attachment: {rule}")
+
+
 def shown(text: str) -> str:
     """A user's text in a message: quoted, on one line and of bounded length."""
     return repr(text if len(text) <= 240 else text[:240] + "...")

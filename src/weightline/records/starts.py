@@ -50,6 +50,11 @@ def start_id(created_at: float, epoch: int = 0, number: int = 0) -> str:
     return f"s-{int(created_at * 1000):011x}{epoch % 0x1000:03x}{number % 0x100000:05x}"
 
 
+def is_start_id(text: str) -> bool:
+    """That of a start for `anywhere` goes on with the name of a site."""
+    return bool(_START_ID.match(text))
+
+
 class StartSpec(Data):
     """What a start asks for: its versions, GPUs and runtime, and where it may run."""
 
@@ -276,6 +281,11 @@ class Start(Data, tag="start"):
     def server_id(self) -> str:
         """The id by which its machine knows its server."""
         return self.launched_as or self.name
+
+    @property
+    def is_serving(self) -> bool:
+        """Only what the leader has committed is alike on every controller, and is taken back by an event."""
+        return self.state is State.RUNNING and self.reason is None
 
     @property
     def booked_gpus(self) -> tuple[int, ...]:

@@ -45,6 +45,32 @@ class Page(View, Generic[Item]):
     """Sent if a filter names nothing, a verification left something out, or a `with` is not used."""
     unanswered: tuple[str, ...] | UnsetType = UNSET
     """Sent for `site=all`: the sites whose items are missing."""
+    unconfirmed: list[Item] | UnsetType = UNSET
+    """Sent for endpoints: the replicas on silent machines. They count towards `limit`."""
+
+
+class Standing(OpenEnum):
+    """What a replica is to a router."""
+
+    SERVING = "serving"
+    UNCONFIRMED = "unconfirmed"
+    GONE = "gone"
+
+
+class AttachmentState(OpenEnum):
+    ATTACHING = "attaching"
+    ATTACHED = "attached"
+    DETACHING = "detaching"
+    DETACHED = "detached"
+    FAILED = "failed"
+
+
+class AttachedView(View):
+    """One attachment of one replica. The state `attached` means that the server has loaded it."""
+
+    version: str
+    state: AttachmentState
+    reason: Reason | None
 
 
 class ProgressView(View):
@@ -108,6 +134,7 @@ class StartView(View):
     next_version: str | None = None
     """What its server is to reload. It becomes `version` once the server serves it."""
     reloaded_at: float | None = None
+    attachments: dict[str, AttachedView] = {}
 
 
 class StartsBody(Body):
@@ -439,6 +466,9 @@ class DeploymentView(View):
     same: str | None = None
     priority: int = 0
     preemptible: bool = False
+    attachments: int = 0
+    unconfirmed: int = 0
+    """Replicas that served until their machines fell silent."""
     site: ItsSite = UNSET
     reload: bool = False
     reloading: int = 0

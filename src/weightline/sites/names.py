@@ -302,7 +302,7 @@ def _versions_in(command: commands.Command) -> Iterator[str]:
             yield from command.spec.versions
         case commands.ChangeDeployment(changes=changes):
             yield from filter(None, (changes.version or "", *(changes.with_versions or {}).values()))
-        case commands.WarmVersion() | commands.StopStarts() if command.version:
+        case commands.WarmVersion() | commands.StopStarts() | commands.Attach() if command.version:
             yield command.version
         case commands.ClaimPod():
             yield from command.pod.spec.versions

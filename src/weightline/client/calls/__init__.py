@@ -1,5 +1,6 @@
 """One method for each call of the HTTP API, in a module for each subject."""
 
+from weightline.client.calls.attachments import AttachmentCalls
 from weightline.client.calls.deployments import DeploymentCalls
 from weightline.client.calls.endpoints import EndpointCalls
 from weightline.client.calls.fleet import FleetCalls
@@ -8,7 +9,9 @@ from weightline.client.calls.starts import StartCalls
 from weightline.client.calls.versions import VersionCalls
 
 
-class Client(DeploymentCalls, StartCalls, VersionCalls, EndpointCalls, FleetCalls, SiteCalls):
+class Client(
+    DeploymentCalls, StartCalls, VersionCalls, AttachmentCalls, EndpointCalls, FleetCalls, SiteCalls
+):
     """Talks to any controller that answers. Safe to share between threads.
 
     Every failure is a WeightlineError. CATALOG_UNAVAILABLE from a call that changes something means

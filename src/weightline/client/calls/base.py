@@ -12,6 +12,7 @@ import msgspec
 
 from weightline.client.cluster_file import ClusterFile
 from weightline.client.controllers import HEDGE_S, Call, Controllers, at_site
+from weightline.client.events import Stream
 from weightline.client.given_up import GivenUp
 from weightline.common.destination import UNANSWERED, Destination
 from weightline.records import views
@@ -20,6 +21,7 @@ from weightline.records.views import Page, StartView
 
 Reply = TypeVar("Reply")
 Noticed = TypeVar("Noticed", bound="Page[Any] | views.DeploymentView")
+Streamed = TypeVar("Streamed", bound=Stream[Any])
 Params = Mapping[str, str | int | float]
 AnyPath = str | os.PathLike[str]
 
@@ -162,22 +164,38 @@ class Caller:
     def _pages(
         self, path: str, page: type[Page[Reply]], filters: Mapping[str, str | None]
     ) -> Iterator[Reply]:
-        query = {name: value for name, value in filters.items() if value is not None}
-        # The API takes an empty filter for none, so an unset shell variable would list everything.
-        if empty := [name for name, value in query.items() if not value]:
-            raise WeightlineError(
-                Code.BAD_REQUEST, f"the {empty[0]} to list is empty; to list all, leave it out"
-            )
+        for reply in self._each_page(path, page, filters):
+            yield from reply.items
+
+    def _stream(
+        self, kind: type[Streamed], path: str, filters: Mapping[str, str | None], after: str | None = None
+    ) -> Streamed:
+        query = urlencode(_query(filters), errors="replace")
+        path = at_site(f"{path}?{query}" if query else path, self.site)
+        return kind(self._controllers, path, self._headers, after, self._timeout_s, bool(self.site))
+
+    def _each_page(
+        self, path: str, page: type[Page[Reply]], filters: Mapping[str, str | None]
+    ) -> Iterator[Page[Reply]]:
+        query = _query(filters)
         missing: set[str] = set()
         while True:
             reply = self.call("GET", f"{path}?{urlencode(query, errors='replace')}", page)
             self._told(reply, "Note" if reply.items or reply.unanswered else "Nothing is listed")
             if missing := missing.union(reply.unanswered or ()):
                 UNANSWERED.set(tuple(sorted(missing)))
-            yield from reply.items
+            yield reply
             if reply.next is None:
                 return
             query["cursor"] = reply.next
+
+
+def _query(filters: Mapping[str, str | None]) -> dict[str, str]:
+    query = {name: value for name, value in filters.items() if value is not None}
+    # The API takes an empty filter for none, so an unset shell variable would list everything.
+    if empty := [name for name, value in query.items() if not value]:
+        raise WeightlineError(Code.BAD_REQUEST, f"the {empty[0]} to list is empty; to list all, leave it out")
+    return query
 
 
 def new_key() -> str:

@@ -73,9 +73,18 @@ class StartCalls(Caller):
         """Follows any number of starts on one event stream."""
         return Tracker(self.events, self.lookup, on_change)
 
-    def events(self, after: str | None = None) -> EventStream:
-        """Every change to a start from now, or from an earlier stream's `last_id`."""
-        return EventStream(self._controllers, self._headers, after, self._timeout_s, self.site)
+    def events(
+        self,
+        after: str | None = None,
+        *,
+        version: str | None = None,
+        state: State | str | None = None,
+        machine: str | None = None,
+        deployment: str | None = None,
+    ) -> EventStream:
+        """Every change to the starts that match, from now or from an earlier stream's `last_id`."""
+        filters = {"version": version, "state": state, "machine": machine, "deployment": deployment}
+        return self._stream(EventStream, "/v1/events", filters, after)
 
     def get_start(self, start_id: str) -> StartView:
         return self.call("GET", f"/v1/starts/{segment(start_id)}", StartView)

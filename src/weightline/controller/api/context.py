@@ -11,6 +11,7 @@ from weightline.catalog.archive import with_files
 from weightline.controller.api import start_metrics
 from weightline.controller.api.across.asking import Asking
 from weightline.controller.api.across.own_site import OwnSite
+from weightline.controller.api.attached import Attached
 from weightline.controller.api.connections import Connection, Forwarded
 from weightline.controller.api.eventlog import EventLog, Position
 from weightline.controller.api.index import Gap, Names, StartIndex, Term
@@ -25,6 +26,7 @@ from weightline.policy.sites.places import unknown_version
 from weightline.policy.state import Transition, machines_in
 from weightline.records.anywhere import RemoteStart
 from weightline.records.catalog import STILL_RECOVERING, Record
+from weightline.records.deployments import Deployment
 from weightline.records.levels import LEVEL, require_format
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
@@ -137,6 +139,11 @@ class Api:
         if self.core.catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
 
+    def deployment(self, name: str) -> Deployment:
+        if deployment := self.state.deployments.get(name):
+            return deployment
+        raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {shown(name)}")
+
     def machine(self, name: str) -> Machine:
         if machine := self.state.machines.get(name):
             return machine
@@ -185,6 +192,7 @@ class Api:
         if self.core.leader() == self.core.config.name:
             start_metrics.count(transitions, ended)
         self.names.update(transitions)
+        self.render.attached.update(transitions)
         self._tally.touch(machines_in(transitions, (Machine, Inventory)))
         starts = [new for _, new in transitions if type(new) is Start and not new.member]
         starts += (start for start in ended if not start.member)
@@ -202,6 +210,7 @@ class Api:
         self._loads = catalog.loads
         self.events.restart(catalog.generation, catalog.revision)
         self.names = Names(self.state)
+        self.render.attached = Attached(self.state)
         self.starts = StartIndex()
         self._tally = FleetTally(self.state, self.render)
         self.live_indexed.clear()

@@ -1,7 +1,5 @@
 """Calls about deployments."""
 
-import time
-
 from aiohttp import web
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
@@ -13,9 +11,8 @@ from weightline.controller.api.specs import spec_of
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
-from weightline.records.names import check_name, shown
+from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import State
 from weightline.records.views import (
     Body,
     DeploymentBody,
@@ -47,25 +44,14 @@ async def list_deployments(api: Api, query: PageQuery) -> Page[DeploymentView]:
 async def get_deployment(api: Api, name: str) -> DeploymentView:
     """Read a deployment's desired state, and its replicas' counts by state."""
     await api.catch_up()
-    return api.render.deployment(_find(api, name))
-
-
-@routes("GET /v1/deployments/{name}/endpoints", "read", Lane.LIST)
-async def list_endpoints(api: Api, name: str, query: PageQuery) -> Page[StartView]:
-    """List the replicas that should get traffic now: healthy, not draining, on a machine that answers."""
-    after = query.after
-    await api.catch_up()
-    _refuse_if_unknowable(api, name)
-    replicas = sorted(api.state.starts_of_deployment.get(_find(api, name).name, {}).items())
-    serving = (start for start_id, start in replicas if start_id > after and api.render.is_serving(start))
-    return await api.pacer.page(map(api.render.start, serving), query.limit, lambda start: start.id)
+    return api.render.deployment(api.deployment(name))
 
 
 @routes("GET /v1/deployments/{name}/releases", "read", Lane.READ)
 async def list_releases(api: Api, name: str) -> Page[ReleaseView]:
     """List a deployment's recent releases, newest first."""
     await api.catch_up()
-    return Page(list(api.render.releases(_find(api, name))))
+    return Page(list(api.render.releases(api.deployment(name))))
 
 
 @routes("PUT /v1/deployments/{name}", "start", Lane.WRITE)
@@ -166,39 +152,3 @@ def _if_match(request: web.Request) -> tuple[str, ...] | None:
         return None
     tags = ",".join(request.headers.getall("If-Match")).split(",")
     return tuple(tag.strip().removeprefix("W/").strip('"') for tag in tags if tag.isascii())
-
-
-def _refuse_if_unknowable(api: Api, name: str) -> None:
-    """A machine of a lost cluster says nothing until it has enrolled again, although its servers run on.
-
-    While that hides most of a deployment, or may hide all, a router is better off with its old list.
-    """
-    state = api.state
-    known = state.deployments.get(name)
-
-    def is_keyless(machine: str) -> bool:
-        enrolment, record = state.enrolments.get(machine), state.machines.get(machine)
-        return bool(enrolment and record and enrolment.credential is None and not record.dead)
-
-    starts = state.starts_of_deployment.get(name, {}).values()
-    hosts = [machine for start in starts if start.state is State.RUNNING for machine in start.machines]
-    # Replicas that were started since the backup may be on any machine.
-    may_be_anywhere = not hosts and (known is None or known.restored or known.replicas > 0)
-    keyless = [each for each in (state.machines if may_be_anywhere else hosts) if is_keyless(each)]
-    if may_be_anywhere:
-        keyless += (each.name for each in state.enrolments.values() if each.is_awaited)
-    if 2 * len(keyless) > len(hosts):
-        message = (
-            "the catalog was restored into a new cluster, and does not know the replicas of machines that "
-            f"have yet to enrol again, such as {keyless[0]}; enrol them, or `declare-dead` any that is gone"
-        )
-        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "awaiting_enrolment")
-    if known and known.is_unknown(time.time()):
-        message = "the catalog was just restored, and machines have yet to say which replicas they run; retry"
-        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
-
-
-def _find(api: Api, name: str) -> Deployment:
-    if deployment := api.state.deployments.get(name):
-        return deployment
-    raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {shown(name)}")

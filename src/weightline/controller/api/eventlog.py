@@ -1,4 +1,4 @@
-"""Recent events, each encoded at most once. A listener is only a position in this log."""
+"""Recent events. A listener is only a position in this log."""
 
 import asyncio
 import re
@@ -17,6 +17,8 @@ from weightline.records.views import StartView
 
 MAX_EVENTS = 100_000
 MAX_READ_EVENTS = 250
+KEPT_BYTES = 4_096
+"""A larger event, as of a server with many attachments, is encoded for each listener."""
 _WHOLE = 10**9
 _ID = re.compile(r"([0-9]{1,18})-([0-9]{1,18})(?:-([0-9]{1,9}))?")
 
@@ -44,7 +46,8 @@ class Position(NamedTuple):
 class _Event(msgspec.Struct, gc=False):
     revision: int
     number: int
-    content: Start | bytes
+    start: Start
+    encoded: bytes = b""
 
 
 class EventLog:
@@ -79,12 +82,23 @@ class EventLog:
     def covers(self, position: Position) -> bool:
         return self.oldest <= position <= self.newest
 
-    def read(self, position: Position) -> tuple[list[bytes], Position]:
+    def read(
+        self, position: Position, is_wanted: Callable[[Start], bool] = lambda _: True
+    ) -> tuple[list[bytes], Position]:
         """Some of the events after a position that the log covers, and the position after them."""
+        events, reached = self._after(position)
+        return [self._encode(event) for event in events if is_wanted(event.start)], reached
+
+    def starts_after(self, position: Position) -> tuple[list[Start], Position]:
+        """The same as records."""
+        events, reached = self._after(position)
+        return [event.start for event in events], reached
+
+    def _after(self, position: Position) -> tuple[list[_Event], Position]:
         first = bisect_right(self._events, position[1:], key=attrgetter("revision", "number"))
         events = self._events[first : first + MAX_READ_EVENTS]
         more = first + len(events) < len(self._events)
-        return list(map(self._encode, events)), self._position(events[-1]) if more else self.newest
+        return events, self._position(events[-1]) if more else self.newest
 
     async def wait(self, timeout_s: float) -> None:
         with suppress(TimeoutError):
@@ -96,10 +110,12 @@ class EventLog:
 
     def _encode(self, event: _Event) -> bytes:
         # Left until now, so that a controller with no listeners spends nothing on it.
-        if isinstance(event.content, Start):
-            data = msgspec.json.encode(self._render(event.content))
-            event.content = b"id: %d-%d-%d\nevent: start\ndata: %s\n\n" % (*self._position(event), data)
-        return event.content
+        if event.encoded:
+            return event.encoded
+        data = msgspec.json.encode(self._render(event.start))
+        encoded = b"id: %d-%d-%d\nevent: start\ndata: %s\n\n" % (*self._position(event), data)
+        event.encoded = encoded if len(encoded) <= KEPT_BYTES else b""
+        return encoded
 
     def _wake(self) -> None:
         self._grown.set()

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from aiohttp import web
@@ -9,23 +10,46 @@ from aiohttp import web
 from weightline.controller.api.context import Api
 from weightline.controller.api.eventlog import Position
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Routes
+from weightline.controller.api.starts import States, states_in
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Start
+from weightline.records.views import Body
 
 TICK_S = 0.25
 CUT_OFF_S = 3.0
 """The scheduler commits several times a second, so a mirror that is still for this long is cut off."""
 SLOW_LISTENER_S = 10.0
+EVENT_STREAM = "text/event-stream"
+
+Reader = Callable[[Position], tuple[list[bytes], Position]]
 
 routes = Routes()
 
 
-@routes("GET /v1/events", "read", Lane.STREAM, "text/event-stream")
-async def stream_events(api: Api, request: web.Request) -> web.StreamResponse:
-    """Follow changes to starts.
+class EventsQuery(Body):
+    version: str | None = None
+    state: States | None = None
+    machine: str | None = None
+    deployment: str | None = None
+
+
+@routes("GET /v1/events", "read", Lane.STREAM, EVENT_STREAM)
+async def stream_events(api: Api, query: EventsQuery, request: web.Request) -> web.StreamResponse:
+    """Follow changes to starts. The filters are those of the list, and apply to each start as it has become.
 
     Each `event: start` carries a Start. Send the last `id` as the Last-Event-ID header to resume, on any
     controller. 410 `events_expired` means that events were missed: connect without it, then list the starts.
     """
+    states = states_in(query.state)
+
+    def is_wanted(start: Start) -> bool:
+        return (
+            start.state in states
+            and query.version in (None, start.spec.version)
+            and query.deployment in (None, start.deployment)
+            and (query.machine is None or (query.machine in start.machines and not start.site))
+        )
+
     last_id = request.headers.get("Last-Event-ID")
     resume = Position.parse(last_id) if last_id else None
     await api.catch_up()
@@ -38,24 +62,34 @@ async def stream_events(api: Api, request: web.Request) -> web.StreamResponse:
             f"the events after {position} are no longer kept; "
             "connect without Last-Event-ID, then list the starts to see what was missed",
         )
+    return await stream(api, request, position, lambda after: api.events.read(after, is_wanted))
+
+
+async def stream(
+    api: Api, request: web.Request, position: Position, read: Reader, first: bytes = b""
+) -> web.StreamResponse:
+    """Sends `first`, and then what `read` makes of the log from that position on."""
     response = web.StreamResponse(headers={"Cache-Control": "no-store", "Last-Event-ID": str(position)})
-    response.content_type = "text/event-stream"
+    response.content_type = EVENT_STREAM
     with suppress(ConnectionError):
         await response.prepare(request)
         try:
-            await _follow(api, request, response, position)
+            async with asyncio.timeout(SLOW_LISTENER_S):
+                await response.write(first + _tick(position))
+            await _follow(api, request, response, position, read)
         except TimeoutError:
             if request.transport:
                 request.transport.abort()
     return response
 
 
-async def _follow(api: Api, request: web.Request, response: web.StreamResponse, position: Position) -> None:
+async def _follow(
+    api: Api, request: web.Request, response: web.StreamResponse, position: Position, read: Reader
+) -> None:
     log = api.events
-    await response.write(_tick(position))
     moved_at = checked_at = time.monotonic()
     while log.covers(position) and not api.closing:
-        events, reached = log.read(position)
+        events, reached = read(position)
         now = time.monotonic()
         if now > checked_at + TICK_S:
             checked_at = now

@@ -114,6 +114,10 @@ class _OwnGauges:
             if machine.deadline and (known.starts_on.get(name) or known.custody_on.get(name)):
                 deadlines.add_metric([name], machine.deadline.at - core.now())
         yield deadlines
+        if self.is_current:
+            yield _by_state(
+                "attachments", "Attachments, once for each replica.", self.api.render.attached.counts
+            )
         leads = self.is_current and core.leader() == core.config.name
         for name, meaning, value in (
             ("leader", "1 if this controller runs the scheduler.", leads),
@@ -150,6 +154,7 @@ class _ClusterGauges:
             for kind, count in (
                 ("wanted", each.replicas),
                 ("serving", each.serving),
+                ("unconfirmed", each.unconfirmed),
                 ("up_to_date", each.up_to_date),
                 ("canary", each.canary or 0),
                 ("reloading", each.reloading),

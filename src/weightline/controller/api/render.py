@@ -7,18 +7,20 @@ from collections.abc import Iterator
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from weightline.controller.api.attached import Attached
 from weightline.controller.core import Core
 from weightline.policy.retention import in_use
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import Progress, runs_outdated_runtime
 from weightline.records import views
+from weightline.records.attachments import Target
 from weightline.records.deployments import Deployment, Release
 from weightline.records.leases import Purpose
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import part_names
-from weightline.records.reasons import Reason
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Presence
 from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
 from weightline.records.versions import Version
@@ -40,6 +42,7 @@ class Renderer:
     def __init__(self, core: Core) -> None:
         self._core = core
         self._state = core.catalog.state
+        self.attached = Attached(self._state)
         self._sizes: dict[str, int] = {}
         self._in_use = (0, 0), set[str]()
 
@@ -91,6 +94,7 @@ class Renderer:
             start.spec.priority,
             start.spec.preemptible,
             site=start.site or self.site,
+            attachments=self.attached.of(start),
             launched_as=start.launched_as,
             next_version=start.next_version if start.reload else None,
             reloaded_at=start.reloaded.at if start.reloaded else None,
@@ -226,10 +230,13 @@ class Renderer:
         for start in self._state.starts_on.get(machine, {}).values():
             for version in start.spec.versions if start.placed_at is not None else ():
                 pins[version] = (*pins.get(version, ()), start.replica_id)
+        for version, id in dict.fromkeys(self._state.loads_on(machine)):
+            if id not in pins.get(version, ()):
+                pins[version] = (*pins.get(version, ()), id)
         leases = self._state.leases_on.get(machine, {}).values()
         leased = {lease.version for lease in leases if lease.purpose is Purpose.KEEP}
         starts = self._state.starts_on.get(machine, {}).values()
-        needed = {lease.version for lease in leases}.union(*(start.spec.versions for start in starts))
+        needed = {lease.version for lease in leases}.union(pins, *(start.spec.versions for start in starts))
         unsynced = pins.keys() & inventory.unsynced
         versions = (*inventory.versions, *unsynced)
         for version in sorted(versions if only is None else (v for v in versions if version_of(v) == only)):
@@ -252,15 +259,20 @@ class Renderer:
                     part_of(version),
                 )
 
-    def is_serving(self, start: Start) -> bool:
-        """Only what the leader has committed is alike on every controller, and is taken back by an event."""
-        return start.state is State.RUNNING and start.reason is None
+    def is_unconfirmed(self, start: Start) -> bool:
+        if start.reason is None or start.state is not State.RUNNING:
+            return False
+        reasons = {
+            (each.reason.code, each.reason.cause) for each in self._state.bookings(start) if each.reason
+        }
+        # A cause says that it was out of the endpoints before its machine fell silent.
+        return reasons == {(Code.MACHINE_SILENT, None)}
 
     def deployment(self, deployment: Deployment) -> views.DeploymentView:
         spec, limits = deployment.spec, deployment.limits
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         counts = Counter(start.state for start in starts)
-        serving = list(filter(self.is_serving, starts))
+        serving = [start for start in starts if start.is_serving]
         as_specified = [start for start in serving if start.spec == spec]
         pending = sum(not self._is_out_of_reach(deployment, start) for start in starts)
         moved = min(deployment.replicas, deployment.canary or deployment.replicas)
@@ -285,6 +297,8 @@ class Renderer:
             reason=deployment.reason,
             updated_at=deployment.updated_at,
             serving=len(serving),
+            unconfirmed=sum(map(self.is_unconfirmed, starts)),
+            attachments=len(self._state.attachments_of.get(Target(deployment.name), ())),
             settled=is_as_planned and pending == deployment.replicas and has_arrived,
             etag=deployment.etag,
             with_versions=spec.with_versions,
@@ -303,7 +317,7 @@ class Renderer:
     def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:
         """Newest first. The replicas of a release that was set more than once count under its latest row."""
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
-        serving = [start.spec for start in starts if self.is_serving(start)]
+        serving = [start.spec for start in starts if start.is_serving]
         current = Release(deployment.spec, deployment.released_at, deployment.last_good == deployment.spec)
         previous = self._previous_release(deployment)
         for release in (current, *reversed(deployment.history)):

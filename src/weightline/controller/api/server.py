@@ -15,9 +15,11 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from weightline.controller.api import (
+    attachments,
     catalog,
     cors,
     deployments,
+    endpoints,
     estimates,
     events,
     fleet,
@@ -93,6 +95,8 @@ ROUTES = Routes(
         versions,
         retention,
         deployments,
+        attachments,
+        endpoints,
         fleet,
         events,
         metrics,
@@ -105,6 +109,8 @@ ROUTES = Routes(
     )
     for route in part.routes
 )
+_STREAM_OF = {route.pattern.removesuffix("/stream"): route for route in ROUTES if route.lane is Lane.STREAM}
+"""By the path of the list that it follows."""
 
 
 @ROUTES("GET /v1/openapi.json", "read", Lane.READ)
@@ -195,7 +201,7 @@ class _Front:
             self._recognise(request)
         if request.method == "OPTIONS" and cors.is_from_console(self._api.core, request):
             return web.Response(status=204)
-        route = self._route_of.get(request.match_info.route)
+        route = self._route_for(request) if request.match_info.route in self._route_of else None
         waited_s = self._waited_s(route, request) if route else 0.0
         caller = self._programs.identify(_caller(request))
         if route and not self._admits(route, caller, waited_s):
@@ -234,6 +240,12 @@ class _Front:
             metrics.SECONDS.labels(call).observe(time.monotonic() - began)
         return await self._unread.send(caller.source, request, response)
 
+    def _route_for(self, request: web.Request) -> Route:
+        route = self._route_of[request.match_info.route]
+        if route.pattern in _STREAM_OF and events.EVENT_STREAM in request.headers.get("Accept", ""):
+            return _STREAM_OF[route.pattern]
+        return route
+
     def _make_room(self, caller: Caller, request: web.Request, response: web.StreamResponse) -> None:
         """A write has been done by now, so it gets its answer in any case."""
         size = response.content_length if isinstance(response, web.Response) else 0
@@ -268,7 +280,7 @@ class _Front:
     async def _answer(
         self, request: web.Request, caller: Caller | None = None, waited_s: float = 0.0
     ) -> web.StreamResponse:
-        route = self._route_of[request.match_info.route]
+        route = self._route_for(request)
         site = read_site(request)
         site = None if site == self._api.render.site else site
         try:

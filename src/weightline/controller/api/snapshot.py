@@ -217,7 +217,7 @@ class _Survey:
         view = self._api.render.machine(record)
         starts = self._state.starts_on.get(name, {}).values()
         states = [start.state for start in starts]
-        running = sum(map(self._api.render.is_serving, map(self._state.replica_of, starts)))
+        running = sum(self._state.replica_of(start).is_serving for start in starts)
         report = self._api.core.telemetry.reports.get(name)
         heard = report and view.state not in (MachineState.SILENT, MachineState.DEAD)
         work = []
@@ -257,7 +257,7 @@ class _Survey:
     def count(self, start: Start) -> None:
         if start.member:
             return
-        is_serving = self._api.render.is_serving(start)
+        is_serving = start.is_serving
         for version in set(map(version_of, start.spec.versions)):
             if is_serving:
                 self.activity[version].running.append(start)

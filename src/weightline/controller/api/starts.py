@@ -30,12 +30,14 @@ EXPLAINED_MACHINES = 20
 
 _STATE_NAMES = {**{state.value: (state,) for state in State}, "live": LIVE_STATES, "ended": (*ENDED_STATES,)}
 
+States = Annotated[str, Meta(description="States, `live` or `ended`, separated by commas.")]
+
 routes = Routes()
 
 
 class StartsQuery(PageQuery):
     version: str | None = None
-    state: Annotated[str, Meta(description="States, `live` or `ended`, separated by commas.")] | None = None
+    state: States | None = None
     machine: str | None = None
     deployment: str | None = None
     newest_first: bool = False
@@ -69,7 +71,7 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
 @routes("GET /v1/starts", "read", Lane.LIST)
 async def list_starts(api: Api, query: StartsQuery) -> Page[StartView]:
     """List live and ended starts, in order of creation."""
-    states, after = _states(query.state), query.after
+    states, after = states_in(query.state), query.after
     fields = {"version": query.version, "machine": query.machine, "deployment": query.deployment}
     terms = [(name, value) for name, value in fields.items() if value is not None]
     await api.catch_up()
@@ -154,7 +156,7 @@ async def page_of(api: Api, starts: Iterable[Start]) -> Page[StartView]:
     return Page(await api.pacer.collect(map(api.render.start, starts)))
 
 
-def _states(listed: str | None) -> set[State]:
+def states_in(listed: str | None) -> set[State]:
     try:
         return {state for name in (listed or "live,ended").split(",") for state in _STATE_NAMES[name.strip()]}
     except KeyError as error:

@@ -434,6 +434,8 @@ class AgentSessions:
             if machine.deadline:
                 orders = replace(orders, deadline=machine.deadline.seen_from(self._clock.now()))
             versions = {version for start in orders.starts for version in start.spec.versions}
+            versions.update(start.reload.version for start in orders.starts if start.reload)
+            versions.update(each.version for wanted in orders.attachments.values() for each in wanted)
             session.unsaved_versions = {name for name in versions if not catalog.state.holdable(name)}
             versions -= session.unsaved_versions
             session.orders_due = True

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 from weightline.lab.bench.replicas import PlayedReplica
-from weightline.lab.workloads.model import Model, PublishEvent, Workload
+from weightline.lab.workloads.model import Model, PublishEvent, StartEvent, Workload
 from weightline.records.reasons import Code
 from weightline.records.starts import ENDED_STATES, State
 from weightline.records.views import CopyView, StartView
@@ -113,7 +113,7 @@ class Checks:
         }
         own_bytes |= {e.saved_as: 0 for e in workload.events if isinstance(e, PublishEvent) and e.name}
         for replica in replicas:
-            if replica.settled and replica.ready_s is not None:
+            if replica.settled and replica.ready_s is not None and isinstance(replica.event, StartEvent):
                 took_s = replica.ready_s - copyable_from_s[replica.event.version]
                 least_s = own_bytes[replica.event.version] / workload.fleet.path_bytes_per_s(
                     replica.settled.site

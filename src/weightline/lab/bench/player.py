@@ -7,8 +7,9 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
+from heapq import heappop, heappush
 from typing import Protocol, TypeVar
 
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.bench.versions import Versions
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, Played
 from weightline.lab.workloads.model import (
+    AttachEvent,
     DeleteEvent,
     Event,
     FaultEvent,
@@ -28,7 +30,8 @@ from weightline.lab.workloads.model import (
     Workload,
 )
 from weightline.lab.workloads.summary import floor_s
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.attachments import START_ENDED
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import ENDED_STATES, PREEMPTED, State
 from weightline.records.views import StartView
 
@@ -89,6 +92,10 @@ class Player:
         """By the `id` of an event that is not a start."""
         self._calls: list[Future[None]] = []
         """Those that the run must wait for."""
+        self._requests: defaultdict[str | None, list[Future[None]]] = defaultdict(list)
+        """The calls for replicas, by label."""
+        self._detach_at: list[tuple[float, str, str, str]] = []
+        self._attached: Counter[str] = Counter()
         self._unsettled: dict[tuple[str, str], PlayedReplica] = {}
         self._held: dict[tuple[str, str], PlayedReplica] = {}
         """Both by site and id."""
@@ -171,7 +178,9 @@ class Player:
                 break
             match event:
                 case StartEvent():
-                    self._await(partial(self._start, event))
+                    self._requests[event.label].append(self._await(partial(self._start, event)))
+                case AttachEvent():
+                    self._await(partial(self._attach, event))
                 case PublishEvent():
                     self._await(partial(self._publish_now, event))
                 case RetireEvent() | DeleteEvent():
@@ -204,10 +213,11 @@ class Player:
 
         return self._pool.submit(guarded)
 
-    def _await(self, work: Callable[[], None]) -> None:
+    def _await(self, work: Callable[[], None]) -> Future[None]:
         """Submits work that the run must not end without."""
         with self._lock:
-            self._calls.append(self._submit(work))
+            self._calls.append(call := self._submit(work))
+        return call
 
     def _call_at(self, at_s: float, call: Callable[[], None]) -> None:
         if at_s > 0 and not self._over.wait(max(0.0, at_s - self.now_s())):
@@ -291,6 +301,7 @@ class Player:
 
     def _ask_for(self, replicas: list[PlayedReplica]) -> None:
         event, due_s, site = replicas[0].event, replicas[0].due_s, replicas[0].site
+        assert isinstance(event, StartEvent)
         with self._lock:
             self.replicas += replicas
             self.lateness_s = max(self.lateness_s, self.now_s() - due_s)
@@ -339,6 +350,7 @@ class Player:
             if ended and now_s < ended.until_s and not (gave_way or self._over.is_set()):
                 again = PlayedReplica(ended.event, now_s, site, until_s=ended.until_s, replaces=True)
                 self._calls.append(self._submit(partial(self._ask_for, [again])))
+                self._requests[again.event.label].append(self._calls[-1])
 
     def _take_held(self, until_s: float) -> dict[str, list[str]]:
         """Gives up the replicas whose holds end by then. Returns their ids by site."""
@@ -359,10 +371,75 @@ class Player:
         while not self._over.wait(_TICK_S):
             for site, ids in self._take_held(self.now_s()).items():
                 self._submit(partial(self._stop, site, ids))
+            with self._lock:
+                while self._detach_at and self._detach_at[0][0] <= self.now_s():
+                    _, site, start_id, name = heappop(self._detach_at)
+                    self._attached[start_id] -= 1
+                    self._submit(partial(self._detach, site, start_id, name))
 
     def _stop(self, site: str, ids: list[str]) -> None:
         self._trackers[site].forget(ids)
         self._insist(partial(self._clients[site].stop, ids))
+
+    # Attachments
+
+    def _attach(self, event: AttachEvent) -> None:
+        played = PlayedReplica(
+            event, max(event.at_s, self._saved[event.version].result()), self._site_of(event)
+        )
+        with self._lock:
+            self.replicas.append(played)
+            self.copyable_from_s.setdefault(event.version, played.due_s)
+        tried: set[str] = set()
+        played.refusal = Reason(Code.NOT_FOUND, f"no replica of {event.of} runs")
+        while running := self._running(event.of, tried):
+            try:
+                return self._attach_to_one(played, running, tried)
+            except WeightlineError as error:
+                played.refusal = error.reason
+                if error.reason.cause != START_ENDED:
+                    break
+        played.answer_s = min(played.answer_s, self.now_s() - played.due_s)
+        return None
+
+    def _running(self, label: str, tried: set[str]) -> list[StartView]:
+        """Waits for as long as one may yet come to run."""
+        while True:
+            with self._lock:
+                held = (each.settled for each in self._held.values() if each.event.label == label)
+                running = [start for start in held if start and start.id not in tried]
+                is_asked = not all(call.done() for call in self._requests[label])
+                is_coming = is_asked or any(each.event.label == label for each in self._unsettled.values())
+            if running or not is_coming or self._over.wait(_TICK_S):
+                return running
+
+    def _attach_to_one(self, played: PlayedReplica, running: list[StartView], tried: set[str]) -> None:
+        """Chooses as `--replicas` would: a replica that holds the copy, and then the emptiest."""
+        event, sites = (
+            played.event,
+            [start.site if start.site in self._clients else played.site for start in running],
+        )
+        site = played.site = played.site if played.site in sites else sites[0] or ""
+        client, version = self._clients[site], event.version + self._versions.tag
+        holders = self._insist(lambda: {copy.machine for copy in client.copies(version=version)})
+        with self._lock:
+            near = (start for start, its_site in zip(running, sites, strict=True) if its_site == site)
+            start = min(near, key=lambda each: (each.machine not in holders, self._attached[each.id]))
+            self._attached[start.id] += 1
+        tried.add(start.id)
+        name = f"{self._versions.digests.get(event.version, 'a').replace(',', '.')}-{os.urandom(6).hex()}"
+        reply = self._insist(partial(client.attach, start.id, name, version))
+        played.answer_s, played.lacked_copy = self.now_s() - played.due_s, start.machine not in holders
+        with suppress(TimeoutError):
+            played.refusal = None
+            client.wait_for_attachment(start.id, reply, _RETRY_FOR_S)
+            played.ready_s = self._last_change_s = self.now_s()
+        with self._lock:
+            heappush(self._detach_at, (self.now_s() + event.hold_s, site, start.id, name))
+
+    def _detach(self, site: str, start_id: str, name: str) -> None:
+        with suppress(WeightlineError):  # Its replica may have ended.
+            self._insist(partial(self._clients[site].detach, start_id, name))
 
     def _insist(self, call: Callable[[], T]) -> T:
         """Repeats a call through the workload's own faults, as an autoscaler would."""

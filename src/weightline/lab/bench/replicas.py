@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from weightline.lab.workloads.model import StartEvent
+from weightline.lab.workloads.model import Awaited
 from weightline.lab.workloads.summary import Sample
 from weightline.records.reasons import Reason
 from weightline.records.starts import State
@@ -12,9 +12,9 @@ from weightline.records.views import StartView
 
 @dataclass(slots=True)
 class PlayedReplica:
-    """Times are seconds of the run, on the client's clock."""
+    """One replica, or one attachment to a replica. Times are seconds of the run, on the client's clock."""
 
-    event: StartEvent
+    event: Awaited
     due_s: float
     """Waits count from here, so a player that falls behind cannot flatter the cluster."""
     site: str = ""
@@ -28,6 +28,8 @@ class PlayedReplica:
     ready_s: float | None = None
     until_s: float = math.inf
     """When its hold ends."""
+    lacked_copy: bool = False
+    """For an attachment, which has no `first` or `settled`."""
     replaces: bool = False
     """It was asked for because another was lost."""
 
@@ -52,7 +54,7 @@ class PlayedReplica:
     @property
     def fetched(self) -> bool:
         start = self.settled or self.first
-        return start is not None and start.fetched
+        return start.fetched if start else self.lacked_copy
 
     def phases(self) -> dict[str, float]:
         """Where the wait went. Only differences between the cluster's own times are used."""
@@ -72,7 +74,7 @@ class PlayedReplica:
             version=self.event.version,
             at_s=self.at_s,
             wait_s=self.wait_s,
-            fetch_wait_s=self.phases().get("fetch", 0.0),
+            fetch_wait_s=self.phases().get("fetch", (self.wait_s or 0.0) * self.lacked_copy),
             fetched=self.fetched,
             refused=bool(self.refusal or (self.settled and self.settled.state is State.REFUSED)),
             moved=self.moved,

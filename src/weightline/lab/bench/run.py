@@ -217,6 +217,8 @@ def _write_runtimes(folder: Path) -> Path:
     """An ordinary command, so that it waits for every check that a user's server waits for."""
     command = [*light_python("weightline.lab.bench.server", "blake3"), "{model_dir}", "{digest}"]
     runtime = {"command": command, "params": {"digest": ""}, "ready": {"stdout": "ready"}}
+    runtime["on_attach"] = {"command": [*command[:-2], "{dir}", "{name}", "once"]}
+    runtime["on_detach"] = {"command": ["true"]}
     (path := folder / "runtimes.toml").write_bytes(msgspec.toml.encode({"runtimes": {RUNTIME: runtime}}))
     return path
 

@@ -2,6 +2,7 @@
 
 Its arguments are the copy's folder and the digest that it must have, or one for each rank with commas
 between. Hundreds start at once, so it imports next to nothing.
+As `on_attach` it gets a third argument and only checks. An attachment's name begins with its digests.
 """
 
 import mmap
@@ -32,12 +33,12 @@ def digest_of(folder: str, left_out: frozenset[str] = frozenset()) -> str:
 
 
 def main() -> None:
-    folder, digests = sys.argv[1], sys.argv[2].split(",")
+    folder, digests = sys.argv[1], sys.argv[2].partition("-")[0].replace(".", ",").split(",")
     expected = digests[int(os.environ["WEIGHTLINE_RANK"]) if digests[1:] else 0]
     # From inside, since a copy that is pinned early moves while it is read.
     os.chdir(folder)
     if digest_of(".") != expected:
         raise SystemExit(f"the files in {folder} are not those that were published")
     print("ready", flush=True)
-    while True:
+    while not sys.argv[3:]:
         time.sleep(86_400)

@@ -11,11 +11,12 @@ from msgspec.structs import replace
 
 from weightline.common.chunks import chunk_bytes_for
 from weightline.lab.baseline import Baseline, Serverless, chooser_for
+from weightline.lab.simulator.attaching import Attaching
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.custody import Dispatcher
 from weightline.lab.simulator.machine import SimulatedMachine, World
 from weightline.lab.simulator.network import Network, Uplink
-from weightline.lab.workloads.model import Fleet, Model, StartEvent
+from weightline.lab.workloads.model import AttachEvent, Fleet, Model, StartEvent
 from weightline.lab.workloads.summary import Sample
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.planner import Planner, PlannerSettings
@@ -23,8 +24,10 @@ from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.scheduler.scheduler import SWEEP_S
 from weightline.records import commands
 from weightline.records.anywhere import Offer
+from weightline.records.attachments import Target
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL
+from weightline.records.loads import Ability
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.names import version_of
@@ -37,6 +40,7 @@ from weightline.records.versions import Terms
 
 LAUNCH_S = 0.04
 """Commits, messages and the start of the server's process, as `bench` measures them."""
+_ASK_AGAIN_S = 0.02
 _SLOW_SHARE = 0.6
 _SLOW_NOTICED_S = 2.0
 _RUNTIME = "checksum"
@@ -116,6 +120,8 @@ class SimulatedCluster:
         self._sizes: dict[str, int] = {}
         self.on_lost: Callable[[StartEvent, float], None] = lambda event, until_s: None
         """A replica has ended before its hold."""
+        self.on_unattached: Callable[[AttachEvent], None] = lambda event: None
+        """It has no replica yet, or has lost it."""
         self.served: set[int] = set()
         """The `id` of each event with `expect` of which a replica became ready."""
         verifies = not isinstance(settings, Baseline)
@@ -135,6 +141,7 @@ class SimulatedCluster:
         )
         self.machines = [SimulatedMachine(index, world) for index in range(fleet.machines)]
         self._by_name = {machine.name: machine for machine in self.machines}
+        self._attaching = Attaching(clock, self._by_name, self._submit, self._load_moved, self._attached)
         self._replicas: dict[str, SimulatedReplica] = {}
         self._replicas_on: defaultdict[str, dict[str, SimulatedReplica]] = defaultdict(dict)
         self._unadvanced: dict[SimulatedMachine, None] = {}
@@ -157,6 +164,7 @@ class SimulatedCluster:
             rack = f"r{machine.index % fleet.racks}"
             spec = MachineSpec(rack, fleet.gpus, store_bytes, fleet.disk_bytes, "", {_RUNTIME: ()}, _RUNTIME)
             spec = replace(spec, memory_bytes=machine.memory.capacity if reports_memory else 0, level=LEVEL)
+            spec = replace(spec, abilities={_RUNTIME: (Ability.ATTACH,)})
             self._scheduler.observe(record := Machine(machine.name, spec, 1, ""), clock.now)
             if self._dispatcher:
                 self._dispatcher.apply([record])
@@ -201,6 +209,43 @@ class SimulatedCluster:
         self.unready += len(queued)
         return len(queued)
 
+    def attach(self, event: AttachEvent) -> None:
+        """Gives the version to a running replica with that label, by choice one that holds it."""
+        self.learn(event.version)
+        holders = self.state.holding_any(event.version)
+        labelled = [
+            r.start for r in self._replicas.values() if r.event.label == event.of and not r.start.member
+        ]
+        serving = (start for start in labelled if start.is_serving)
+        chosen = min(
+            serving,
+            key=lambda s: (
+                s.machines[0] not in holders,
+                len(self.state.attachments_of.get(Target(s.name, True), ())),
+            ),
+            default=None,
+        )
+        if chosen and self._attaching.request(event, chosen.name):
+            self.unready += 1
+        elif labelled and not chosen:
+            self.unready += 1
+            self._clock.after(_ASK_AGAIN_S, self._attached, event, None)
+        else:
+            self.refuse(event, 1, event.at_s)
+
+    def _attached(self, event: AttachEvent, sample: Sample | None) -> None:
+        self.unready -= 1
+        if sample is None:
+            self.on_unattached(event)
+            return
+        self.samples.append(sample)
+        if event.expect and sample.wait_s is not None:
+            self.served.add(id(event))
+
+    def _load_moved(self, machine: SimulatedMachine) -> None:
+        self._unreported[machine.name] = self._unadvanced[machine] = None
+        self.used_copies.update((machine.name, version) for version in machine.pinned)
+
     def offer(self, site: str, version: str) -> Offer:
         self.learn(version)
         return self._scheduler.anywhere.offer(site, StartSpec(version))
@@ -208,7 +253,7 @@ class SimulatedCluster:
     def gpus_of(self, version: str) -> int:
         return self.saved[version].gpus * self.saved[version].machines if version in self.saved else 0
 
-    def refuse(self, event: StartEvent, replicas: int, at_s: float) -> None:
+    def refuse(self, event: StartEvent | AttachEvent, replicas: int, at_s: float) -> None:
         self.samples += [Sample(event.version, at_s, None, refused=True, label=event.label)] * replicas
 
     def _submit(self, command: commands.Command) -> commands.Outcome:
@@ -253,6 +298,8 @@ class SimulatedCluster:
                     newest = set(map(version_of, change.versions[-4:]))
                     for version in [v for v in self.network.of_version if version_of(v) in newest]:
                         self.network.review_source(version)
+                else:
+                    self._attaching.obey(change)
             for name, guidance in step.guidance.items():
                 self._by_name[name].guide(guidance.wants)
             while self._unadvanced:
@@ -269,6 +316,9 @@ class SimulatedCluster:
         group = self._replicas[start.replica_id]
         member = self._replicas[start.name] = SimulatedReplica(group.event, start, group.at_s)
         return member
+
+    def has_label(self, label: str) -> bool:
+        return any(each.event.label == label for each in self._replicas.values())
 
     def machines_of(self, label: str) -> list[int]:
         """The indexes of the machines that the starts with this label have now."""
@@ -369,6 +419,7 @@ class SimulatedCluster:
             self._unadvanced[machine] = None
         else:
             machine.unpin(version)
+        self._attaching.server_ended(replica.start.name)
         replica.phase, replica.reason = phase, reason
         self._unreported[machine.name] = None
 
@@ -380,6 +431,7 @@ class SimulatedCluster:
 
     def _ended(self, replica: SimulatedReplica) -> None:
         self._leave(replica)
+        self._attaching.server_ended(replica.start.name)
         if replica.start.member:
             return
         event, fetched = replica.event, replica.start.fetched
@@ -403,6 +455,7 @@ class SimulatedCluster:
         self.violations += any(not store.listed(version) for version in machine.pinned)
         failures, store.failures = store.failures, {}
         for replica in self._replicas_on[machine.name].values() if machine.awaited else ():
+            self._attaching.copies_changed(replica.start.name, failures)
             if replica.phase is Phase.WAITING and store.listed(replica.start.spec.copy):
                 self._pin(replica, machine)
             elif replica.phase is Phase.WAITING and replica.start.spec.copy in failures:
@@ -427,6 +480,7 @@ class SimulatedCluster:
                 each.phase,
                 reason=each.reason,
                 meeting=Meeting(name, 1) if each.start.member else None,
+                loads=self._attaching.loads_of(id),
             )
             for id, each in self._replicas_on[name].items()
         ]

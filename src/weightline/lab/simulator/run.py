@@ -20,6 +20,7 @@ from weightline.lab.simulator.wan import Wan
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, breaches
 from weightline.lab.workloads.fleet import ORIGIN
 from weightline.lab.workloads.model import (
+    AttachEvent,
     DeleteEvent,
     Event,
     FaultEvent,
@@ -88,6 +89,7 @@ class _Player:
         self._anywhere = Anywhere(fleet, self._sites, settings, self._clock, self._at)
         for site in self._sites.values():
             site.cluster.on_lost = partial(self._ask_again, site)
+            site.cluster.on_unattached = lambda event: self._at(self._clock.now, self._happen, event)
             site.cluster.saved = self._saved
         self._models = {model.version: model for model in workload.models}
         self._publishes_left = Counter(e.saved_as for e in workload.events if isinstance(e, PublishEvent))
@@ -181,8 +183,11 @@ class _Player:
                 self._once_serving(site, self._publish, event)
         elif event.version not in self._saved and self._publishes_left[event.version]:
             self._unpublished[event.version].append(event)
-        elif isinstance(event, StartEvent) and is_away:
+        elif isinstance(event, StartEvent | AttachEvent) and is_away:
             site.cluster.refuse(event, event.replicas, event.at_s)
+        elif isinstance(event, AttachEvent):
+            site = next((s for s in (site, *self._sites.values()) if s.cluster.has_label(event.of)), site)
+            self._once_serving(site, site.cluster.attach, event)
         elif isinstance(event, StartEvent):
             self._once_serving(site, self._request, site, event, event.replicas, event.at_s, math.inf)
         elif isinstance(event, RetireEvent | DeleteEvent) and not is_away:

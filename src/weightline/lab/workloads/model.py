@@ -142,9 +142,15 @@ class UpdateEvent(_Event, tag="update"):
 
 
 class AttachEvent(_Event, tag="attach"):
+    """Attaches the version to one running replica of the start with the label `of`."""
+
     of: str
     version: str
     hold_s: Seconds
+
+    @property
+    def replicas(self) -> int:
+        return 1
 
 
 class FaultEvent(_Event, tag="fault"):
@@ -157,6 +163,8 @@ class FaultEvent(_Event, tag="fault"):
         return self.kind in ("kill", "power", "wipe")
 
 
+Awaited = StartEvent | AttachEvent
+"""The events whose waits are measured."""
 Event = PublishEvent | RetireEvent | DeleteEvent | StartEvent | UpdateEvent | AttachEvent | FaultEvent
 
 
@@ -214,8 +222,6 @@ class Workload(Data):
             match event:
                 case UpdateEvent():
                     yield f"{which} is an `update`", "way to move a running start to another version"
-                case AttachEvent():
-                    yield f"{which} is an `attach`", "way to attach a version to a running server"
 
     def _faults_of_models(self) -> Iterator[str]:
         versions = Counter(model.version for model in self.models)

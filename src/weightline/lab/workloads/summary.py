@@ -8,7 +8,7 @@ from statistics import fmean
 from msgspec import Struct
 
 from weightline.lab.workloads.fleet import ORIGIN
-from weightline.lab.workloads.model import StartEvent, Workload
+from weightline.lab.workloads.model import Awaited, Workload
 from weightline.records.base import Data
 from weightline.records.units import format_bytes
 
@@ -125,7 +125,7 @@ def floor_s(workload: Workload) -> float:
 
     It is the floor of a cold burst; mixed traffic has no single floor.
     """
-    starts = [e for e in workload.events if isinstance(e, StartEvent) and e.expect is None]
+    starts = [e for e in workload.events if isinstance(e, Awaited) and e.expect is None]
     before = {e.version for e in starts if e.at_s < workload.measure_from_s}
     after = {e.version for e in starts if e.at_s >= workload.measure_from_s}
     models = workload.models_by_name()
@@ -146,7 +146,7 @@ def _stored_bytes(workload: Workload) -> dict[str, int]:
     }
 
 
-def _one_copy_s(workload: Workload, sizes: Mapping[str, int], starts: Iterable[StartEvent]) -> float:
+def _one_copy_s(workload: Workload, sizes: Mapping[str, int], starts: Iterable[Awaited]) -> float:
     """The longest that one of these starts needs for its bytes to reach the disk of a healthy machine."""
     fleet = workload.fleet
     times = (
@@ -203,9 +203,9 @@ def _labels(workload: Workload, measured: Sequence[Sample]) -> dict[str, LabelFi
     for sample in measured:
         if sample.label is not None:
             samples[sample.label].append(sample)
-    starts: defaultdict[str | None, list[StartEvent]] = defaultdict(list)
+    starts: defaultdict[str | None, list[Awaited]] = defaultdict(list)
     for event in workload.schedule():
-        if isinstance(event, StartEvent):
+        if isinstance(event, Awaited):
             starts[event.label].append(event)
     sizes, figures = _stored_bytes(workload), {}
     for label in starts:

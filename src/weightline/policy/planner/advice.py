@@ -43,7 +43,9 @@ class Advisor:
 
     def _wants(self, host: MachineEntry, now: float) -> Wants:
         values = self._values
-        victims = [other for fetch in host.fetches.values() if not fetch.waiting for other in fetch.victims]
+        victims = [
+            other for fetch in host.fetches.values() if not fetch.is_awaited for other in fetch.victims
+        ]
         evict = dict.fromkeys([v for v in host.held if v.record and v.record.retired] + victims)
         for_warming = len(evict) if victims else 0
         if not values.asked.isdisjoint(host.held):

@@ -35,6 +35,7 @@ from weightline.policy.planner.settings import Feature, PlannerSettings
 from weightline.policy.state import CatalogState
 from weightline.records import leases
 from weightline.records.anywhere import Tier
+from weightline.records.attachments import Binding
 from weightline.records.catalog import MirroredRecord
 from weightline.records.demand import Demand
 from weightline.records.deployments import Deployment
@@ -118,6 +119,8 @@ class Planner:
             if known := (self._fleet.host if new else self._fleet.by_name.get)(record.machine):
                 version = index.version(record.version)
                 version.leased = assign(version.leased, known.bit, new is not None)
+        elif isinstance(record, Binding):
+            self._given(old.leases if isinstance(old, Binding) else [], record.leases if new else [], now)
         elif isinstance(new, Deployment):
             self.queue.follow(new, index.leading)
             if new.restored != (isinstance(old, Deployment) and old.restored):
@@ -130,6 +133,16 @@ class Planner:
             self._fleet.set_group(record.name, record.machines if new else ())
         elif isinstance(new, Demand) and not index.leading:
             self._histories.restore(new, now)
+
+    def _given(self, before: list[tuple[str, str]], after: list[tuple[str, str]], now: float) -> None:
+        """Follows the machines and copies of one attachment or reload."""
+        for change, copies in ((1, after), (-1, before)) if before != after else ():
+            for machine, name in copies:
+                host, version = self._fleet.host(machine), self._index.version(name)
+                self._index.count_given(host, version, change, now)
+                if change > 0 and version in host.fetches:
+                    self._warmer.make_way(host, now)
+                self._forget_if_gone(host, now)
 
     def _version_changed(self, version: VersionState, record: Version | None, now: float) -> None:
         index, is_new = self._index, version.record is None
@@ -155,6 +168,12 @@ class Planner:
         index, spreading = self._index, self._placer.spreading
         if (new and new.group) or (old and old.group):
             return  # Its members hold the GPUs and copies.
+        if (old and old.reload) or (new and new.reload):
+            before, after = (
+                [(each.machine, each.reload.version)] if each and each.machine and each.reload else []
+                for each in (old, new)
+            )
+            self._given(before, after, now)
         if new and old is None and not (index.leading or new.rank) and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
         stays = (
@@ -500,10 +519,15 @@ class Planner:
         hosts, version = self._fleet.by_name, self._index.version
         return [(name, v, name in hosts and version(v) in hosts[name].protected) for name, v in changes]
 
+    def awaited_by_servers(self, machine: str) -> list[str]:
+        """The copies on their way there for attachments and reloads."""
+        host = self._fleet.by_name.get(machine)
+        return [each.name for each in host.fetches if each in host.given] if host and host.given else []
+
     def origin_is_awaited(self) -> bool:
         """Whether a start waits for a version that only the origin has."""
         cold = (version for version in self._index.in_flight if not version.holders)
-        return any(fetch.waiting for version in cold for fetch in version.fetches.values())
+        return any(fetch.is_awaited for version in cold for fetch in version.fetches.values())
 
     def is_awaited_on(self, machine: str) -> bool:
         """Whether a start waits for one of its fetches."""

@@ -68,6 +68,12 @@ class SchedulerCache:
         self._batch[change.kind if type(change) is Deletion else type(change), change.name] = change
         self.observe(change)
 
+    def announce(self, id: str) -> None:
+        """Commits a replica unchanged, so that clients get an event and its agents get orders."""
+        if replica := self.state.starts.get(id):
+            for start in (replica, *self.state.bookings(replica)):
+                self._batch[Start, start.name] = start
+
     def end(self, start: Start, state: State, reason: Reason | None) -> Start:
         if state is State.STOPPED:
             reason = reason or start.preemption

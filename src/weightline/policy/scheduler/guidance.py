@@ -365,6 +365,7 @@ class Guide:
             queued = (s for s in self._cache.state.starts_on[machine].values() if s.state is State.QUEUED)
             copies = [copy for start in queued for copy in start.spec.versions]
             copies += self._rebuilding.for_others.get(machine, ())
+            copies += self._planner.awaited_by_servers(machine)
             self._awaited[machine] = {tree for copy in copies for tree in self._trees_for(machine, copy)}
         return version in self._awaited[machine]
 

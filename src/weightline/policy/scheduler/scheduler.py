@@ -12,6 +12,7 @@ from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines, membership, retention, versions
 from weightline.policy.scheduler.anywhere import Anywhere
+from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.custody import Custodies, end_custody
 from weightline.policy.scheduler.deadlines import Deadlines
@@ -109,6 +110,7 @@ class Scheduler:
         self._groups = Groups(cache, self._lifecycle, self.liveness, self._health, settings.dead_after_s)
         self._reloads = Reloads(cache, self._starts, self._health)
         self._lifecycle.on_reload_news = self._reloads.review
+        self._attachments = Attachments(cache)
         self._deployments = Deployments(
             Context(
                 cache,
@@ -119,6 +121,7 @@ class Scheduler:
                 self._health,
                 self._deadlines,
                 self._reloads,
+                self._attachments,
             )
         )
         self.anywhere = Anywhere(cache, self.planner, self._starts, self._create)
@@ -163,6 +166,7 @@ class Scheduler:
         self.anywhere.lead()
         self._groups.lead()
         self._deployments.lead()
+        self._attachments.lead()
 
     def follow(self, committed: CatalogState, now: float) -> None:
         self._cache.now = now
@@ -170,6 +174,7 @@ class Scheduler:
         self.planner.follow()
         self._custodies.follow()
         self._preemptions.follow()
+        self._attachments.follow()
         self._cache.reset_to(committed)
 
     def continue_drains_of(self, earlier: "Scheduler") -> None:
@@ -249,10 +254,16 @@ class Scheduler:
         while changed := self._preemptions.settle():
             self._due |= changed
             self._groups.settle()
+        self._attachments.step()
         guidance = self._guide.step(behind)
         self._custodies.commit_kept()
         self._custodies.step()
-        unfinished = bool(self._due) or self._guide.unfinished or self._custodies.unfinished
+        unfinished = (
+            bool(self._due)
+            or self._guide.unfinished
+            or self._custodies.unfinished
+            or self._attachments.unfinished
+        )
         return Step(cache.take_batch(), guidance, unfinished, self._reloads.next_drain_ends_in_s)
 
     def notices(self, now: float) -> list[str]:
@@ -293,6 +304,10 @@ class Scheduler:
                 self._deployments.change(command)
             case commands.DeleteDeployment():
                 return self._deployments.delete(command)
+            case commands.Attach():
+                self._attachments.attach(command)
+            case commands.Detach():
+                self._attachments.detach(command)
             case commands.SetDuty():
                 machines.set_duty(cache, command)
             case commands.DrainBy():
@@ -389,6 +404,7 @@ class Scheduler:
                     self._lifecycle.reconcile(known[name])
                     self._deadlines.review(name)
                     self._health.review(known[name])
+                    self._attachments.review(known[name])
                     self._preemptions.review(name)
                 self._custodies.review(name)
                 if self._guide:
@@ -413,6 +429,7 @@ class Scheduler:
         self._rulings.sweep()
         retention.note_gap(cache)
         self.liveness.remove_long_dead()
+        self._attachments.sweep()
         self._deployments.sweep()
         if cache.working_s >= self._save_demand_s:
             self._save_demand_s = cache.working_s + SAVE_DEMAND_S

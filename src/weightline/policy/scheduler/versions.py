@@ -132,6 +132,7 @@ def refuse_to_retire(cache: SchedulerCache, version: str) -> None:
     if not cache.version(version).retired:
         users = [each.name for each in cache.state.deployments.values() if version in each.needed_versions]
         _refuse_for(users, version, "finish a roll to another version, delete it, or retire with force")
+        _refuse_if_attached(cache, version, "detach it, or retire with force", deployments_only=True)
 
 
 def refuse_to_purge(cache: SchedulerCache, version: str) -> None:
@@ -144,6 +145,32 @@ def refuse_to_purge(cache: SchedulerCache, version: str) -> None:
     if live := [*{start.replica_id: None for start in starts if not copies.isdisjoint(start.spec.versions)}]:
         message = f"version {version} has {len(live)} live starts, such as {live[0]}; stop them first"
         raise WeightlineError(Code.CONFLICT, message, "version_in_use")
+    _refuse_if_attached(cache, version, "detach it")
+    loading = [start.replica_id for start in starts if start.reload and start.reload.version in copies]
+    loading += (
+        each.start for each in cache.state.bindings.values() if each.version == version and each.leases
+    )
+    if loading:
+        message = f"the server of {loading[0]} is still loading or unloading {version}; retry in a moment"
+        raise WeightlineError(Code.CONFLICT, message, "version_in_use")
+
+
+def _refuse_if_attached(
+    cache: SchedulerCache, version: str, remedy: str, deployments_only: bool = False
+) -> None:
+    for each in cache.state.attachments.values():
+        if each.version == version and not (deployments_only and each.target.is_start):
+            message = f"{each.target} has {version} attached as {each.alias}; first {remedy}"
+            raise WeightlineError(Code.CONFLICT, message, "version_in_use")
+
+
+def refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:
+    if reason := cache.retirement(spec):
+        raise WeightlineError.of(reason)
+    for consent in cache.state.consents.values():
+        if consent.version in spec.versions:
+            message = f"the sites are deciding whether to retire {consent.version}; retry in a moment"
+            raise WeightlineError(Code.OVERLOADED, message, "being_retired")
 
 
 def require_retired(version: Version) -> None:

@@ -28,7 +28,8 @@ RETRY_S = 0.25
 WATCH_PAUSE_S = 0.005
 LAPSES_S = DAY_S / 2
 """The other site keeps a share's key for a day."""
-MAX_VIEW_BYTES = 64 << 10
+MAX_VIEW_BYTES = 1 << 20
+"""Enough for a server with all the attachments that it may have."""
 HEARD_BYTES_A_COMMIT = 1 << 20
 
 log = logging.getLogger(__name__)

@@ -24,7 +24,15 @@ PULL_TIMEOUT_S = HOLD_S + 3.0
 MAX_REPLY_BYTES = 64 << 20
 
 _JSON = "application/json"
-_CALL_HEADERS = ("Idempotency-Key", "If-Match", "Last-Event-ID", "User-Agent", "Host", PUBLISHING_HEADER)
+_CALL_HEADERS = (
+    "Idempotency-Key",
+    "If-Match",
+    "Last-Event-ID",
+    "User-Agent",
+    "Host",
+    "Accept",
+    PUBLISHING_HEADER,
+)
 _REPLY_HEADERS = ("ETag", "Retry-After", "Last-Event-ID", "Cache-Control")
 """A guest must not set cookies or serve pages under this site's name."""
 _ONLY_AT_HOME = ("/v1/catalog/restore", "/v1/catalog/accept-loss")

@@ -71,6 +71,7 @@ class Merge:
         self._paging = query if isinstance(query, PageQuery) else None
         self._reverse = getattr(query, "newest_first", False)
         self._kind = get_args(route.gives)[0]
+        self._are_endpoints = False
 
     async def page(self) -> Page[Item]:
         call, paging = await self._forwarder.call_of(self._route, self._request), self._paging
@@ -102,7 +103,11 @@ class Merge:
         notices = {source.notice for source in sources if not source.failure}
         notice = f"no answer from {', '.join(silent)}" if silent else notices.pop() * (len(notices) == 0)
         cursor = cursor_after(last) if last is not None and has_more else None
-        return Page(kept, cursor, notice or msgspec.UNSET, silent)
+        page = Page(kept, cursor, notice or msgspec.UNSET, silent)
+        if not self._are_endpoints:
+            return page
+        serving = [item for item in kept if not item.get("reason")]
+        return replace(page, items=serving, unconfirmed=[item for item in kept if item.get("reason")])
 
     def _precedes(self, key: str, other: str) -> bool:
         return key > other if self._reverse else key < other
@@ -145,9 +150,13 @@ class Merge:
 
     def _take(self, source: _Source, page: Page[Item]) -> None:
         site = self._api.state.sites.get(source.site)
-        for item in page.items:
+        items = page.items
+        if page.unconfirmed is not msgspec.UNSET:
+            self._are_endpoints = True
+            items = sorted(items + page.unconfirmed, key=lambda item: _sort_key(self._kind, item))
+        for item in items:
             if (site and site.guest) or not item.get("site"):
                 item["site"] = source.site or None
             source.items.append((_sort_key(self._kind, item), item))
         source.cursor, source.notice = page.next, page.notice or ""
-        source.has_more = bool(self._paging and page.next and page.items)
+        source.has_more = bool(self._paging and page.next and items)

@@ -99,7 +99,8 @@ export function deployments(items) {
     const doubted = counts.running - serving - reloading;
     const coming = counts.queued + counts.placed;
     const notes = phrases(halted && "halted", more.machines > 1 && `${more.machines} machines each`, canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
-      reloading && `${count(reloading)} reloading`, doubted && `${count(doubted)} not answering`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
+      doubted && `${count(doubted)} not answering`, more.unconfirmed && `${count(more.unconfirmed)} unconfirmed`, more.attachments && plural(more.attachments, "attachment"),
+      reloading && `${count(reloading)} reloading`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
     return versionLink(version, "item",
       row(name(title), el("span", `${count(up_to_date)} / ${count(replicas)}`)),
       bar(Math.max(replicas, counts.running + coming), [up_to_date, "running"], [old, "copy"], [coming + reloading, "fetching"], [doubted, "trouble"]),

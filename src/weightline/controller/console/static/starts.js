@@ -92,6 +92,7 @@ export function explanation({ start, decisions, seconds: taken, others, delays }
   const total = sum(phases, ([, spent]) => spent);
   const colour = (phase) => PHASE_COLOURS[phase] ?? "held";
   const { progress } = start;
+  const attached = Object.entries(start.attachments ?? {});
   const title = start.running_at ? "Ready after" : start.ended_at ? "Never ready, ended after" : "Waiting for";
   return [
     el(".item",
@@ -104,6 +105,8 @@ export function explanation({ start, decisions, seconds: taken, others, delays }
       fact("Priority", (start.priority || start.preemptible) && phrases(`${start.priority}`, start.preemptible && "preemptible")),
       fact("Now", progress && `${progress.phase}, ${bytes(progress.done_bytes)} of ${bytes(progress.total_bytes)}`)),
     start.members.length > 0 && section("Members", ...start.members.map(member)),
+    attached.length > 0 && section(plural(attached.length, "attachment"), ...attached.flatMap(([title, each]) =>
+      [row(name(`${title} = ${each.version}`), dim(each.state)), each.reason && el("span.warning", reasonText(each.reason))])),
     phases.length > 0 && section(`${title} ${seconds(total)}`,
       bar(total, ...phases.map(([phase, spent]) => [spent, colour(phase)])),
       ...phases.map(([phase, spent]) => row(el("span.state", dot(colour(phase)), phase), el("span", seconds(spent))))),

@@ -131,7 +131,7 @@ class BurstPrefetcher:
         for fetch in reversed(list(version.fetches.values())):
             slots, for_burst = fetch.host.slots(version), fetch.purpose is Purpose.BURST
             # A machine that is not usable may only be between controllers, and may be needed as a spare.
-            unneeded = for_burst and not fetch.waiting and (fetch.host.usable or not version.spread)
+            unneeded = for_burst and not fetch.is_awaited and (fetch.host.usable or not version.spread)
             if unneeded and slots <= max(0, surplus) and fetch.ready_at > done_soon_at:
                 surplus -= slots
                 self._warmer.call_off(fetch, now)

@@ -113,7 +113,7 @@ class Requests:
     def _steer_machines(self, version: VersionState, now: float) -> bool:
         machines = self.asked_on[version] if version.startable else 0
         for fetch in list(version.fetches.values()):
-            if fetch.purpose is Purpose.ROLL and not fetch.waiting and not machines & fetch.host.bit:
+            if fetch.purpose is Purpose.ROLL and not fetch.is_awaited and not machines & fetch.host.bit:
                 self._warmer.call_off(fetch, now)
         for index in islice(members(machines & self._warmer.lacking(version)), max(0, self._index.effort)):
             # Another roll would only fetch its copy again, in place of this one.
@@ -193,7 +193,7 @@ class Requests:
         `ask` is given if nothing but that request wants them.
         """
         fleet, warmer, racks_used = self._fleet, self._warmer, 0
-        idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.waiting]
+        idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.is_awaited]
         (keep, _, last), (keeping, asking) = self._counts(version), self._labelled(version)
         wanted_on = _EVERY_MACHINE if last else asking | (keeping if keep else 0)
         astray = [fetch for fetch in idle if not wanted_on & fetch.host.bit]

@@ -108,7 +108,7 @@ class Warmer:
     def call_off_hopeless(self, version: VersionState, now: float) -> None:
         """Ends fetches that no start waits for and that are slow, stuck or unwanted."""
         stall_s = 2 * max(LEAST_LAG_S, self.index.rates.fetch_s(version))
-        for fetch in [fetch for fetch in version.fetches.values() if not fetch.waiting]:
+        for fetch in [fetch for fetch in version.fetches.values() if not fetch.is_awaited]:
             stalled = now - fetch.advanced_at > stall_s
             if stalled:
                 self.stalled[version] = self.stalled.get(version, 0) | fetch.host.bit
@@ -118,7 +118,9 @@ class Warmer:
 
     def make_way(self, host: MachineEntry, now: float) -> None:
         """Gives the whole link to something more pressing."""
-        for fetch in [f for f in host.fetches.values() if not f.waiting and f.purpose is not Purpose.ADOPTED]:
+        for fetch in [
+            f for f in host.fetches.values() if not f.is_awaited and f.purpose is not Purpose.ADOPTED
+        ]:
             self.index.dirty_versions[fetch.version] = None
             self.call_off(fetch, now)
 

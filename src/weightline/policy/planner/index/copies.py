@@ -151,6 +151,18 @@ class CopyIndex:
                     self._reindex_fetches(host)
                     self.dirty_versions[fetch.version] = None
 
+    def count_given(self, host: MachineEntry, version: VersionState, change: int, now: float) -> None:
+        """Notes that a running server is to be given the version, or with -1 that it no longer is."""
+        for counts in (host.live, host.given):
+            if (count := counts.pop(version, 0) + change) > 0:
+                counts[version] = count
+        self.fleet.room_changed(host)
+        if change > 0 and version not in host.held and version not in host.fetches and version.record:
+            self.begin_fetch(host, version, Purpose.BURST, now)
+        if version in host.fetches:
+            self._reindex_fetches(host)
+            self.dirty_versions[version] = None
+
     def _count_start(self, host: MachineEntry, start: Start, change: int) -> None:
         for gpu in start.booked_gpus:
             users = host.gpu_users[gpu] = host.gpu_users.get(gpu, 0) + change
@@ -213,7 +225,7 @@ class CopyIndex:
 
     def _reindex_fetches(self, host: MachineEntry) -> None:
         self.fetching = assign(self.fetching, host.bit, bool(host.fetches))
-        awaited = any(fetch.waiting for fetch in host.fetches.values())
+        awaited = any(fetch.is_awaited for fetch in host.fetches.values())
         self.fleet.awaited = assign(self.fleet.awaited, host.bit, awaited)
         self.set_load(host, host.load)
 
@@ -293,7 +305,7 @@ class CopyIndex:
             if fetch.roomless and fetch.waiting:
                 self.dirty_versions[version] = None
             if work is None:
-                if not fetch.waiting and (fetch.purpose is Purpose.ADOPTED or not self.leading):
+                if not fetch.is_awaited and (fetch.purpose is Purpose.ADOPTED or not self.leading):
                     self.end_fetch(fetch, now)
                     host.called_off.discard(version.name)
             elif work.phase is Phase.FETCHING:
@@ -304,7 +316,7 @@ class CopyIndex:
             elif work.reason and (work.reason.code, work.reason.cause) == (Code.STALLED, "last_copy"):
                 # What it replaces is being read elsewhere.
                 fetch.advanced_at = now
-            elif work.reason and not fetch.waiting:
+            elif work.reason and not fetch.is_awaited:
                 # The agent has declined it, which counts as having stalled.
                 fetch.advanced_at, self.dirty_versions[version] = -math.inf, None
 

@@ -57,6 +57,11 @@ class Fetch:
     """Why it waits, if a last copy must be read before that can make room."""
     waiting: dict[str, Start] = field(default_factory=dict)
 
+    @property
+    def is_awaited(self) -> bool:
+        """By a start, or by a running server. Only a start can go elsewhere."""
+        return bool(self.waiting) or self.version in self.host.given
+
     def remaining_s(self, now: float) -> float:
         """The longer a fetch is overdue, the longer it is likely to take yet."""
         return abs(self.ready_at - now)
@@ -82,7 +87,9 @@ class MachineEntry:
     free_block: int = 0
     """The size of its largest aligned block of free GPUs."""
     live: dict[VersionState, int] = field(default_factory=dict)
-    """How many live starts each version has here."""
+    """How many live starts each version has here. Each of `given` counts as one."""
+    given: dict[VersionState, int] = field(default_factory=dict)
+    """How many attachments and reloads of running servers."""
     held: dict[VersionState, None] = field(default_factory=dict)
     fetches: dict[VersionState, Fetch] = field(default_factory=dict)
     protected: dict[VersionState, None] = field(default_factory=dict)

@@ -58,6 +58,7 @@ class Census:
         """How many replicas run above the count, so that those can take turns."""
         self._deployment, self._ages, self._starts = deployment, ages, context.starts
         self._cache, self._health, self._liveness = context.cache, context.health, context.liveness
+        self._attachments = context.attachments
         self._guessed = set(deployment.guessed)
         self._conditions: dict[str, Condition] = {}
         self._with_deadline: set[str] = set()
@@ -80,7 +81,10 @@ class Census:
 
     def stop(self, start: Start, group: list[Start]) -> None:
         group.remove(start)
-        if (stopping := self._starts.stop(start)).state is State.STOPPING:
+        if not self._attachments.may_stop(start):
+            # This pass plans as if it were stopping, and a later one stops it.
+            self.stopping.append(start)
+        elif (stopping := self._starts.stop(start)).state is State.STOPPING:
             self.stopping.append(stopping)
 
     def condition(self, start: Start) -> Condition:

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from weightline.policy.planner import Planner
+from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deadlines import Deadlines
 from weightline.policy.scheduler.drains import Drains
@@ -22,3 +23,4 @@ class Context:
     health: Health
     deadlines: Deadlines
     reloads: Reloads
+    attachments: Attachments

@@ -39,7 +39,7 @@ class Deployments:
         for kind in (Deployment, Machine, Version):
             context.cache.listen(kind, self._changed)
         context.cache.end_listeners.append(self._ended)
-        context.health.on_change = context.reloads.on_news = self._touch
+        context.health.on_change = context.reloads.on_news = context.attachments.on_handover = self._touch
 
     def lead(self) -> None:
         """Begins a term. What an earlier term remembered may rest on decisions that were never committed."""

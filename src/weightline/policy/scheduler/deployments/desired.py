@@ -3,6 +3,7 @@
 from msgspec.structs import asdict, replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.versions import refuse_if_retired
 from weightline.records.commands import ChangeDeployment
 from weightline.records.deployments import (
     CRASH_LOOP,
@@ -59,12 +60,12 @@ def updated(cache: SchedulerCache, asked: Desired) -> Deployment:
         require_format(cache.format, LEVEL, "`reload`")
     known, asked = cache.state.deployments.get(asked.name), replace(asked, updated_at=cache.now)
     if known is None or known.spec != asked.spec:
-        _refuse_if_retired(cache, asked.spec)
+        refuse_if_retired(cache, asked.spec)
         deployment = Deployment(**asdict(asked), released_at=cache.now)
         deployment = _following(cache, known, deployment) if known else deployment
     else:
         if asked.replicas > known.replicas:
-            _refuse_if_retired(cache, known.target)
+            refuse_if_retired(cache, known.target)
         if replace(asked, updated_at=known.updated_at) == known.desired:
             asked = known.desired
         confirmed = replace(known, restored=False, adopted=False, guessed=(), stale=False)
@@ -100,7 +101,7 @@ def _check_canary(cache: SchedulerCache, deployment: Deployment) -> None:
             "to keep; give it together with a new release, once the present one serves"
         )
         raise WeightlineError(Code.CONFLICT, message, "no_previous_release")
-    _refuse_if_retired(cache, good)
+    refuse_if_retired(cache, good)
 
 
 def note_deletion(cache: SchedulerCache, name: str) -> None:
@@ -145,12 +146,3 @@ def _standing(cache: SchedulerCache, known: Deployment) -> int:
     """A release that fails to start must not take room from the one that is meant to mend it."""
     failing = known.failures and known.last_good == known.target
     return max(len(_running(cache, known)), 0 if failing else known.standing)
-
-
-def _refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:
-    if reason := cache.retirement(spec):
-        raise WeightlineError.of(reason)
-    for consent in cache.state.consents.values():
-        if consent.version in spec.versions:
-            message = f"the sites are deciding whether to retire {consent.version}; retry in a moment"
-            raise WeightlineError(Code.OVERLOADED, message, "being_retired")

@@ -1,0 +1,149 @@
+"""A small router: it passes /DEPLOYMENT/PATH to the least busy replica of that deployment.
+
+    WEIGHTLINE_CLUSTER=lab/cluster.json python examples/router.py --port 8000
+
+The header `X-Adapter: NAME` asks for a replica that has that attachment. `GET /` gives the autoscaler each
+deployment's demand. docs/guides/autoscaler.md explains the rules that it follows.
+"""
+
+import argparse
+import logging
+import random
+import socket
+import threading
+import time
+from collections import Counter
+from collections.abc import AsyncIterator
+
+import aiohttp
+from aiohttp import web
+
+from weightline.client import Client, WeightlineError
+from weightline.records.views import StartView
+
+CONNECT_S = 1.0
+SHUN_S = 5.0
+"""A replica that has failed a request is tried last for so long."""
+_OWN_HEADERS = ("host", "connection", "keep-alive", "content-length", "transfer-encoding", "expect")
+
+log = logging.getLogger("router")
+
+
+class Router:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._replicas: dict[str, list[StartView]] = {}
+        self._busy: Counter[str] = Counter()
+        self._shunned_until: dict[str, float] = {}
+        self._open: Counter[str] = Counter()
+        self._peak: Counter[str] = Counter()
+
+    def follow(self) -> None:
+        """Keeps the last list for as long as there is no newer one, since servers outlive the catalog."""
+        while True:
+            try:
+                with self._client.follow_endpoints() as stream:
+                    for endpoints in stream:
+                        replicas: dict[str, list[StartView]] = {name: [] for name in self._replicas}
+                        for start in (*endpoints, *endpoints.unconfirmed):
+                            replicas.setdefault(start.deployment or "", []).append(start)
+                        self._replicas = replicas
+            except WeightlineError as error:
+                log.warning("keeping the last list: %s", error)
+                time.sleep(random.uniform(0.2, 1))
+
+    async def connections(self, _: web.Application) -> AsyncIterator[None]:
+        timeout = aiohttp.ClientTimeout(sock_connect=CONNECT_S, sock_read=300)
+        # A kept connection to a machine that has vanished would hang, where a new one fails in CONNECT_S.
+        connector = aiohttp.TCPConnector(limit=0, force_close=True)
+        async with aiohttp.ClientSession(connector=connector, timeout=timeout, auto_decompress=False) as http:
+            self._http = http
+            yield
+
+    async def demand(self, _: web.Request) -> web.Response:
+        """The most requests that each deployment has had at once, since the last call."""
+        peak, self._peak = self._peak, +self._open
+        return web.json_response(peak)
+
+    async def route(self, request: web.Request) -> web.StreamResponse:
+        name, body = request.match_info["deployment"], await request.read()
+        self._open[name] += 1
+        self._peak[name] = max(self._peak[name], self._open[name])
+        try:
+            tried: set[str] = set()
+            while replica := self._choose(name, request.headers.get("X-Adapter"), tried):
+                tried.add(replica.id)
+                if (response := await self._pass_on(request, body, replica)) is not None:
+                    return response
+                now = time.monotonic()
+                self._shunned_until = {id: at for id, at in self._shunned_until.items() if at > now}
+                self._shunned_until[replica.id] = now + SHUN_S
+            return web.Response(
+                status=503, text=f"no replica of {name} answers\n", headers={"Retry-After": "1"}
+            )
+        finally:
+            self._open -= Counter([name])
+
+    def _choose(self, name: str, adapter: str | None, tried: set[str]) -> StartView | None:
+        """One that is unconfirmed gets its share, since it may be cut off only from the controllers."""
+
+        def has_adapter(start: StartView) -> bool:
+            return not adapter or (
+                adapter in start.attachments and start.attachments[adapter].state == "attached"
+            )
+
+        def cost(start: StartView) -> tuple[bool, int, bool, float]:
+            is_shunned = self._shunned_until.get(start.id, 0) > time.monotonic()
+            return is_shunned, self._busy[start.id], start.reason is not None, random.random()
+
+        replicas = (each for each in self._replicas.get(name, ()) if each.id not in tried and each.endpoint)
+        return min(filter(has_adapter, replicas), key=cost, default=None)
+
+    async def _pass_on(self, request: web.Request, body: bytes, to: StartView) -> web.StreamResponse | None:
+        """None if nothing of an answer has been sent, so that another replica can be tried."""
+        url = f"http://{to.endpoint}/{request.raw_path.split('/', 2)[2]}"
+        headers = [(name, text) for name, text in request.headers.items() if name.lower() not in _OWN_HEADERS]
+        response = None
+        self._busy[to.id] += 1
+        try:
+            async with self._http.request(
+                request.method, url, data=body, headers=headers, allow_redirects=False
+            ) as answer:
+                if answer.status == 503:
+                    return None
+                kept = [
+                    (name, text) for name, text in answer.headers.items() if name.lower() not in _OWN_HEADERS
+                ]
+                first = await answer.content.readany()
+                response = web.StreamResponse(status=answer.status, headers=kept)
+                await response.prepare(request)
+                await response.write(first)
+                async for piece in answer.content.iter_any():
+                    await response.write(piece)
+        except (aiohttp.ClientError, TimeoutError):
+            if response is not None and request.transport:
+                request.transport.abort()  # Half an answer must not pass for a whole one.
+        finally:
+            self._busy -= Counter([to.id])
+        return response
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--host", default="127.0.0.1")
+    parser.add_argument("--port", type=int, default=8000, help="0 takes any free one")
+    options = parser.parse_args()
+    router = Router(Client.from_file())
+    threading.Thread(target=router.follow, daemon=True).start()
+    app = web.Application(client_max_size=64 << 20, handler_args={"auto_decompress": False})
+    app.cleanup_ctx.append(router.connections)
+    app.add_routes([web.get("/", router.demand), web.route("*", "/{deployment}/{path:.*}", router.route)])
+    listener = socket.create_server((options.host, options.port))
+    print(f"routing on http://{options.host}:{listener.getsockname()[1]}", flush=True)
+    web.run_app(app, sock=listener, print=None, handler_cancellation=True, shutdown_timeout=5)
+
+
+if __name__ == "__main__":
+    main()

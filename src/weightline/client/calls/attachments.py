@@ -1,0 +1,79 @@
+"""The calls about attachments. A target is a deployment's name, or a start's id."""
+
+import time
+from collections.abc import Callable, Iterator
+
+from weightline.client.calls.base import Caller, segment
+from weightline.client.rolls import POLL_S
+from weightline.client.tracker import PATIENCE_S
+from weightline.records.attachment_views import AttachmentBody, AttachmentView
+from weightline.records.attachments import START_ENDED, UNKNOWN_ATTACHMENT
+from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import is_start_id
+from weightline.records.views import AttachmentState, Page
+
+_POLLED_SHARE = 0.05
+"""The pause between two reads, as a share of the wait so far. Most waits are a few hundredths of a second."""
+
+
+class AttachmentCalls(Caller):
+    def attach(self, target: str, name: str, version: str, *, replicas: int | None = None) -> AttachmentView:
+        """Has the target's servers, or so many of them, load a version. It returns before they have."""
+        return self._change("PUT", _path(target, name), AttachmentView, AttachmentBody(version, replicas))
+
+    def detach(self, target: str, name: str) -> AttachmentView:
+        return self._change("DELETE", _path(target, name), AttachmentView)
+
+    def get_attachment(self, target: str, name: str) -> AttachmentView:
+        return self.call("GET", _path(target, name), AttachmentView)
+
+    def attachments(self, target: str) -> Iterator[AttachmentView]:
+        return self._pages(_folder(target), Page[AttachmentView], {})
+
+    def wait_for_attachment(
+        self,
+        target: str,
+        attachment: AttachmentView,
+        timeout_s: float | None = None,
+        on_poll: Callable[[AttachmentView], None] = lambda _: None,
+    ) -> AttachmentView:
+        """Takes the reply of `attach` or `detach`, and returns once that is complete. Raises TimeoutError.
+
+        It fails if the attachment does, if its start ends, or if somebody changes it meanwhile.
+        """
+        latest = attachment
+        began = read_at = time.monotonic()
+        while True:
+            if latest.version != attachment.version:
+                raise WeightlineError(Code.CONFLICT, f"the attachment {latest.name} was changed meanwhile")
+            if latest.state in (AttachmentState.ATTACHED, AttachmentState.DETACHED):
+                return latest
+            if latest.version and not latest.wanted:
+                return latest  # The deployment is scaled to zero.
+            if latest.state is AttachmentState.FAILED and latest.reason:
+                raise WeightlineError.of(latest.reason)
+            on_poll(latest)
+            waited_s = time.monotonic() - began
+            if timeout_s is not None and waited_s >= timeout_s:
+                raise TimeoutError(f"{latest.name} is still {latest.state} after {timeout_s:g} s")
+            time.sleep(min(POLL_S, waited_s * _POLLED_SHARE))
+            try:
+                latest, read_at = self.get_attachment(target, latest.name), time.monotonic()
+            except WeightlineError as error:
+                if attachment.version is None and _says_gone(error.reason):
+                    return AttachmentView(latest.name, None, None, AttachmentState.DETACHED, 0, 0, None)
+                passing = error.reason.code in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
+                if not passing or time.monotonic() - read_at >= PATIENCE_S:
+                    raise
+
+
+def _says_gone(reason: Reason) -> bool:
+    return reason.code is Code.UNKNOWN_DEPLOYMENT or reason.cause in (UNKNOWN_ATTACHMENT, START_ENDED)
+
+
+def _folder(target: str) -> str:
+    return f"/v1/{'starts' if is_start_id(target) else 'deployments'}/{segment(target)}/attachments"
+
+
+def _path(target: str, name: str) -> str:
+    return f"{_folder(target)}/{segment(name)}"

@@ -1,0 +1,158 @@
+"""What routers ask: which replicas should get traffic, as a list or a stream."""
+
+import time
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.eventlog import Position
+from weightline.controller.api.events import EVENT_STREAM, stream
+from weightline.controller.api.paging import PageQuery
+from weightline.controller.api.routes import Lane, Routes
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Start, State
+from weightline.records.views import Body, Page, Standing, StartView
+
+Attached = Annotated[str, Meta(description="Only replicas that have loaded the attachment of this name.")]
+
+routes = Routes()
+
+
+class EndpointsQuery(PageQuery):
+    attached: Attached | None = None
+
+
+class AllEndpointsQuery(EndpointsQuery):
+    deployment: str | None = None
+
+
+class StreamQuery(Body):
+    attached: Attached | None = None
+    deployment: str | None = None
+
+
+@routes("GET /v1/deployments/{name}/endpoints", "read", Lane.LIST)
+async def list_endpoints(api: Api, name: str, query: EndpointsQuery) -> Page[StartView]:
+    """List the replicas that should get traffic now: healthy, not draining, on a machine that answers.
+
+    Those whose machines are silent may well be serving too, and come under `unconfirmed`.
+    """
+    after = query.after
+    await api.catch_up()
+    _refuse_if_unknowable(api, name)
+    return await _page(api, api.deployment(name).name, query.attached, after, query.limit)
+
+
+@routes("GET /v1/endpoints", "read", Lane.LIST)
+async def list_all_endpoints(api: Api, query: AllEndpointsQuery) -> Page[StartView]:
+    """List the endpoints of all deployments. With `Accept: text/event-stream`, it is /v1/endpoints/stream."""
+    after = query.after
+    await api.catch_up()
+    _refuse_if_unknowable(api, query.deployment)
+    return await _page(api, query.deployment, query.attached, after, query.limit)
+
+
+@routes("GET /v1/endpoints/stream", "read", Lane.STREAM, EVENT_STREAM)
+async def stream_endpoints(api: Api, query: StreamQuery, request: web.Request) -> web.StreamResponse:
+    """Follow the endpoints of all deployments.
+
+    First comes `event: endpoints`, with the whole list. Each later event is `serving`, `unconfirmed` or
+    `gone`, and carries a Start. When the stream ends, keep the list and connect again.
+    """
+    await api.catch_up()
+    _refuse_if_unknowable(api, query.deployment)
+    position = api.events.newest
+    first = await _page(api, query.deployment, query.attached, "", len(api.state.starts))
+    listed = {view.id for view in (*first.items, *(first.unconfirmed or ()))}
+
+    def tell(changed: Start) -> bytes:
+        # As it is now, since the list may be newer than the event, and a slow listener far behind it.
+        start = api.state.starts.get(changed.name)
+        standing = _standing(api, start, query.attached)
+        if standing is not Standing.GONE:
+            listed.add(changed.name)
+        elif changed.name in listed:
+            listed.remove(changed.name)
+        else:
+            return b""
+        return _event(standing, api.render.start(start or changed))
+
+    def read(position: Position) -> tuple[list[bytes], Position]:
+        starts, reached = api.events.starts_after(position)
+        latest = {s.name: s for s in starts if s.deployment and query.deployment in (None, s.deployment)}
+        return list(map(tell, latest.values())), reached
+
+    return await stream(api, request, position, read, _event("endpoints", first))
+
+
+def _event(kind: str, data: object) -> bytes:
+    return b"event: %s\ndata: %s\n\n" % (kind.encode(), msgspec.json.encode(data))
+
+
+def _standing(api: Api, start: Start | None, attached: str | None) -> Standing:
+    if start is None or start.state is not State.RUNNING or start.deployment not in api.state.deployments:
+        return Standing.GONE
+    if attached and not api.render.attached.has(start, attached):
+        return Standing.GONE
+    if start.reason is None:
+        return Standing.SERVING
+    return Standing.UNCONFIRMED if api.render.is_unconfirmed(start) else Standing.GONE
+
+
+async def _page(
+    api: Api, deployment: str | None, attached: str | None, after: str, limit: int
+) -> Page[StartView]:
+    state = api.state
+
+    def shown(id: str) -> StartView | None:
+        start = state.starts.get(id)
+        return (
+            api.render.start(start)
+            if start and _standing(api, start, attached) is not Standing.GONE
+            else None
+        )
+
+    names: Iterable[str] = [deployment] if deployment else state.deployments
+    ids = sorted(id for name in names for id in state.starts_of_deployment.get(name, ()) if id > after)
+    page = await api.pacer.page(map(shown, ids), limit, lambda start: start.id)
+    serving = [start for start in page.items if start.reason is None]
+    return Page(serving, page.next, unconfirmed=[start for start in page.items if start.reason])
+
+
+def _refuse_if_unknowable(api: Api, only: str | None) -> None:
+    """A machine of a lost cluster says nothing until it has enrolled again, although its servers run on.
+
+    While that hides most of a deployment, or may hide all, a router is better off with its old list.
+    """
+    state, may_be_anywhere = api.state, only is None
+
+    def is_keyless(machine: str) -> bool:
+        enrolment, record = state.enrolments.get(machine), state.machines.get(machine)
+        return bool(enrolment and record and enrolment.credential is None and not record.dead)
+
+    def refuse_for(keyless: list[str], known_hosts: int) -> None:
+        if 2 * len(keyless) > known_hosts:
+            message = (
+                "the catalog was restored into a new cluster, and does not know the replicas of machines "
+                f"that have yet to enrol again, such as {keyless[0]}; enrol them, or `declare-dead` any that "
+                "is gone"
+            )
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "awaiting_enrolment")
+
+    names = [only] if only else list(state.deployments)
+    for name in names:
+        known, starts = state.deployments.get(name), state.starts_of_deployment.get(name, {}).values()
+        hosts = [machine for start in starts if start.state is State.RUNNING for machine in start.machines]
+        refuse_for(list(filter(is_keyless, hosts)), len(hosts))
+        # Replicas that were started since the backup may be on any machine.
+        may_be_anywhere |= not hosts and (known is None or known.restored or known.replicas > 0)
+    if may_be_anywhere:
+        awaited = [each.name for each in state.enrolments.values() if each.is_awaited]
+        refuse_for([*filter(is_keyless, state.machines), *awaited], 0)
+    if any(known.is_unknown(time.time()) for known in filter(None, map(state.deployments.get, names))):
+        message = "the catalog was just restored, and machines have yet to say which replicas they run; retry"
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)

@@ -1,0 +1,248 @@
+"""The life of one attachment on one replica, driven by what its agents report."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, Target, binding_name
+from weightline.records.catalog import Deletion
+from weightline.records.loads import MAIN, Ability, Load, LoadKey, Step
+from weightline.records.machines import Machine
+from weightline.records.names import part_of, version_of
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Holding, Phase
+from weightline.records.starts import Start, StartSpec, State
+
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 5.0, 300.0
+_GENERATIONS = 1 << 20
+"""A serial is this multiple of a time in milliseconds, plus the remainder of the catalog's generation."""
+_REMEMBERED_REPLICAS = 10_000
+_UNHEARD = Load("", "", 0, Step.WAITING)
+_SERVING = (Phase.PINNED, Phase.STARTING, Phase.READY)
+
+
+@dataclass
+class _Heard:
+    """What one server's agent last said."""
+
+    loads: tuple[Load, ...] = ()
+    by_key: dict[LoadKey, Load] = field(default_factory=dict)
+
+
+class Bindings:
+    def __init__(self, cache: SchedulerCache, on_staged: Callable[[Binding], None]) -> None:
+        self._on_staged = on_staged
+        self._cache, self._state = cache, cache.state
+        self._heard: dict[str, _Heard] = {}
+        self._serial = 0
+        self._pauses_end_s: dict[str, float] = {}
+        self._deleted_at: dict[str, int] = {}
+        """By replica, the revision. An older report may show a load that is known to have gone since."""
+        cache.listen(Binding, self._changed)
+
+    def lead(self) -> None:
+        self._heard.clear()
+
+    def next_serial(self) -> int:
+        at_ms = max(self._serial // _GENERATIONS + 1, int(self._cache.now * 1000))
+        self._serial = at_ms * _GENERATIONS + self._cache.generation % _GENERATIONS
+        return self._serial
+
+    def begin(self, attachment: Attachment, replica: Start, paused_s: float) -> Binding:
+        cache, serial = self._cache, self.next_serial()
+        reason = inability(cache, replica) or cache.retirement(StartSpec(attachment.version))
+        size = len(replica.machines)
+        return self._write(
+            Binding(
+                binding_name(replica.name, attachment.alias, serial),
+                attachment.name,
+                replica.name,
+                replica.machines,
+                attachment.alias,
+                attachment.version,
+                serial,
+                Stage.FAILED if reason else Stage.STAGING,
+                not reason and size > 1 and len(cache.version(attachment.version).terms.parts) == size,
+                reason,
+                min(max(FIRST_PAUSE_S, 2 * paused_s), LONGEST_PAUSE_S),
+            )
+        )
+
+    def move(self, binding: Binding, stage: Stage) -> Binding:
+        return self._write(replace(binding, stage=stage, reason=None))
+
+    def release(self, binding: Binding, drains: bool = True) -> None:
+        """Takes it away. Routers get as long to notice as they do when its replica stops."""
+        deployment = self._state.deployments.get(self._state.starts[binding.start].deployment or "")
+        drain_s = deployment.limits.drain_s if deployment and drains else 0.0
+        if binding.stage is Stage.FAILED:
+            self.delete(binding)
+        elif binding.stage is Stage.ATTACHED and drain_s:
+            self._write(replace(binding, stage=Stage.DRAINING, pause_s=drain_s))
+        elif binding.stage not in (Stage.DRAINING, Stage.DETACHING):
+            self.move(binding, Stage.DETACHING)
+
+    def delete(self, binding: Binding) -> None:
+        self._cache.write(Deletion(Binding, binding.name))
+        self._cache.announce(binding.start)
+
+    def is_staged(self, binding: Binding) -> bool:
+        return all(load.step is Step.STAGED for load in self._loads_of(binding))
+
+    def may_retry(self, binding: Binding) -> bool:
+        return binding.stage is Stage.FAILED and binding.name not in self._pauses_end_s
+
+    def sweep(self) -> Iterator[str]:
+        """Ends the pauses that are over, and yields their attachments."""
+        for name in [name for name, at_s in self._pauses_end_s.items() if at_s <= self._cache.working_s]:
+            del self._pauses_end_s[name]
+            if (binding := self._state.bindings[name]).stage is Stage.DRAINING:
+                self.move(binding, Stage.DETACHING)
+            yield binding.attachment
+
+    def review(self, machine: Machine) -> None:
+        """Looks only at the loads that have changed, since a server may have hundreds."""
+        report = self._cache.report_of(machine)
+        for held in report.holdings if report else ():
+            if report and (held.loads or machine.name in self._state.bound_on):
+                start = self._state.starts_on[machine.name].get(held.start_id)
+                if start and start.attempt == held.attempt and held.phase in _SERVING:
+                    self._hear(start, held, report.revision)
+
+    def ended(self, start: Start) -> None:
+        """A server that fails inside a hook counts against the attachment, which could end them all."""
+        heard = self._heard.pop(start.name, None)
+        for load in heard.loads if heard and start.state is State.FAILED else ():
+            binding = self._state.bindings.get(binding_name(start.replica_id, load.name, load.serial))
+            if load.step is Step.LOADING and binding and (known := self._attachment_of(binding)):
+                why = start.reason or Reason(Code.SERVER_EXITED, "it exited")
+                why = replace(why, message=f"{start.replica_id} ended while loading it: {why.message}")
+                self._cache.write(replace(known, proven=False, kills=known.kills + 1, reason=why))
+
+    def _hear(self, start: Start, held: Holding, revision: int) -> None:
+        state, replica = self._state, self._state.replica_of(start)
+        is_first = start.name not in self._heard
+        heard = self._heard.setdefault(start.name, _Heard())
+        if replica.member or (held.loads == heard.loads and not is_first):
+            return
+        before, after = set(heard.loads), set(held.loads)
+        gone, new = (sorted(each, key=lambda load: load.key) for each in (before - after, after - before))
+        heard.loads = held.loads
+        for load in gone:
+            heard.by_key.pop(load.key, None)
+        heard.by_key |= {load.key: load for load in new}
+        names = dict.fromkeys(state.bindings_on.get(replica.name, ()) if is_first else ())
+        for load in (*gone, *new):
+            names[name := binding_name(replica.name, load.name, load.serial)] = None
+            is_held = load.name != MAIN and load.step is Step.LOADED and load in after
+            if is_held and name not in state.bindings:
+                if revision < self._deleted_at.get(replica.name, 0):
+                    heard.loads = tuple(each for each in heard.loads if each is not load)
+                else:
+                    self._adopt(replica, load)
+        for binding in filter(None, map(state.bindings.get, names)):
+            self._follow(binding)
+
+    def _loads_of(self, binding: Binding) -> list[Load]:
+        """By rank. A member that has yet to report to this leader is taken to be as the catalog has it."""
+        loads = []
+        as_recorded = replace(_UNHEARD, step=Step.LOADED) if binding.is_loaded else _UNHEARD
+        for rank, server in enumerate(binding.servers):
+            heard = self._heard.get(server)
+            loads.append(heard.by_key.get(binding.key(rank), _UNHEARD) if heard else as_recorded)
+        return loads
+
+    def _follow(self, binding: Binding) -> None:
+        loads, stage = self._loads_of(binding), binding.stage
+        gone = [load for load in loads if load.step is Step.GONE]
+        if stage is Stage.FAILED:
+            return
+        if stage is Stage.DETACHING:
+            if len(gone) == len(loads) and binding.reason:
+                self._write(replace(binding, stage=Stage.FAILED))
+            elif len(gone) == len(loads):
+                self.delete(binding)
+        elif gone:
+            reason = gone[0].reason or Reason(Code.STALLED, "its machine gave it up")
+            self._follow(self._write(replace(binding, stage=Stage.DETACHING, reason=reason)))
+        elif all(load.step is Step.LOADED for load in loads):
+            if not binding.is_loaded:
+                self._write(replace(binding, stage=Stage.ATTACHED, reason=None, pause_s=0.0))
+                if (known := self._attachment_of(binding)) and not known.proven:
+                    self._cache.write(replace(known, proven=True, kills=0, reason=None))
+        elif binding.is_loaded:
+            # Its agent has restarted the server.
+            self.move(binding, Stage.LOADING if stage is Stage.ATTACHED else Stage.DETACHING)
+        else:
+            why, was = next((load.reason for load in loads if load.reason), None), binding.reason
+            if (why and (why.code, why.cause)) != (was and (was.code, was.cause)):
+                self._write(replace(binding, reason=why))
+            if stage is Stage.STAGING and self.is_staged(binding):
+                self._on_staged(binding)
+
+    def _adopt(self, replica: Start, load: Load) -> None:
+        """Records a load that the catalog has lost. It is detached unless its request was lost too."""
+        cache, version = self._cache, version_of(load.version)
+        target = Target(replica.name, is_start=True)
+        if replica.deployment and target.attachment(load.name) not in self._state.attachments:
+            target = Target(replica.deployment)
+        name = target.attachment(load.name)
+        known = self._state.attachments.get(name)
+        if (load.serial - cache.generation) % _GENERATIONS:
+            if known is None:
+                cache.write(Attachment(name, target, load.name, version, load.serial, 1, True, adopted=True))
+            else:
+                if known.serial < load.serial and known.version != version:
+                    known = replace(known, version=version, serial=load.serial)
+                if known.adopted:
+                    known = replace(known, replicas=1 + len(self._state.bindings_of.get(name, ())))
+                cache.write(known)
+        self._write(
+            Binding(
+                binding_name(replica.name, load.name, load.serial),
+                name,
+                replica.name,
+                replica.machines,
+                load.name,
+                version,
+                load.serial,
+                Stage.LOADING,
+                part_of(load.version) is not None,
+            )
+        )
+
+    def _attachment_of(self, binding: Binding) -> Attachment | None:
+        known = self._state.attachments.get(binding.attachment)
+        return known if known and known.version == binding.version else None
+
+    def _write(self, binding: Binding) -> Binding:
+        self._cache.write(binding)
+        self._cache.announce(binding.start)
+        return binding
+
+    def _changed(self, old: Binding | None, new: Binding | None) -> None:
+        if old:
+            self._pauses_end_s.pop(old.name, None)
+        if new:
+            self._serial = max(self._serial, new.serial)
+            if new.stage in (Stage.DRAINING, Stage.FAILED):
+                self._pauses_end_s[new.name] = self._cache.working_now_s + new.pause_s
+        elif old and old.start in self._state.starts:
+            self._deleted_at.pop(old.start, None)
+            self._deleted_at[old.start] = self._cache.revision
+            if len(self._deleted_at) > _REMEMBERED_REPLICAS:
+                del self._deleted_at[next(iter(self._deleted_at))]
+
+
+def inability(cache: SchedulerCache, replica: Start) -> Reason | None:
+    """Why nothing can be attached to it where it is."""
+    if replica.owner:
+        return Reason(Code.CONFLICT, "a Pod gets its versions only as volumes", CANNOT_ATTACH)
+    for machine in filter(None, map(cache.state.machines.get, replica.machines)):
+        if not machine.spec.can(Ability.ATTACH, replica.spec.runtime):
+            runtime = replica.spec.runtime or machine.spec.default_runtime
+            message = f"the runtime {runtime} on {machine.name} has no `on_attach` and `on_detach`"
+            return Reason(Code.CONFLICT, message, CANNOT_ATTACH)
+    return None

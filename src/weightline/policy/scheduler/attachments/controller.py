@@ -1,0 +1,272 @@
+"""Applies the commands on attachments, and gives each a pass when it needs one."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from itertools import islice
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.attachments.bindings import (
+    FIRST_PAUSE_S,
+    LONGEST_PAUSE_S,
+    Bindings,
+    inability,
+)
+from weightline.policy.scheduler.attachments.spreading import Moves, Spreading, crowded_above
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.versions import refuse_if_retired
+from weightline.records.attachments import CANNOT_ATTACH, START_ENDED, Attachment, Binding, Stage, Target
+from weightline.records.catalog import Deletion
+from weightline.records.commands import Attach, Detach
+from weightline.records.deployments import Deployment
+from weightline.records.limits import MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
+from weightline.records.loads import Ability
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Start, StartSpec, State
+
+WORK_PER_STEP = 1_000
+"""Attachments and bindings looked at. A lost rack can concern thousands, and commits must go on."""
+HANDOVER_S = 60.0
+"""The longest that a replica's stop waits for others to load what it has."""
+
+
+class Attachments:
+    def __init__(self, cache: SchedulerCache) -> None:
+        self._cache, self._state = cache, cache.state
+        self._bindings = Bindings(cache, self._touch)
+        self.review = self._bindings.review
+        self.on_handover: Callable[[Start], None] = lambda _: None
+        """It is worth asking `may_stop` again."""
+        self._moves = Moves()
+        self._due: dict[str, None] = {}
+        self._open: defaultdict[Target, dict[str, None]] = defaultdict(dict)
+        """The attachments that would take a further replica."""
+        self._grown: dict[str, None] = {}
+        """The deployments in which a replica has come to serve."""
+        self._arriving: dict[str, dict[str, str]] = {}
+        """By attachment and binding, the replicas that have yet to load it."""
+        self._tries_at_s: dict[str, float] = {}
+        cache.listen(Start, self._start_changed)
+        cache.listen(Deployment, self._deployment_changed)
+        cache.listen(Attachment, self._attachment_changed)
+        cache.listen(Binding, self._binding_changed)
+        cache.end_listeners.append(self._bindings.ended)
+        self._leading = False
+
+    @property
+    def unfinished(self) -> bool:
+        return bool(self._due)
+
+    def lead(self) -> None:
+        self._leading, self._moves = True, Moves()
+        self._bindings.lead()
+        self._due = dict.fromkeys((*self._state.attachments, *self._state.bindings_of))
+
+    def follow(self) -> None:
+        self._leading = False
+
+    def attach(self, command: Attach) -> None:
+        cache, target, alias = self._cache, command.target, command.alias
+        known = self._state.attachments.get(name := target.attachment(alias))
+        self._check_target(target)
+        refuse_if_retired(cache, StartSpec(cache.version(command.version).name))
+        if known is None:
+            self._check_name(target, alias)
+            self._check_room(command)
+        if known is None or known.version != command.version:
+            known = Attachment(name, target, alias, command.version, self._bindings.next_serial())
+        # Asking again tries again at once.
+        cache.write(replace(known, replicas=command.replicas, kills=0, reason=None, adopted=False))
+        for binding in list(self._state.bindings_of.get(name, {}).values()):
+            if binding.stage is Stage.FAILED:
+                self._bindings.delete(binding)
+        self._advance(name)
+
+    def detach(self, command: Detach) -> None:
+        name = command.target.attachment(command.alias)
+        if name in self._state.attachments:
+            self._cache.write(Deletion(Attachment, name))
+            self._advance(name)
+        elif name not in self._state.bindings_of:
+            self._spec_of(command.target)
+            self._check_name(command.target, command.alias)
+            raise WeightlineError.of(command.target.lacks(command.alias))
+
+    def may_stop(self, replica: Start) -> bool:
+        """Whether its deployment may stop it now. If not, other replicas are still loading what it has."""
+        if replica.name not in self._state.bindings_on or not replica.is_serving:
+            return True
+        if replica.name not in self._moves.replicas:
+            self._moves.replicas[replica.name] = self._cache.working_s
+            self._due |= {binding.attachment: None for binding in self._movable(replica)}
+        return self._is_handed_over(replica)
+
+    def sweep(self) -> None:
+        now_s, leaving = self._cache.working_s, self._moves.replicas
+        self._due |= dict.fromkeys(self._bindings.sweep())
+        for name in [name for name, at_s in self._tries_at_s.items() if at_s <= now_s]:
+            del self._tries_at_s[name]
+            self._due[name] = None
+        for id, since_s in list(leaving.items()):
+            replica = self._state.starts.get(id)
+            if replica and replica.is_serving and self._is_handed_over(replica):
+                self.on_handover(replica)
+            if replica is None or now_s > since_s + 2 * HANDOVER_S:
+                # If it still runs, its deployment has thought better of it.
+                del leaving[id]
+                if replica:
+                    self._offer(replica)
+        while self._grown:
+            self._even_out(self._grown.popitem()[0])
+
+    def step(self) -> None:
+        work = 0
+        for name in list(islice(self._due, WORK_PER_STEP)):
+            if (work := work + self._advance(name)) >= WORK_PER_STEP:
+                break
+
+    def _advance(self, name: str) -> int:
+        """Returns how much work that was."""
+        state, wish = self._state, self._state.attachments.get(name)
+        if wish and wish.target.name not in (state.starts if wish.target.is_start else state.deployments):
+            self._cache.write(Deletion(Attachment, name))
+            wish = None
+        before = list(state.bindings_of.get(name, {}).values())
+        for binding in before:
+            if binding.start not in state.starts:
+                self._bindings.delete(binding)
+            elif wish is None:
+                self._bindings.release(binding)
+        if wish:
+            spreading = Spreading(self._cache, self._bindings, self._moves, wish)
+            if spreading.advance(may_try=name not in self._tries_at_s):
+                self._close(wish)
+            else:
+                self._open[wish.target][name] = None
+        self._due.pop(name, None)
+        return 1 + max(len(before), len(state.bindings_of.get(name, ())))
+
+    def _close(self, wish: Attachment) -> None:
+        self._open[wish.target].pop(wish.name, None)
+        if not self._open[wish.target]:
+            del self._open[wish.target]
+
+    def _movable(self, replica: Start) -> Iterator[Binding]:
+        """Those of its attachments that another replica could have in its place."""
+        for binding in self._state.bindings_on.get(replica.name, {}).values():
+            wish = self._state.attachments.get(binding.attachment)
+            if wish and wish.replicas and not wish.target.is_start:
+                yield binding
+
+    def _is_handed_over(self, replica: Start) -> bool:
+        state, leaving = self._state, self._moves.replicas
+        if self._cache.working_s >= leaving[replica.name] + HANDOVER_S:
+            return True
+        own = state.bindings_on.get(replica.name, {}).values()
+        names = {binding.attachment for binding in own if binding.stage is Stage.ATTACHED}
+        arriving = (id for name in names for id in self._arriving.get(name, {}).values() if id not in leaving)
+        return names.isdisjoint(self._due) and not any(
+            other.is_serving for other in filter(None, map(state.starts.get, arriving))
+        )
+
+    def _even_out(self, deployment: str) -> None:
+        """The first replica to serve gets every attachment, so it gives some up as others follow."""
+        state, moving = self._state, self._moves.bindings
+        serving = [each for each in state.replicas_of(Target(deployment)) if each.is_serving]
+        counts = [len(state.bindings_on.get(each.name, ())) for each in serving]
+        most, mean = crowded_above(counts), sum(counts) // max(1, len(counts))
+        for replica, count in zip(serving, counts, strict=True):
+            for binding in islice(self._movable(replica), count - mean) if count > most else ():
+                moving.add(binding.name)
+                self._touch(binding)
+
+    def _spec_of(self, target: Target) -> StartSpec:
+        if not target.is_start and target.name not in self._state.deployments:
+            raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {target.name}")
+        if not target.is_start:
+            return self._state.deployments[target.name].target
+        start = self._state.starts.get(target.name)
+        if start is None or start.member or start.state is State.STOPPING:
+            raise WeightlineError(Code.CONFLICT, f"{target} is stopping or has ended", START_ENDED)
+        return start.spec
+
+    def _check_target(self, target: Target) -> None:
+        runtime, reason = self._spec_of(target).runtime, None
+        for replica in self._state.replicas_of(target):
+            can_tell = (replica.machines or replica.owner) and replica.spec.runtime == runtime
+            if can_tell and (reason := inability(self._cache, replica)) is None:
+                return
+        if reason:
+            raise WeightlineError.of(reason)
+        if not any(each.spec.can(Ability.ATTACH, runtime) for each in self._state.machines.values()):
+            message = f"the runtime of {target} has no `on_attach` and `on_detach` on any machine"
+            raise WeightlineError(Code.CONFLICT, message, CANNOT_ATTACH)
+
+    def _check_name(self, target: Target, alias: str) -> None:
+        """A server knows each name once, so a replica and its deployment cannot both use one."""
+        for replica in self._state.replicas_of(target):
+            other = Target(replica.deployment or "") if target.is_start else Target(replica.name, True)
+            if other.attachment(alias) in self._state.attachments:
+                message = f"{alias} is an attachment of {other}; change or detach it there"
+                raise WeightlineError(Code.CONFLICT, message, "name_taken")
+
+    def _check_room(self, command: Attach) -> None:
+        state, target = self._state, command.target
+        counts = [len(state.bindings_on.get(each.name, ())) for each in state.replicas_of(target)]
+        taken = (min if command.replicas else max)(counts, default=0)
+        if max(taken, target.is_start * len(state.attachments_of.get(target, ()))) >= MAX_SERVER_ATTACHMENTS:
+            message = f"{target} has no room for it: a server takes {MAX_SERVER_ATTACHMENTS:,} attachments"
+        elif max(len(state.attachments), len(state.bindings)) >= MAX_SITE_ATTACHMENTS:
+            message = f"a site's servers take {MAX_SITE_ATTACHMENTS:,} attachments in all"
+        else:
+            return
+        raise WeightlineError(Code.NO_CAPACITY, message, "too_many_attachments")
+
+    def _touch(self, binding: Binding) -> None:
+        if self._leading:
+            self._due[binding.attachment] = None
+
+    def _offer(self, replica: Start) -> None:
+        for target in (Target(replica.name, True), Target(replica.deployment or "")):
+            self._due |= self._open.get(target, {})
+
+    def _start_changed(self, old: Start | None, new: Start | None) -> None:
+        state = self._state
+        if not (state.attachments or state.bindings) or not self._leading or not (start := new or old):
+            return
+        if old and new and (old.state, old.is_serving) == (new.state, new.is_serving):
+            return
+        self._due |= dict.fromkeys(state.attachments_of.get(Target(start.name, True), ()))
+        self._due |= {each.attachment: None for each in state.bindings_on.get(start.name, {}).values()}
+        if new and new.deployment and not new.member and new.state in (State.PLACED, State.RUNNING):
+            self._offer(new)
+            if new.is_serving and Target(new.deployment) in state.attachments_of:
+                self._grown[new.deployment] = None
+
+    def _deployment_changed(self, old: Deployment | None, new: Deployment | None) -> None:
+        if old and not new and self._leading:
+            self._due |= dict.fromkeys(self._state.attachments_of.get(Target(old.name), ()))
+
+    def _attachment_changed(self, old: Attachment | None, new: Attachment | None) -> None:
+        if new and new.kills > (old.kills if old else 0):
+            pause_s = min(FIRST_PAUSE_S * (4 ** min(new.kills - 1, 8) - 1), LONGEST_PAUSE_S)
+            self._tries_at_s[new.name] = self._cache.working_s + pause_s
+        elif old and not (new and new.kills):
+            self._tries_at_s.pop(old.name, None)
+        if old and not new:
+            self._close(old)
+
+    def _binding_changed(self, old: Binding | None, new: Binding | None) -> None:
+        if old and old.is_arriving:
+            del self._arriving[old.attachment][old.name]
+            if not self._arriving[old.attachment]:
+                del self._arriving[old.attachment]
+        if new and new.is_arriving:
+            self._arriving.setdefault(new.attachment, {})[new.name] = new.start
+        if binding := new or old:
+            self._touch(binding)
+        if old and not new:
+            self._moves.bindings.discard(old.name)
+            was_full = len(self._state.bindings_on.get(old.start, ())) == MAX_SERVER_ATTACHMENTS - 1
+            if was_full and self._leading and (replica := self._state.starts.get(old.start)):
+                self._offer(replica)

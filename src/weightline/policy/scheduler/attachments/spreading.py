@@ -1,0 +1,148 @@
+"""One pass over one attachment: which replicas get it, in what order, and which give it up."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from heapq import nsmallest
+
+from weightline.policy.scheduler.attachments.bindings import Bindings, inability
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.attachments import Attachment, Binding, Stage
+from weightline.records.limits import MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
+from weightline.records.loads import HOOK_REFUSED
+from weightline.records.starts import Start, State
+
+SPARE_TRIES = 2
+"""So many failures are made up for on other replicas at once. Further ones wait out their pause."""
+SWAPPED_SHARE = 4
+"""At most one in so many of its replicas is without it, while it changes to another version."""
+_LAUNCHED = (State.PLACED, State.RUNNING)
+
+
+@dataclass
+class Moves:
+    """What is to go to other replicas. It stays where it is until they have loaded it."""
+
+    replicas: dict[str, float] = field(default_factory=dict)
+    """Those that their deployment wants to stop, each with the time since when."""
+    bindings: set[str] = field(default_factory=set)
+
+
+def crowded_above(counts: Collection[int]) -> float:
+    """How many attachments are too many for one of the replicas that have these numbers of them."""
+    return 8 + 1.5 * sum(counts) / max(1, len(counts))
+
+
+class Spreading:
+    def __init__(self, cache: SchedulerCache, bindings: Bindings, moves: Moves, wish: Attachment) -> None:
+        self._cache, self._state = cache, cache.state
+        self._bindings, self._moves, self._wish = bindings, moves, wish
+        self._current: dict[str, Binding] = {}
+        self._outdated: dict[str, Binding] = {}
+        """Attached, with the version that the name had before."""
+        self._failed: dict[str, Binding] = {}
+        self._paused_s = 0.0
+
+    def advance(self, may_try: bool) -> bool:
+        """Says whether it has all the replicas that it could want. `may_try` counts until it is proven."""
+        for binding in list(self._state.bindings_of.get(self._wish.name, {}).values()):
+            if self._state.starts[binding.start].state in _LAUNCHED:
+                self._sort(binding)
+        wanted = self._wish.replicas
+        chosen = self._choose(wanted) if wanted else self._with_room()
+        for replica in chosen:
+            known = self._current.get(replica.name)
+            if known is None:
+                self._sort(self._bindings.begin(self._wish, replica, self._paused_s))
+            elif known.stage is Stage.DRAINING:
+                self._current[replica.name] = self._bindings.move(known, Stage.ATTACHED)
+        self._load([replica for replica in chosen if replica.name in self._current], may_try)
+        if len(chosen) == wanted:
+            self._trim({replica.name for replica in chosen})
+        return len(chosen) == wanted and all(replica.is_serving for replica in chosen)
+
+    def _sort(self, binding: Binding) -> None:
+        is_current = binding.version == self._wish.version
+        if is_current and self._bindings.may_retry(binding):
+            self._paused_s = max(self._paused_s, binding.pause_s)
+            self._bindings.delete(binding)
+        elif is_current and binding.has_failed:
+            self._failed[binding.start] = binding
+        elif is_current and binding.stage is not Stage.DETACHING and binding.start not in self._current:
+            self._current[binding.start] = binding
+        elif not is_current and binding.stage is Stage.ATTACHED:
+            self._outdated[binding.start] = binding
+        else:
+            self._bindings.release(binding)
+
+    def _count(self, replica: Start) -> int:
+        return len(self._state.bindings_on.get(replica.name, ()))
+
+    def _has_it(self, id: str) -> bool:
+        return id in self._outdated or (id in self._current and self._current[id].stage is Stage.ATTACHED)
+
+    def _with_room(self) -> list[Start]:
+        """The replicas that have it, or could be given it now."""
+        most = MAX_SERVER_ATTACHMENTS if len(self._state.bindings) < MAX_SITE_ATTACHMENTS else 0
+        return [
+            each
+            for each in self._state.replicas_of(self._wish.target)
+            if each.state in _LAUNCHED
+            and each.name not in self._failed
+            and (each.name in self._current or each.name in self._outdated or self._count(each) < most)
+        ]
+
+    def _choose(self, wanted: int) -> list[Start]:
+        """Those that serve with it keep it. Then come those that hold the copy, and then the emptiest."""
+        state, moves, held = self._state, self._moves, self._outdated | self._current
+
+        def may_keep(id: str) -> bool:
+            return id not in moves.replicas and not (id in held and held[id].name in moves.bindings)
+
+        keepers = [state.starts[id] for id in held if may_keep(id) and state.starts[id].is_serving]
+        keepers.sort(key=lambda each: (not self._has_it(each.name), held[each.name].serial))
+        if (lack := wanted - len(keepers) - max(0, len(self._failed) - SPARE_TRIES)) <= 0:
+            return keepers[:wanted]
+        able, holders = self._with_room(), state.holding_any(self._wish.version)
+        crowded = crowded_above([self._count(each) for each in able])
+
+        def rank(replica: Start) -> tuple[bool, bool, bool, bool, int, int]:
+            count, unable = self._count(replica), inability(self._cache, replica) is not None
+            fetches = sum(machine not in holders for machine in replica.machines)
+            return unable, not replica.is_serving, replica.name not in held, count > crowded, fetches, count
+
+        others = (
+            each for each in able if may_keep(each.name) and not (each.name in held and each.is_serving)
+        )
+        return keepers + nsmallest(lack, others, key=rank)
+
+    def _load(self, chosen: list[Start], may_try: bool) -> None:
+        """Lets hooks run. A group waits for all its copies, and a change of version for the new copy."""
+        current, outdated = self._current, self._outdated
+        serving = [each.name for each in chosen if each.is_serving]
+        having = sum(map(self._has_it, serving))
+        is_tried = any(current[id].stage is Stage.LOADING for id in serving)
+        refusals = sum(
+            bool(each.reason and each.reason.cause == HOOK_REFUSED) for each in self._failed.values()
+        )
+        swaps = max(1, len(serving) // SWAPPED_SHARE) - (len(serving) - having) - refusals
+        for replica in sorted(chosen, key=lambda each: each.name in outdated) if outdated else chosen:
+            binding, old = current[replica.name], outdated.get(replica.name)
+            if binding.stage is Stage.STAGING:
+                # The one that goes first must not hold the others up with its fetch.
+                needs_copy = old or replica.group or (len(chosen) > 1 and not self._wish.proven)
+                if (old and swaps <= 0) or (needs_copy and not self._bindings.is_staged(binding)):
+                    continue
+                if not self._wish.proven and (is_tried or not may_try or not replica.is_serving):
+                    continue
+                current[replica.name], is_tried = self._bindings.move(binding, Stage.LOADING), True
+            if old:
+                swaps, having = swaps - 1, having - 1
+                # With nobody to take its requests, a drain would only make the gap longer.
+                self._bindings.release(outdated.pop(replica.name), drains=having > 0)
+
+    def _trim(self, chosen: set[str]) -> None:
+        are_ready = all(self._has_it(id) and self._state.starts[id].is_serving for id in chosen)
+        for binding in (*self._current.values(), *self._outdated.values(), *self._failed.values()):
+            is_pending = binding.stage in (Stage.STAGING, Stage.LOADING)
+            if binding.start not in chosen and (are_ready or is_pending):
+                self._bindings.release(binding)
