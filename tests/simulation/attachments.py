@@ -80,6 +80,7 @@ class AttachmentWorld(World):
         fails = self.storm is not None and self.rng.random() < 0.1
         if fails and wanted.goal is Goal.GONE:
             self.referee.hook_failed(agent.hooks[-1][0])
+            self.referee.harmed.add(agent.name)
         return fails
 
     async def _autoscale(self) -> None:

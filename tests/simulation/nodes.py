@@ -12,7 +12,6 @@ from tests.simulation.clockwork import Process
 from tests.simulation.referee import Referee
 from tests.support.fake_agent import FakeAgent
 from tests.support.fake_disk import FakeDisk
-from weightline.records.loads import Ability
 from weightline.common.config import ControllerConfig, MemberConfig, OriginAccess
 from weightline.controller.clock import Clock
 from weightline.controller.core import Core
