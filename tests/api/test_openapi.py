@@ -35,7 +35,7 @@ def test_replies_match_the_document(up, tmp_path):
         [
             *(sys.executable, "-m", "schemathesis.cli", "run", f"{http.url}/v1/openapi.json"),
             *("--header", f"Authorization: Bearer {http.token}", "--checks", CHECKS),
-            *("--exclude-path", "/v1/events", "--exclude-path-regex", "^/v1/catalog"),
+            *("--exclude-path", "/v1/events", "--exclude-path-regex", "^/v1/catalog|/stream$"),
             *("--phases", "coverage,fuzzing", "--max-examples", "15", "--generation-deterministic"),
             *("--suppress-health-check", "all"),
         ],

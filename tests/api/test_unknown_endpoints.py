@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.policy.scheduler.test_restored_deployments import restored
 from tests.support.scheduling import Fleet
-from weightline.controller.api.deployments import _refuse_if_unknowable
+from weightline.controller.api.endpoints import _refuse_if_unknowable
 from weightline.records import commands
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import WeightlineError

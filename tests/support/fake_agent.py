@@ -442,8 +442,10 @@ class FakeAgent:
             if is_offered and holding.start_id in self.servers and (rot := self._old_rot(holding.start_id)):
                 assert holding.spec.runtime in {"held", *CACHE_ONLY}, "a direct reader was offered on rot"
                 assert rot <= self.rotten & self._locked_files(), "a server was offered on unlocked rot"
+            adopted = (old for old, new in self.state._aliases._in_catalog.items() if new == holding.start_id)
+            server = next(adopted, holding.start_id)
             for load in holding.loads:
-                if load.step is Step.LOADED and (rot := self._old_rot(holding.start_id, load.key)):
+                if load.step is Step.LOADED and (rot := self._old_rot(server, load.key)):
                     assert rot <= self.rotten & self._locked_files(), "a load was offered on unlocked rot"
 
     def _lose_proof(self, file: File) -> None:

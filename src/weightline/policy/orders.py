@@ -14,8 +14,7 @@ from weightline.records.names import delta_name, is_delta, version_of
 from weightline.records.orders import Orders
 from weightline.records.parts import copy_names, parts_of
 from weightline.records.reports import Phase, Report
-from weightline.records.starts import State
-from weightline.records.starts import Start
+from weightline.records.starts import Start, State
 from weightline.records.versions import Version
 
 
@@ -39,7 +38,15 @@ def orders_for(
     bound = starts if machine.name in state.bound_on else ()
     attachments = {s.name: _wanted_by(state, s) for s in bound if s.replica_id in state.bindings_on}
     return Orders(
-        generation, revision, machine, starts, unmountable, leases, custody, attachments=attachments, bases=bases
+        generation,
+        revision,
+        machine,
+        starts,
+        unmountable,
+        leases,
+        custody,
+        attachments=attachments,
+        bases=bases,
     )
 
 
