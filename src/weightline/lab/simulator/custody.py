@@ -67,8 +67,8 @@ class CustodyReads:
         verifier = Verifier(store, Memory(store, actions_due, 0), actions_due, 0.0)
         self.custodian = Custodian(store, verifier, actions_due)
         self._disk, self._clock, self._wake = disk, clock, wake
-        self._reading: tuple[int, float] | None = None
-        """The job, and when it began."""
+        self._reading: dict[int, tuple[Inspect, float]] = {}
+        """By job, with when it was asked for. The first has the disk."""
 
     def begin(self, order: Inspect) -> None:
         now, size = self._clock.now, sum(file.bytes for file in order.files.values())
@@ -76,23 +76,35 @@ class CustodyReads:
         if size <= SMALL_FILE_BYTES or not now:
             self._answer(order)
             return
-        self._reading = order.job, now
+        self._reading[order.job] = order, now
+        if len(self._reading) == 1:
+            self._read(order)
+
+    def _read(self, order: Inspect) -> None:
+        now, size = self._clock.now, sum(file.bytes for file in order.files.values())
         end = self._disk.read_gently(size, now) if order.gently else self._disk.read(size, now)
         self._clock.at(end, self._end, order)
 
-    def cancel(self) -> None:
-        self._reading = None
-        self._disk.end_gentle_read()
+    def cancel(self, job: int) -> None:
+        had_disk = job == next(iter(self._reading), None)
+        self._reading.pop(job, None)
+        if had_disk:
+            self._disk.end_gentle_read()
+            if self._reading:
+                self._read(next(iter(self._reading.values()))[0])
+
+    def cancel_all(self) -> None:
+        for job in reversed([*self._reading]):
+            self.cancel(job)
 
     def show_progress(self) -> None:
         """A simulated disk never hangs. Only the growth of the figure matters."""
-        if self._reading:
-            job, began_at = self._reading
+        for job, (_, began_at) in self._reading.items():
             self.custodian.progressed({job: round(1e6 * (self._clock.now - began_at))}, self._clock.now)
 
     def _end(self, order: Inspect) -> None:
-        if self._reading and self._reading[0] == order.job:
-            self._reading = None
+        if order.job in self._reading:
+            self.cancel(order.job)
             self._answer(order)
             self._wake()
 

@@ -110,7 +110,7 @@ class SimulatedMachine:
                 self._world.network.end(flow)
             self._flows.clear()
             self._proofs.call_off_all()
-            self._reads.cancel()
+            self._reads.cancel_all()
             self._empty_store()
 
     def obey(self, orders: Orders) -> bool:
@@ -212,7 +212,7 @@ class SimulatedMachine:
                 self._reads.begin(action)
                 return True
             case CancelInspection():
-                self._reads.cancel()
+                self._reads.cancel(action.job)
             case ConfirmElsewhere() if world.verifies:
                 is_needed = action.version not in store.leases.orders.purged
                 self._proofs.begin(action, world.manifests[action.version], is_needed)
