@@ -93,3 +93,24 @@ The figures are in [performance.md](../docs/reference/performance.md#bursts-onto
 small bursts' from between 2.4 and 6.8 to between 1.03 and 1.19. A later attempt to time the standard burst beside 0.5.0 gave nothing: its limit of 150 s cut off the first three runs
 of either release on a host that was losing processor time, and their disks' files left no room for the rest. Allow 300 s a run. The only figures for 0.5.0 on these workloads are
 single runs on busy cores: 1.11 for `bursts-in-a-row` and 1.22 for `sole-victims`.
+
+## Small fleets in which nearly every copy must go
+
+With 22 machines, a burst takes four fifths of 20 disks, and three copies of each old version no longer fit. A trace showed custody going round: a pressed custodian
+handed it to a holder that was about to evict the same version, which then pressed in its turn. Most reads were called off before they ended.
+These are simulated p99 waits of the standard burst, in floors, for seeds 1 to 3. Each row adds one change to the row above.
+
+| Change | 11 machines | 22 machines |
+|---|---|---|
+| None | 3.26 to 3.52 | 3.01 to 3.18 |
+| The simulator answers all of a machine's reads. It had lost all but the latest, so this is no gain in the product | 1.92 to 2.04 | 1.56 to 1.71 |
+| A machine that waits for room evicts its marked victims at once, so only holders that stay can be given custody | 1.41 to 1.59 | 1.26 to 1.28 |
+| The reader is the holder with the fewest urgent reads | 1.37 to 1.45 | 1.20 to 1.26 |
+
+The third row costs those copies if the start then moves elsewhere. Three other ideas were tried and dropped:
+
+- Making only the relieving read urgent changed nothing.
+- Keeping room ready beyond half of the disk gave 1.03 in place of up to 1.12 on 44 machines, and little on fewer. On a disk that holds one model it thins every version's custody at rest.
+- Remembering slow links for 15 minutes did not help `ramp-amid-traffic` on 33 or 110 machines, in six seeds each.
+
+A burst that preempts on 22 machines still takes 2.1 to 2.4 floors. The losers' pinned copies take the room that was left, so last copies must go, and about two models' worth is read at the origin.

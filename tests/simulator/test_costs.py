@@ -70,3 +70,9 @@ def test_no_start_circles_among_machines_that_lack_room(seed):
 def test_a_ramp_amid_traffic_keeps_off_the_slow_machines():
     burst = simulate(generate("ramp-amid-traffic", 2, machines=33), OURS, 2).summary.labels["burst"]
     assert burst.wait_p99_s < 1.5 * burst.floor_s
+
+
+@pytest.mark.parametrize("seed", [5, 6])
+def test_custody_does_not_go_round_among_machines_that_all_need_room(seed):
+    summary = simulate(generate("standard-burst", seed, machines=22), OURS).summary
+    assert summary.wait_p99_s < 1.4 * summary.floor_s

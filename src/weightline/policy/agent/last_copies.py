@@ -180,9 +180,12 @@ class LastCopies:
         return is_read and not any(check.problem(now) for check in self._checks.values())
 
     def is_ripe(self, version: str, now: float) -> bool:
-        """Whether it may go, but could lose that while other victims are awaited."""
+        """Whether it may go, but could lose that while other victims are awaited.
+
+        A marked one would be given the custody that other machines are shedding.
+        """
         if self._leases.is_evictable(version, now):
-            return version in self._pressing
+            return True
         return self.may_go(version, now) and now >= self._checks[version].answered_at + CONFIRMED_FOR_S / 2
 
     def late(self, now: float) -> list[str]:

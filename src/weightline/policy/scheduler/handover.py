@@ -143,7 +143,9 @@ class Handover:
         able = self._some_holders(is_passed_over) if count > 0 else []
         for _ in range(min(count, len(able))):
             racks = {self._rack(name) for name in counted if not self._is_leaving(name)}
-            best = min(able, key=lambda name: (self._rack(name) in racks, *self._burden(name)))
+            best = min(
+                able, key=lambda name: (self._backlog(name), self._rack(name) in racks, *self._burden(name))
+            )
             able.remove(best)
             counted.append(best)
             self._custodians[best] = Custodian(best)
@@ -219,7 +221,14 @@ class Handover:
         """The highest is let go first, and the lowest reads for it."""
         racks = [self._rack(other) for other in self._custodians]
         wish = name in self._pressing, name in self._sparing, not self._answers(name)
-        return *wish, self._custodians[name].read is None, racks.count(self._rack(name)), *self._burden(name)
+        delay = self._custodians[name].read is None, self._backlog(name)
+        return *wish, *delay, racks.count(self._rack(name)), *self._burden(name)
+
+    def _backlog(self, name: str) -> int:
+        """The reads that would come first on its disk, if a start is waiting."""
+        held = map(self._state.custody.get, self._state.custody_on.get(name, ()) if self._pressing else ())
+        own = (record.of(name) for record in held if record and record.name != self._name)
+        return sum(each.read.urgent for each in own if each and each.read)
 
     def _burden(self, name: str) -> tuple[bool, int, tuple[int, str]]:
         """A copy that is kept anyway costs nothing. Otherwise custody is spread, so that each has room."""
