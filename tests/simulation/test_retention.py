@@ -7,7 +7,7 @@ from tests.simulation.running import run
 BREAKAGES = {
     "a rule takes too much": """
 from weightline.policy import retention
-retention._age = lambda version: (2, int(version.name[-8:], 16))
+retention._age = lambda version: (2, -version.claimant.at)
 """,
     "a rule leaves old releases": """
 from weightline.controller import purging
