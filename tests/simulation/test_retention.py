@@ -6,8 +6,8 @@ from tests.simulation.running import run
 
 BREAKAGES = {
     "a rule takes too much": """
-from weightline.policy import retention
-retention._age = lambda version: (2, -version.claimant.at)
+from weightline.controller import retaining
+retaining.judge = lambda rule, by_site: {tag.name: "" for tags in by_site.values() for tag in tags}
 """,
     "a rule leaves old releases": """
 from weightline.controller import purging
@@ -26,5 +26,5 @@ def test_a_rule_takes_all_that_it_should_and_no_more_through_every_fault():
 
 @pytest.mark.parametrize("invariant", BREAKAGES)
 def test_the_simulation_of_retention_notices(invariant):
-    _, failures = run("--retention", "--seeds", 1, before=BREAKAGES[invariant])
+    _, failures = run("--retention", "--seeds", 2, before=BREAKAGES[invariant])
     assert f"AssertionError: {invariant}" in failures

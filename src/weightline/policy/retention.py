@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 from weightline.policy.state import CatalogState
+from weightline.records.attachments import Stage
 from weightline.records.base import Data
 from weightline.records.names import version_of
 from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, Retention
@@ -25,11 +26,15 @@ class Tag(Data):
 
 def in_use(state: CatalogState) -> set[str]:
     """It takes time in proportion to the live starts."""
-    return set(map(version_of, {copy for start in state.starts.values() for copy in start.spec.versions}))
+    copies = {copy for start in state.starts.values() for copy in start.spec.versions}
+    copies.update(start.reload.version for start in state.starts.values() if start.reload)
+    copies.update(each.version for each in state.bindings.values() if each.stage is not Stage.FAILED)
+    return set(map(version_of, copies))
 
 
 def tags_in(state: CatalogState, names: Iterable[str], now: float) -> list[Tag]:
     needs = dict.fromkeys(in_use(state), "a start has it")
+    needs |= {each.version: f"it is attached to {each.target}" for each in state.attachments.values()}
     for each in state.deployments.values():
         for spec in filter(None, (each.previous_release, each.previous, each.last_good, each.spec)):
             verb = "names" if spec == each.spec else "would go back to"

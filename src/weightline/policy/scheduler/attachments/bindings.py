@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.retention import note_use
 from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, Target, binding_name
 from weightline.records.catalog import Deletion
 from weightline.records.loads import MAIN, Ability, Load, LoadKey, Step
@@ -85,6 +86,7 @@ class Bindings:
             self.move(binding, Stage.DETACHING)
 
     def delete(self, binding: Binding) -> None:
+        note_use(self._cache, [binding.version])
         self._cache.write(Deletion(Binding, binding.name))
         self._cache.announce(binding.start)
 
