@@ -9,6 +9,8 @@ from weightline.records.manifests import FileEntry, Manifest
 
 DELTA_FORMAT = 1
 """Of `transfer/delta_files.py` and `transfer/delta.c`."""
+LARGEST_SHARE = 0.4
+"""Of its file. A larger delta saves too little beside packed chunks to be worth making and applying."""
 
 
 class Patch(Data):

@@ -14,6 +14,7 @@ from weightline.lab.baseline import Baseline, Serverless, chooser_for
 from weightline.lab.simulator.attaching import Attaching
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.custody import Dispatcher
+from weightline.lab.simulator.deltas import SiteDeltas, modelled_delta
 from weightline.lab.simulator.machine import SimulatedMachine, World
 from weightline.lab.simulator.network import Network, Uplink
 from weightline.lab.workloads.model import AttachEvent, Fleet, Model, StartEvent
@@ -117,6 +118,9 @@ class SimulatedCluster:
         self.manifests: dict[str, Manifest] = {}
         self.saved: Mapping[str, Model] = {}
         """What any site has saved."""
+        self.bases: Mapping[str, str] = {}
+        """For those of them that were published with one."""
+        self._deltas = SiteDeltas(self.state, self._is_held)
         self._sizes: dict[str, int] = {}
         self.on_lost: Callable[[StartEvent, float], None] = lambda event, until_s: None
         """A replica has ended before its hold."""
@@ -138,6 +142,7 @@ class SimulatedCluster:
             self._fetch_begun,
             verifies,
             reports_memory,
+            self._deltas,
         )
         self.machines = [SimulatedMachine(index, world) for index in range(fleet.machines)]
         self._by_name = {machine.name: machine for machine in self.machines}
@@ -177,12 +182,16 @@ class SimulatedCluster:
         for each in (manifest, *part_manifests(manifest, terms.parts)):
             self.manifests[each.version] = each
             self._sizes[each.version] = sum(file.bytes for file in each.distinct_files().values())
-        self._submit(commands.SaveVersion(manifest, model.gpus, model.warm, terms=terms))
+        delta = None
+        if base := self.bases.get(name):
+            delta = modelled_delta(model, manifest, self.saved[base], _manifest(base, self.saved[base]))
+        self._submit(commands.SaveVersion(manifest, model.gpus, model.warm, terms=terms, delta=delta))
 
     def learn(self, name: str) -> None:
-        """Imports a version at its first use here."""
-        if name not in self.manifests and name in self.saved:
+        """Imports a version at its first use here, with the releases that lead to it."""
+        while name not in self.manifests and name in self.saved:
             self.publish(name, replace(self.saved[name], warm=0))
+            name = self.bases.get(name, name)
 
     def name_site(self, name: str, region: str) -> None:
         self.places = {name, region}
@@ -489,6 +498,9 @@ class SimulatedCluster:
         )
 
     def _has_source(self, version: str) -> bool:
+        return self._is_held(version) or self._deltas.can_feed(version)
+
+    def _is_held(self, version: str) -> bool:
         return any(name not in self.offline for name in self.state.sources(version))
 
     def _is_slow(self, index: int) -> bool:

@@ -8,6 +8,7 @@ from functools import partial
 
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.custody import CustodyReads, Proofs
+from weightline.lab.simulator.deltas import SiteDeltas
 from weightline.lab.simulator.disk import Disk
 from weightline.lab.simulator.memory import Memory
 from weightline.lab.simulator.network import Flow, Network
@@ -31,9 +32,11 @@ from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.room import SETTLED_S
 from weightline.policy.agent.store import Condition, Store
+from weightline.policy.planner.index.rates import ASSUMED_REBUILD_BYTES_PER_S
 from weightline.records.custody import CustodyReport
 from weightline.records.guidance import Wants
 from weightline.records.manifests import Manifest
+from weightline.records.names import is_delta
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase, Report
@@ -41,6 +44,7 @@ from weightline.records.reports import CopyWork, Phase, Report
 _REPORTS_PER_FETCH = 5
 _LEAST_REPORT_S = 0.5
 _TICK_S = 0.5
+_REBUILD_STEP_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -59,6 +63,13 @@ class World:
     verifies: bool
     """Whether copies are hashed, and last copies are guarded. The rivals do neither."""
     reports_memory: bool
+    deltas: SiteDeltas
+
+
+def _done_bytes(flow: Flow, total: int) -> int:
+    """As an agent does, it counts a delta's bytes until more of the copy is there."""
+    done = total - flow.later_bytes - flow.size + flow.done
+    return int(max(done, flow.done) if is_delta(flow.version) else done)
 
 
 class SimulatedMachine:
@@ -74,6 +85,8 @@ class SimulatedMachine:
         self.wants = Wants()
         self._actions_due = ActionQueue()
         self._flows: dict[int, Flow] = {}
+        self._bases: dict[str, str] = {}
+        """By copy, what its latest fetch rebuilds it from."""
         self.is_online = True
         self._tick_at = math.inf
         self._disk = Disk(world.fleet.disk_bytes_per_s)
@@ -173,6 +186,10 @@ class SimulatedMachine:
         manifests = self._world.manifests
         awaited = {version: manifests[version] for version in self.awaited}
         needs = Needs(awaited, self.pinned, {v: manifests[v] for v in self.wants.fetch}, self.wants, {})
+        if self._bases:
+            needs = needs._replace(
+                bases=[self._bases[f.copy] for f in self._flows.values() if f.copy in self._bases]
+            )
         store, now = self.store, self._clock.now
         if self.is_online:
             store.leases.orders_were_current_at(now)
@@ -228,9 +245,12 @@ class SimulatedMachine:
         local = {source.file.digest for source in order.local}
         lacking = {file.digest: file.bytes for file in order.files if file.digest not in local}
         size, trees = sum(lacking.values()), order.manifest.by_tree()
-        self._flow(
-            order, size, [(t.version, sum(lacking.get(d, 0) for d in t.distinct_files())) for t in trees]
-        )
+        whole = [(t.version, sum(lacking.get(d, 0) for d in t.distinct_files())) for t in trees]
+        base, deltas = self._world.deltas.route(self.name, order.manifest.version)
+        self._bases.pop(order.manifest.version, None)
+        if base:
+            self._bases[order.manifest.version] = base
+        self._flow(order, size, deltas if base else whole + deltas)
         if self._world.verifies and self._world.fleet.disk_bytes_per_s:
             # An agent gives a fetch its memory before the first byte arrives.
             self.memory.make_room(size)
@@ -243,11 +263,12 @@ class SimulatedMachine:
             self.index, name, size, partial(self._done, order, fetch_bytes, later)
         )
         flow.copy, flow.later_bytes = order.manifest.version, sum(size for _, size in later)
+        flow.later_bytes += fetch_bytes if flow.copy in self._bases else 0
         self._world.network.begin(flow)
         self._report_while(flow, first=True)
 
     def _done(self, order: BeginFetch, fetch_bytes: int, later: list[tuple[str, int]], flow: Flow) -> None:
-        now, size = self._clock.now, self._world.sizes[flow.copy]
+        now = self._clock.now
         if self._flows.get(order.job) is not flow:
             return
         if self._world.verifies and now < (written_at := flow.began_at + flow.done / self._disk.bytes_per_s):
@@ -258,15 +279,38 @@ class SimulatedMachine:
             self.store.failed(Failed(order.job, reason), now)
             self.advance()
             return
+        if is_delta(flow.version):
+            self._world.deltas.note_arrival(
+                flow.version, order.manifest, not (later and is_delta(later[-1][0]))
+            )
         if later:
             self._flow(order, fetch_bytes, later)
+        elif fetch_bytes and (base := self._bases.get(flow.copy)):
+            read_at = self.memory.load(base, self._world.sizes[base], now)
+            rebuild_s = fetch_bytes / min(ASSUMED_REBUILD_BYTES_PER_S, self._disk.bytes_per_s)
+            self._rebuild(order, fetch_bytes, flow, fetch_bytes / max(read_at - now, rebuild_s))
+        else:
+            self._fetched(order, fetch_bytes, flow)
+
+    def _rebuild(self, order: BeginFetch, fetch_bytes: int, flow: Flow, bytes_per_s: float) -> None:
+        """It goes in steps, so that the scheduler sees its progress."""
+        if not flow.later_bytes:
+            self._fetched(order, fetch_bytes, flow)
+        elif self._flows.get(order.job) is flow:
+            self.report()
+            flow.later_bytes -= (step := min(flow.later_bytes, math.ceil(bytes_per_s * _REBUILD_STEP_S)))
+            self._clock.after(step / bytes_per_s, self._rebuild, order, fetch_bytes, flow, bytes_per_s)
+
+    def _fetched(self, order: BeginFetch, fetch_bytes: int, flow: Flow) -> None:
+        now, size = self._clock.now, self._world.sizes[flow.copy]
+        if self._flows.get(order.job) is not flow:
             return
         self.store.fetched(Fetched(order.job), now)
         if self._world.fleet.disk_bytes_per_s:
-            self.memory.forget(flow.version)
+            self.memory.forget(flow.copy)
             # Files that another version brought earlier still have to be read.
             if fetch_bytes > size / 2:
-                self.memory.keep(flow.version, size, now)
+                self.memory.keep(flow.copy, size, now)
         self.advance()
 
     def _report_while(self, flow: Flow, first: bool = False) -> None:
@@ -286,9 +330,10 @@ class SimulatedMachine:
                 CopyWork(
                     flow.copy,
                     Phase.FETCHING,
-                    int(total - flow.later_bytes - flow.size + flow.done),
+                    _done_bytes(flow, total),
                     total,
-                    flow.rate,
+                    0.0 if is_delta(flow.version) else flow.rate,
+                    base=self._bases.get(flow.copy, ""),
                 )
             )
         if len(work) < len({*self.wants.fetch, *self.awaited}):

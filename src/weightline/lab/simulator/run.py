@@ -17,6 +17,7 @@ from weightline.lab.simulator.network import Origin
 from weightline.lab.simulator.seniors import Seniors
 from weightline.lab.simulator.site import SimulatedSite
 from weightline.lab.simulator.wan import Wan
+from weightline.lab.workloads.bases import bases_of
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, breaches
 from weightline.lab.workloads.fleet import ORIGIN
 from weightline.lab.workloads.model import (
@@ -75,6 +76,9 @@ class _Player:
         self._policy = policy_of(settings)
         self._clock = VirtualClock()
         self._saved: dict[str, Model] = {}
+        self._base_names: dict[str, str] = {}
+        self._saved_as: dict[str, str] = {}
+        self._bases = {} if isinstance(settings, Baseline) else bases_of(workload.models)
         fleet = workload.fleet
         # Under a rival, each site pulls from the origin for itself.
         relays = fleet.sites and not isinstance(settings, Baseline)
@@ -90,7 +94,7 @@ class _Player:
         for site in self._sites.values():
             site.cluster.on_lost = partial(self._ask_again, site)
             site.cluster.on_unattached = lambda event: self._at(self._clock.now, self._happen, event)
-            site.cluster.saved = self._saved
+            site.cluster.saved, site.cluster.bases = self._saved, self._base_names
         self._models = {model.version: model for model in workload.models}
         self._publishes_left = Counter(e.saved_as for e in workload.events if isinstance(e, PublishEvent))
         self._unpublished: defaultdict[str, list[Event]] = defaultdict(list)
@@ -104,7 +108,7 @@ class _Player:
     def _preload(self, rng: Random) -> None:
         models = self._workload.published_at_outset()
         for model in models:
-            self._saved[model.version] = model
+            self._save(model.version, model)
             self._clusters[0].publish(model.version, model)
         sites = sorted(self._sites.values(), key=lambda site: site.indexes.start)
         machines = [machine for site in sites for machine in site.cluster.machines]
@@ -201,10 +205,18 @@ class _Player:
         else:
             site.cluster.request(event, replicas, at_s, until_s)
 
+    def _save(self, name: str, model: Model) -> None:
+        self._saved[name] = model
+        self._saved_as.setdefault(model.version, name)
+        base = self._bases.get(model.version)
+        if base and (saved_as := self._saved_as.get(base.version)) and saved_as not in self._origin.gone:
+            self._base_names[name] = saved_as
+
     def _publish(self, event: PublishEvent) -> None:
         name, model = event.saved_as, self._models[event.version]
         if name not in self._saved:
-            self._saved[name] = model
+            self._save(name, model)
+            self._site_of(event).cluster.learn(self._base_names.get(name, ""))
             self._site_of(event).cluster.publish(name, model)
         saved = self._saved[name]
         if ({*saved.files}, {*saved.only_in}) == ({*model.files}, {*model.only_in}):

@@ -24,14 +24,13 @@ from weightline.publish.formats.tensors import tensors_in
 from weightline.publish.sources.base import Source, SourceFile, changed
 from weightline.publish.storing import PART_BYTES, Storing
 from weightline.publish.threads import LoopCaller
+from weightline.records.deltas import LARGEST_SHARE
 from weightline.records.manifests import FileEntry
 from weightline.records.names import shown
 from weightline.records.parts import Parts
 from weightline.records.views import PatchBody
 from weightline.transfer.delta_files import ZEROS, Counterpart
 
-LARGEST_SHARE = 0.4
-"""Of its file. A larger delta saves too little beside packed chunks to be worth making and applying."""
 _SAMPLES, _SAMPLE_BYTES = 12, 32 * 1024
 _SAMPLED_FROM_BYTES = 32 * 1024 * 1024
 """Coding a smaller file in vain costs little."""
