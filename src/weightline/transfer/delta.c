@@ -43,7 +43,7 @@ enum {
 };
 
 struct DeltaScratch {
-    uint64_t maps[CLASSES][ROWS + 8], changed[ROWS];
+    uint64_t members[CLASSES][ROWS + 8], changed[ROWS + 8], map[ROWS + 8];
     uint32_t places[BLOCK + ROW], list[BLOCK + ROW];
     uint8_t steps[WORST_STEPS];
 };
@@ -71,13 +71,25 @@ INLINE const uint8_t *row_at(const uint8_t *values, size_t first, size_t count, 
 
 INLINE void prefetch(const uint8_t *row, int width) { EACH(i, width) __builtin_prefetch((const void *)((uintptr_t)row + PREFETCH + 64 * i)); }
 
-// Appends the numbers of the set bits. It writes four at a time, needed or not, since a branch for each would be mispredicted.
-INLINE uint32_t *list_bits(uint32_t *list, uint64_t bits, uint32_t first) {
-    uint32_t *end = list + __builtin_popcountll(bits);
-    do {
-        EACH(i, 4) *(volatile uint32_t *)list++ = first + __builtin_ctzll(bits | 1ull << 63), bits &= bits - 1;
-    } while (bits);
-    return end;
+INLINE void classify_row(Lanes lanes, DeltaScratch *s, const uint8_t *values, size_t row, const uint8_t *tops, uint64_t real, int width) {
+    uint64_t up_to[CLASSES - 1];
+    lanes.up_to(values, tops, up_to, width);
+    EACH(class, CLASSES) s->members[class][row] = ((class < CLASSES - 1 ? up_to[class] : ~0ull) ^ (class ? up_to[class - 1] : 0)) & real;
+}
+
+// Fills `s->members`, and returns the number of rows. On its way it copies the values, unless `copy` is null.
+INLINE size_t classify(Lanes lanes, DeltaScratch *s, const uint8_t *values, size_t count, const uint8_t *tops, uint8_t *copy, int width) {
+    uint8_t spare[2 * ROW];
+    size_t row = 0, at = 0;
+    for (; row < count / ROW; row++, at += ROW * width) {
+        prefetch(values + at, width);
+        classify_row(lanes, s, values + at, row, tops, ~0ull, width);
+        if (copy) memcpy(copy + at, values + at, ROW * width);
+    }
+    if (count % ROW == 0) return row;
+    classify_row(lanes, s, row_at(values, row * ROW, count, spare, width), row, tops, low_bits(~0ull, count % ROW), width);
+    if (copy) memcpy(copy + at, values + at, count % ROW * width);
+    return row + 1;
 }
 
 // ---- Making
@@ -90,12 +102,12 @@ INLINE void put_list(Writer *to, const uint32_t *list, uint32_t count) {
     for (uint32_t i = 0, next = 0; i < count; next = list[i++] + 1) put(to, code_of(list[i] - next, k));
 }
 
-INLINE void put_map(Writer *to, const uint64_t *map, uint32_t length, uint32_t *list) {
+INLINE void put_map(Lanes lanes, Writer *to, const uint64_t *map, uint32_t length, uint32_t *list) {
     uint32_t set = 0, rows = length / ROW, *end = list;
     for (uint32_t row = 0; row <= rows; row++) set += __builtin_popcountll(map[row]);
     uint64_t flip = -(uint64_t)(2 * set > length);
-    for (uint32_t row = 0; row < rows; row++) end = list_bits(end, map[row] ^ flip, row * ROW);
-    end = list_bits(end, low_bits(map[rows] ^ flip, length % ROW), rows * ROW);
+    for (uint32_t row = 0; row < rows; row++) end = lanes.list_bits(end, map[row] ^ flip, row * ROW);
+    end = lanes.list_bits(end, low_bits(map[rows] ^ flip, length % ROW), rows * ROW);
     put(to, (Code){flip & 1, 1});
     put_list(to, list, end - list);
 }
@@ -153,37 +165,26 @@ INLINE uint32_t find_changes(Lanes lanes, DeltaScratch *s, const uint8_t *base, 
     for (uint32_t first = 0; first < count; first += ROW) {
         const uint8_t *old = row_at(base, first, count, spare[0], width), *new = row_at(target, first, count, spare[1], width);
         prefetch(old, width), prefetch(new, width);
-        end = list_bits(end, s->changed[first / ROW] = lanes.differing(old, new, width), first);
+        end = lanes.list_bits(end, s->changed[first / ROW] = lanes.differing(old, new, width), first);
     }
     return end - s->places;
 }
 
-// Each class's values in a row, of which `left` or more are real.
-INLINE void classify(Lanes lanes, const uint8_t *row, uint32_t left, const uint8_t *tops, uint64_t *members, int width) {
-    uint64_t up_to[CLASSES], real = RARELY(left < ROW) ? low_bits(-1, left) : ~0ull;
-    lanes.up_to(row, tops, up_to, width);
-    up_to[CLASSES - 1] = ~0ull;
-    // The padding is all in the first class.
-    EACH(class, CLASSES) members[class] = class ? up_to[class] ^ up_to[class - 1] : up_to[0] & real;
-}
-
 INLINE void put_places(Lanes lanes, DeltaScratch *s, Writer *to, const uint8_t *base, uint32_t count, uint32_t changes, int width) {
-    uint8_t tops[CLASSES - 1], spare[2 * ROW];
-    uint64_t lengths[CLASSES] = {0}, members[CLASSES];
+    uint8_t tops[CLASSES - 1];
     choose_tops(base, s->places, changes, tops, width);
     EACH(class, CLASSES - 1) put(to, class ? code_of(tops[class] - tops[class - 1], 1) : (Code){tops[0], 8});
-    EACH(class, CLASSES) s->maps[class][0] = 0;
-    for (uint32_t first = 0; first < count; first += ROW) {
-        uint64_t changed = s->changed[first / ROW];
-        classify(lanes, row_at(base, first, count, spare, width), count - first, tops, members, width);
-        EACH(class, CLASSES) {
-            uint64_t bits = lanes.gather(changed, members[class]), *map = s->maps[class] + lengths[class] / ROW;
-            map[0] |= bits << lengths[class] % ROW;
-            map[1] = bits >> 1 >> ~lengths[class] % ROW;
-            lengths[class] += __builtin_popcountll(members[class]);
+    size_t rows = classify(lanes, s, base, count, tops, NULL, width);
+    for (int class = 0; class < CLASSES; class++) {
+        uint64_t *map = s->map, *members = s->members[class], length = map[0] = 0;
+        EACH_ROW(row, rows) {
+            uint64_t mask = members[row], bits = lanes.gather(s->changed[row], mask);
+            map[length / ROW] |= bits << length % ROW;
+            map[length / ROW + 1] = bits >> 1 >> ~length % ROW;
+            length += __builtin_popcountll(mask);
         }
+        put_map(lanes, to, map, length, s->list);
     }
-    for (int class = 0; class < CLASSES; class++) put_map(to, s->maps[class], lengths[class], s->list);
 }
 
 INLINE void put_changes(DeltaScratch *s, Writer *to, const uint8_t *base, const uint8_t *target, uint32_t changes, Scale scale, int width) {
@@ -258,30 +259,24 @@ INLINE int64_t get_list(Reader *from, uint32_t *list, uint32_t limit) {
 
 // Fills `s->places`, and returns how many there are, or -1. It copies the base to the target on its way.
 INLINE int64_t get_places(Lanes lanes, DeltaScratch *s, Reader *from, const uint8_t *base, uint8_t *target, uint32_t count, int width) {
-    uint8_t tops[CLASSES - 1], spare[2 * ROW];
-    uint64_t used[CLASSES] = {0}, members[CLASSES];
+    uint8_t tops[CLASSES - 1];
     EACH(class, CLASSES - 1) tops[class] = class ? smaller((int64_t)tops[class - 1] + get_code(from, 1), 255) : get(from, 8);
+    size_t rows = classify(lanes, s, base, count, tops, target == base ? NULL : target, width);
+    memset(s->changed, 0, rows * sizeof *s->changed);
     for (int class = 0; class < CLASSES; class++) {
-        uint8_t *map = memset(s->maps[class], -(int)get(from, 1), count / 8 + 16);
+        uint8_t *bytes = memset(s->map, -(int)get(from, 1), count / 8 + 16);
         int64_t listed = get_list(from, s->list, count);
         if (listed < 0) return -1;
-        for (int64_t i = 0; i < listed; i++) map[s->list[i] / 8] ^= 1 << s->list[i] % 8;
+        for (int64_t i = 0; i < listed; i++) bytes[s->list[i] / 8] ^= 1 << s->list[i] % 8;
+        uint64_t *members = s->members[class], used = 0;
+        EACH_ROW(row, rows) {
+            uint64_t mask = members[row], *map = s->map + used / ROW;
+            s->changed[row] |= lanes.scatter(map[0] >> used % ROW | map[1] << 1 << ~used % ROW, mask);
+            used += __builtin_popcountll(mask);
+        }
     }
     uint32_t *end = s->places;
-    for (uint32_t first = 0; first < count; first += ROW) {
-        const uint8_t *row = row_at(base, first, count, spare, width);
-        uint64_t changed = 0;
-        prefetch(row, width);
-        classify(lanes, row, count - first, tops, members, width);
-        if (RARELY(row == spare)) memcpy(target + first * width, row, (count - first) * width);
-        else if (target != base) memcpy(target + first * width, row, ROW * width);
-        EACH(class, CLASSES) {
-            const uint64_t *map = s->maps[class] + used[class] / ROW;
-            changed |= lanes.scatter(map[0] >> used[class] % ROW | map[1] << 1 << ~used[class] % ROW, members[class]);
-            used[class] += __builtin_popcountll(members[class]);
-        }
-        end = list_bits(end, changed, first);
-    }
+    for (size_t row = 0; row < rows; row++) end = lanes.list_bits(end, s->changed[row], row * ROW);
     return end - s->places;
 }
 

@@ -6,6 +6,7 @@
 enum { ROW = 64, CLASSES = 6 };
 
 #define EACH(index, count) _Pragma("GCC unroll 8") for (int index = 0; index < (count); index++)
+#define EACH_ROW(row, rows) _Pragma("GCC unroll 4") for (size_t row = 0; row < (rows); row++)
 
 typedef struct {
     uint64_t (*differing)(const uint8_t *one, const uint8_t *other, int width);
@@ -14,6 +15,8 @@ typedef struct {
     // Packs the bits under the mask together, and the reverse.
     uint64_t (*gather)(uint64_t bits, uint64_t mask);
     uint64_t (*scatter)(uint64_t bits, uint64_t mask);
+    // Appends the numbers of the set bits, counted from `first`, and returns the list's end. It may write beyond that.
+    uint32_t *(*list_bits)(uint32_t *list, uint64_t bits, uint32_t first);
 } Lanes;
 
 INLINE uint32_t value_at(const uint8_t *values, size_t index, int width) {
@@ -60,13 +63,22 @@ static inline uint64_t scatter_portable(uint64_t bits, uint64_t mask) {
     return spread;
 }
 
-static const Lanes portable = {differing_portable, up_to_portable, gather_portable, scatter_portable};
+// It writes four at a time, needed or not, since a branch for each would be mispredicted.
+static inline uint32_t *list_portable(uint32_t *list, uint64_t bits, uint32_t first) {
+    uint32_t *end = list + __builtin_popcountll(bits);
+    do {
+        EACH(i, 4) *(volatile uint32_t *)list++ = first + __builtin_ctzll(bits | 1ull << 63), bits &= bits - 1;
+    } while (bits);
+    return end;
+}
+
+static const Lanes portable = {differing_portable, up_to_portable, gather_portable, scatter_portable, list_portable};
 
 #ifdef __x86_64__
 #include <immintrin.h>
 
 #define AVX2 __attribute__((target("avx2,bmi,bmi2,popcnt")))
-#define AVX512 __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx2,bmi,bmi2,popcnt")))
+#define AVX512 __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,avx2,bmi,bmi2,popcnt")))
 
 AVX2 static inline uint64_t gather_bmi(uint64_t bits, uint64_t mask) { return _pext_u64(bits, mask); }
 AVX2 static inline uint64_t scatter_bmi(uint64_t bits, uint64_t mask) { return _pdep_u64(bits, mask); }
@@ -116,6 +128,17 @@ AVX512 static inline void up_to_avx512(const uint8_t *row, const uint8_t *tops, 
     EACH(class, CLASSES - 1) masks[class] = _mm512_cmple_epu8_mask(keys, _mm512_set1_epi8(tops[class]));
 }
 
-static const Lanes avx2 = {differing_avx2, up_to_avx2, gather_bmi, scatter_bmi};
-static const Lanes avx512 = {differing_avx512, up_to_avx512, gather_bmi, scatter_bmi};
+AVX512 static inline uint32_t *list_avx512(uint32_t *list, uint64_t bits, uint32_t first) {
+    __m512i counting = _mm512_set_epi64(7, 6, 5, 4, 3, 2, 1, 0) * 0x0808080808080808 + 0x0706050403020100;
+    __m512i set = _mm512_mask_compress_epi8(counting, bits, counting);
+    uint32_t *end = list + __builtin_popcountll(bits);
+    do {
+        _mm512_storeu_si512(list, _mm512_cvtepu8_epi32(_mm512_castsi512_si128(set)) | _mm512_set1_epi32(first));
+        set = _mm512_alignr_epi32(set, set, 4);
+    } while (RARELY((list += 16) < end));
+    return end;
+}
+
+static const Lanes avx2 = {differing_avx2, up_to_avx2, gather_bmi, scatter_bmi, list_portable};
+static const Lanes avx512 = {differing_avx512, up_to_avx512, gather_bmi, scatter_bmi, list_avx512};
 #endif
