@@ -46,11 +46,8 @@ class Reloads:
     # The steps
 
     def stage(self, replica: Start, spec: StartSpec) -> Start:
-        cache = self._cache
         terms = self._state.versions[spec.version].terms
-        serial = max(
-            (cache.generation << 40) + cache.revision, replica.reload.serial if replica.reload else 0
-        )
+        serial = max(int(self._cache.now * 1000), replica.reload.serial if replica.reload else 0)
         return self._order(
             replica,
             lambda each: Wanted(
