@@ -129,18 +129,30 @@ def test_each_breach_of_an_expectation_is_a_violation(play):
     assert play(lone_fleet(), [A, B, C], events)["violations"] == 3
 
 
-@pytest.mark.parametrize("command", ["bench", "simulate"])
-@pytest.mark.parametrize(
-    ("change", "more", "field"),
-    [
-        ({}, [event(1, "update", "a:1", of="first")], "`update`"),
-    ],
-)
-def test_what_weightline_cannot_do_yet_is_refused(tmp_path, command, change, more, field):
-    events = [start(0, "a:1", label="first"), *more]
-    result = weightline(command, write_workload(tmp_path, two_sites(), [A | change], events), "--json")
-    assert result.returncode and field in result.stderr and "this release has no" in result.stderr
-    assert "starts" not in result.stdout
+def test_an_update_moves_the_replicas_of_every_site_and_waits_for_the_new_bytes(play):
+    events = [
+        start(0, "a:1", 3, site="near", label="chat"),
+        start(0, "a:1", 2, site="far", label="chat"),
+        event(8, "publish", "b:1"),
+        event(8, "update", "b:1", of="chat", label="superseded"),
+        event(9, "update", "c:1", of="chat", label="last"),
+    ]
+    result = play(two_sites(), [A, B, C], events)
+    assert (result["starts"], result["failed"], result["refused"], result["violations"]) == (13, 0, 1, 0)
+    assert [(each["replicas"], each["not_ready"]) for each in result["labels"].values()] == [
+        (5, 1),
+        (4, 0),
+        (4, 0),
+    ]
+    assert result["labels"]["last"]["wait_p99_s"] >= 0.95 * result["labels"]["last"]["floor_s"] > 0
+    assert result["sites"]["far"]["versions"]["c:1"]["received_bytes"] >= 2 * MB
+
+
+@pytest.mark.parametrize(("prestart", "wait_s"), [(False, 9), (True, 5)])
+def test_a_simulated_prestart_runs_beside_the_fetch(tmp_path, prestart, wait_s):
+    fleet = lone_fleet(link_bytes_per_s=MB / 2, startup_s=5, prestart=prestart)
+    result = weightline("simulate", write_workload(tmp_path, fleet, [A], [start(0, "a:1")]), "--json")
+    assert json.loads(result.stdout)["wait_max_s"] == pytest.approx(wait_s, abs=0.2)
 
 
 def test_an_attachment_waits_for_its_fetch_and_goes_to_the_replica_that_holds_it(play):

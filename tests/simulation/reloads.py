@@ -35,6 +35,12 @@ class ReloadReferee(Referee):
         if old and not new.member and (step := _step_of(new)) not in (None, _step_of(old)):
             self.on_reload(new, step)
 
+    def hook_failed(self, machine: str) -> None:
+        """Its agent may stop the server of the latest hook unasked."""
+        server, _ = self.agents[machine].hooks[-1]
+        self.harmed.add(machine)
+        self._told_to_stop.add(self.adopted.get(server, server))
+
     def _check_endpoints(self, machine: str) -> None:
         for start in self.state.starts_on[machine].values():
             replica, server = self.state.replica_of(start), self.agents[machine].servers.get(start.server_id)
@@ -91,7 +97,7 @@ class ReloadWorld(World):
 
     def _hook_fails(self, machine: str, _: Wanted) -> bool:
         if fails := self.storm is not None and self.rng.random() < 0.05:
-            self.referee.harmed.add(machine)
+            self.referee.hook_failed(machine)
             self.counts["failed hooks"] += 1
         return fails
 

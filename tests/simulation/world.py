@@ -252,7 +252,7 @@ class World:
             listed = name in state.inventories and set(state.inventories[name].versions) == copies
             if (
                 state.machines[name].dead
-                or state.starts_on[name].keys() != agent.servers.keys()
+                or sorted(s.server_id for s in state.starts_on[name].values()) != sorted(agent.servers)
                 or not listed
                 or not self._knows_its_leases(machine)
             ):

@@ -6,7 +6,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 from functools import partial
 from heapq import heappop, heappush
@@ -16,6 +16,8 @@ from msgspec.structs import replace
 
 from weightline.client import Client
 from weightline.lab.bench.replicas import PlayedReplica
+from weightline.lab.bench.runtimes import RELOADING_RUNTIME, RUNTIME
+from weightline.lab.bench.updating import PlayedDeployment
 from weightline.lab.bench.versions import Versions
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, Played
 from weightline.lab.workloads.model import (
@@ -27,6 +29,7 @@ from weightline.lab.workloads.model import (
     PublishEvent,
     RetireEvent,
     StartEvent,
+    UpdateEvent,
     Workload,
 )
 from weightline.lab.workloads.summary import floor_s
@@ -37,8 +40,6 @@ from weightline.records.views import StartView
 
 T = TypeVar("T")
 
-RUNTIME = "bench"
-"""The name of `server.py` in a cluster that was made for a run."""
 _MOST_IN_FLIGHT = 1024
 _RETRY_FOR_S = 330.0
 _TICK_S = 0.02
@@ -99,6 +100,8 @@ class Player:
         self._unsettled: dict[tuple[str, str], PlayedReplica] = {}
         self._held: dict[tuple[str, str], PlayedReplica] = {}
         """Both by site and id."""
+        self._updated = workload.updated_labels()
+        self._deployments: list[PlayedDeployment] = []
         self._lock = threading.Lock()
         self._over = threading.Event()
         self._failure: BaseException | None = None
@@ -181,12 +184,14 @@ class Player:
                     self._requests[event.label].append(self._await(partial(self._start, event)))
                 case AttachEvent():
                     self._await(partial(self._attach, event))
+                case UpdateEvent():
+                    self._await(partial(self._update, event, list(self._requests[event.of])))
                 case PublishEvent():
                     self._await(partial(self._publish_now, event))
                 case RetireEvent() | DeleteEvent():
                     self._await(partial(self._remove, event))
                 case FaultEvent() if faults := alike.pop((event.at_s, event.kind, event.for_s), None):
-                    outlasting = any(r.until_s > event.at_s + event.for_s for r in list(self._held.values()))
+                    outlasting = any(r.until_s > event.at_s + event.for_s for r in self._all_held())
                     (self._await if event.kills and outlasting else self._submit)(
                         partial(self._fault, faults)
                     )
@@ -196,8 +201,16 @@ class Player:
         while not self._over.wait(_TICK_S) and self.now_s() < self._last_change_s + patience_s:
             with self._lock:
                 self._calls = [call for call in self._calls if not call.done()]
-                if not self._calls and not any(map(self._is_awaited, self._unsettled.values())):
+                self._last_change_s = max(
+                    [self._last_change_s, *(each.changed_s for each in self._deployments)]
+                )
+                is_busy = self._calls or any(each.is_awaited for each in self._deployments)
+                if not is_busy and not any(map(self._is_awaited, self._unsettled.values())):
                     return
+
+    def _all_held(self) -> list[PlayedReplica]:
+        deployed = (replica for each in list(self._deployments) for replica in list(each.held.values()))
+        return [*list(self._held.values()), *deployed]
 
     def _is_awaited(self, replica: PlayedReplica) -> bool:
         return replica.event.expect != "answered" or self.now_s() < replica.due_s + _WATCHED_FOR_S
@@ -246,7 +259,7 @@ class Player:
         def is_lost(replica: PlayedReplica) -> bool:
             return (replica.ready_s or 0.0) < began_s and not replica.machines.isdisjoint(hit)
 
-        while alike[0].kills and any(map(is_lost, list(self._held.values()))) and self.now_s() < give_up_s:
+        while alike[0].kills and any(map(is_lost, self._all_held())) and self.now_s() < give_up_s:
             if self._over.wait(_TICK_S):
                 return
 
@@ -297,7 +310,10 @@ class Player:
     def _start(self, event: StartEvent) -> None:
         site = self._site_of(event)
         due_s = max(event.at_s, self._saved[event.version].result())
-        self._ask_for([PlayedReplica(event, due_s, site) for _ in range(event.replicas)])
+        if event.label in self._updated:
+            self._deploy(event, due_s)
+        else:
+            self._ask_for([PlayedReplica(event, due_s, site) for _ in range(event.replicas)])
 
     def _ask_for(self, replicas: list[PlayedReplica]) -> None:
         event, due_s, site = replicas[0].event, replicas[0].due_s, replicas[0].site
@@ -381,6 +397,59 @@ class Player:
         self._trackers[site].forget(ids)
         self._insist(partial(self._clients[site].stop, ids))
 
+    # Updates
+
+    def _deploy(self, event: StartEvent, due_s: float) -> None:
+        home, tag = self._site_of(event), self._versions.tag
+        shares = Counter[str]()
+        if event.anywhere:
+            ask = partial(self._clients[home].estimate, event.version + tag, event.replicas, anywhere=True)
+            for estimate in self._insist(ask):
+                shares[estimate.site or home] += estimate.replicas * (not estimate.reason)
+        shares[home] += event.replicas - shares.total()
+        for site, count in (+shares).items():
+            replicas = [PlayedReplica(event, due_s, site) for _ in range(count)]
+            deployment = PlayedDeployment(self._clients[site], event, replicas, tag, self.now_s)
+            with self._lock:
+                self.replicas += replicas
+                self._deployments.append(deployment)
+                self.copyable_from_s.setdefault(event.version, due_s)
+            try:
+                self._insist(
+                    partial(deployment.create, RELOADING_RUNTIME if self._has_runtime else "checksum")
+                )
+            except WeightlineError as error:
+                deployment.refuse(0, error.reason)
+            self._submit(partial(self._keep, deployment))
+
+    def _keep(self, deployment: PlayedDeployment) -> None:
+        deployment.follow(self._over, self.replicas.append)
+        if not self._over.is_set():
+            self._insist(deployment.delete)
+
+    def _update(self, event: UpdateEvent, requests: list[Future[None]]) -> None:
+        due_s = max(event.at_s, self._saved[event.version].result())
+        wait(requests)
+        self._outcomes[id(event)] = Outcome.REFUSED
+        self.copyable_from_s.setdefault(event.version, due_s)
+        for deployment in [each for each in self._deployments if each.event.label == event.of]:
+            self._await(partial(self._reload, deployment, event, due_s))
+
+    def _reload(self, deployment: PlayedDeployment, event: UpdateEvent, due_s: float) -> None:
+        is_cold = event.version not in self._workload.preloaded()
+        waits = [
+            PlayedReplica(event, due_s, deployment.site, lacked_copy=is_cold) for _ in range(deployment.count)
+        ]
+        with self._lock:
+            self.replicas += waits
+        try:
+            self._insist(partial(deployment.update, event, waits))
+        except WeightlineError as error:
+            for replica in waits:
+                replica.refusal = error.reason
+        for replica in waits:
+            replica.answer_s = self.now_s() - due_s
+
     # Attachments
 
     def _attach(self, event: AttachEvent) -> None:
@@ -406,10 +475,11 @@ class Player:
         """Waits for as long as one may yet come to run."""
         while True:
             with self._lock:
-                held = (each.settled for each in self._held.values() if each.event.label == label)
+                held = (each.settled for each in self._all_held() if each.event.label == label)
                 running = [start for start in held if start and start.id not in tried]
                 is_asked = not all(call.done() for call in self._requests[label])
                 is_coming = is_asked or any(each.event.label == label for each in self._unsettled.values())
+            is_coming |= any(each.is_awaited and each.event.label == label for each in self._deployments)
             if running or not is_coming or self._over.wait(_TICK_S):
                 return running
 

@@ -8,18 +8,16 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import msgspec
-
 from weightline.client import Client, ClusterFile
-from weightline.common.light_python import light_python
 from weightline.lab.bench.checks import Checks
 from weightline.lab.bench.crossings import CrossingMeter
 from weightline.lab.bench.faults import Faults
 from weightline.lab.bench.meters import DiskReads, Meters
-from weightline.lab.bench.player import RUNTIME, Player
+from weightline.lab.bench.player import Player
 from weightline.lab.bench.preloading import preloading
 from weightline.lab.bench.release import Release
 from weightline.lab.bench.report import RunReport, describe
+from weightline.lab.bench.runtimes import write_runtimes
 from weightline.lab.bench.versions import Versions
 from weightline.lab.bench.watcher import Watcher
 from weightline.lab.blueprint import Kind, Policy, options_of_fleet
@@ -27,7 +25,7 @@ from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import roomy_folder, scratch_folder
 from weightline.lab.workloads.expectations import breaches
 from weightline.lab.workloads.fleet import ORIGIN
-from weightline.lab.workloads.model import FaultEvent, Workload
+from weightline.lab.workloads.model import AttachEvent, FaultEvent, UpdateEvent, Workload
 from weightline.lab.workloads.summary import Crossings, floor_s, summarize
 from weightline.records.manifests import check_paths
 from weightline.records.names import check_version
@@ -56,7 +54,10 @@ def bench_new_cluster(
     with scratch_folder(parent or roomy_folder(need_bytes, say), keep) as folder:
         say(f"starting {fleet.machines} machines in {folder}")
         cluster = release.cluster(folder)
-        cluster.up(**options_of_fleet(fleet), policy=policy, runtimes=str(_write_runtimes(folder)))
+        runtimes = write_runtimes(
+            folder, any(isinstance(e, AttachEvent | UpdateEvent) for e in workload.events)
+        )
+        cluster.up(**options_of_fleet(fleet), policy=policy, runtimes=str(runtimes))
         files = {site.name: cluster.layout.cluster_file_of(site.name) for site in fleet.every_site()}
         with ExitStack() as exits:
             clients = {site: exits.enter_context(Client.from_file(path)) for site, path in files.items()}
@@ -213,19 +214,8 @@ class _Run:
             meters.expect_restart(names)
 
 
-def _write_runtimes(folder: Path) -> Path:
-    """An ordinary command, so that it waits for every check that a user's server waits for."""
-    command = [*light_python("weightline.lab.bench.server", "blake3"), "{model_dir}", "{digest}"]
-    runtime = {"command": command, "params": {"digest": ""}, "ready": {"stdout": "ready"}}
-    runtime["on_attach"] = {"command": [*command[:-2], "{dir}", "{name}", "once"]}
-    runtime["on_detach"] = {"command": ["true"]}
-    (path := folder / "runtimes.toml").write_bytes(msgspec.toml.encode({"runtimes": {RUNTIME: runtime}}))
-    return path
-
-
 def _check(workload: Workload, controllers: int | None) -> None:
     """Refuses early what would fail only in mid-run. `controllers` is None if we cannot inject faults."""
-    workload.refuse_unbuilt()
     for name, model in workload.models_by_name().items():
         check_version(name)
         check_paths([file.path for file in model.files])
@@ -250,6 +240,8 @@ def _data_bytes(workload: Workload) -> int:
 
 def _remove_versions(client: Client, versions: list[str], say: Say) -> None:
     try:
+        for deployment in [each for each in client.deployments() if each.version in versions]:
+            client.delete_deployment(deployment.name)
         for version in {saved.version for saved in client.versions()}.intersection(versions):
             client.retire(version)
             client.stop(version=version)

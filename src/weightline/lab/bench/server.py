@@ -1,8 +1,8 @@
 """The model server of `bench`: a command like any user's, which reads and checks every byte of its copy.
 
 Its arguments are the copy's folder and the digest that it must have, or one for each rank with commas
-between. Hundreds start at once, so it imports next to nothing.
-As `on_attach` it gets a third argument and only checks. An attachment's name begins with its digests.
+between, or a file that holds those. Hundreds start at once, so it imports next to nothing.
+As a hook it gets a third argument and only checks. An attachment's name begins with its digests.
 """
 
 import mmap
@@ -33,12 +33,17 @@ def digest_of(folder: str, left_out: frozenset[str] = frozenset()) -> str:
 
 
 def main() -> None:
-    folder, digests = sys.argv[1], sys.argv[2].partition("-")[0].replace(".", ",").split(",")
+    folder, given = sys.argv[1:3]
+    if given.startswith("/"):
+        with open(given) as file:
+            given = file.read()
+    digests = given.partition("-")[0].replace(".", ",").split(",")
     expected = digests[int(os.environ["WEIGHTLINE_RANK"]) if digests[1:] else 0]
     # From inside, since a copy that is pinned early moves while it is read.
     os.chdir(folder)
     if digest_of(".") != expected:
         raise SystemExit(f"the files in {folder} are not those that were published")
+    os.chdir("/")
     print("ready", flush=True)
     while not sys.argv[3:]:
         time.sleep(86_400)

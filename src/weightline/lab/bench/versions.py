@@ -9,6 +9,7 @@ from pathlib import Path
 
 from weightline.client import Client
 from weightline.lab.bench.release import Release
+from weightline.lab.bench.runtimes import write_digests
 from weightline.lab.bench.server import digest_of
 from weightline.lab.synthetic import write_models
 from weightline.lab.workloads.bases import bases_of
@@ -35,6 +36,7 @@ class Versions:
         """By name, what a server must find."""
         self.before_purge: Callable[[], None] = lambda: None
         self._files: dict[str, tuple[FileView, ...]] = {}
+        self._run_folder = folder.parent
         self._clients = clients
         self._cluster_files = cluster_files
         self._release = release
@@ -68,6 +70,7 @@ class Versions:
         self._release.publish(client, self._cluster_files[site], name + self.tag, source, model, **delta)
         self._saved_as.setdefault(model.version, name)
         self.digests.setdefault(name, self._source_digests[model.version])
+        write_digests(self._run_folder, {name + self.tag: self.digests[name]})
         if site and name not in self._files:
             self._files[name] = tuple(client.get_version(name + self.tag).files)
 

@@ -1,4 +1,4 @@
-"""Plays a workload's `attach` events in one simulated site, and each agent's part in them."""
+"""Plays a workload's `attach` events in one simulated site, and each agent's part in them and in reloads."""
 
 from collections import Counter
 from collections.abc import Callable
@@ -14,7 +14,7 @@ from weightline.lab.workloads.summary import Sample
 from weightline.records.attachments import Attachment, Binding, Stage, Target
 from weightline.records.catalog import Change, Deletion
 from weightline.records.commands import Attach, Command, Detach, Outcome
-from weightline.records.loads import Goal, Load, Step
+from weightline.records.loads import MAIN, Goal, Load, Step, Wanted
 from weightline.records.reasons import Reason
 
 HOOK_S = 0.04
@@ -67,7 +67,8 @@ class Attaching:
     def obey(self, change: Change) -> None:
         if isinstance(change, Binding):
             for rank, server in enumerate(change.servers):
-                self._order(change, rank, self._loads.setdefault(server, {}))
+                machine = self._machines[change.machines[rank]]
+                self._order(server, change.name, change.order(rank), machine, change.attachment)
             if change.attachment in self._requests and (change.stage is Stage.ATTACHED or change.has_failed):
                 self._answer(self._requests.pop(change.attachment), not change.has_failed)
         elif isinstance(change, Deletion) and change.kind is Binding:
@@ -89,17 +90,28 @@ class Attaching:
         for load in self._loads.pop(server, {}).values():
             self._release(load)
 
-    def _order(self, binding: Binding, rank: int, loads: dict[str, _Load]) -> None:
-        wanted = binding.order(rank)
-        if binding.name not in loads:
-            machine = self._machines[binding.machines[rank]]
+    def reload(self, server: str, wanted: Wanted | None, machine: SimulatedMachine) -> None:
+        loads = self._loads.get(server, {})
+        if MAIN in loads and not (wanted and wanted.key == loads[MAIN].shown.key):
+            self._release(loads.pop(MAIN))
+        if wanted:
+            self._order(server, MAIN, wanted, machine)
+
+    def reloaded(self, server: str) -> str | None:
+        """The copy that it has just taken in place of its start's."""
+        load = self._loads[server].get(MAIN) if server in self._loads else None
+        return load.shown.version if load and load.shown.step is Step.LOADED else None
+
+    def _order(
+        self, server: str, key: str, wanted: Wanted, machine: SimulatedMachine, attachment: str = ""
+    ) -> None:
+        loads = self._loads.setdefault(server, {})
+        if key not in loads:
             machine.awaited[wanted.version] += 1
-            loads[binding.name] = _Load(
-                machine, binding.attachment, Load(*wanted.key, Step.WAITING), wanted.goal
-            )
-        loads[binding.name].goal = wanted.goal
-        self._advance(loads[binding.name], is_warm=True)
-        self._on_news(loads[binding.name].machine)
+            loads[key] = _Load(machine, attachment, Load(*wanted.key, Step.WAITING), wanted.goal)
+        loads[key].goal = wanted.goal
+        self._advance(loads[key], is_warm=True)
+        self._on_news(machine)
 
     def _advance(self, load: _Load, is_warm: bool) -> None:
         machine, version = load.machine, load.shown.version

@@ -17,7 +17,8 @@ from weightline.lab.simulator.custody import Dispatcher
 from weightline.lab.simulator.deltas import SiteDeltas, modelled_delta
 from weightline.lab.simulator.machine import SimulatedMachine, World
 from weightline.lab.simulator.network import Network, Uplink
-from weightline.lab.workloads.model import AttachEvent, Fleet, Model, StartEvent
+from weightline.lab.simulator.updating import SimulatedDeployment
+from weightline.lab.workloads.model import AttachEvent, Awaited, Fleet, Model, StartEvent, UpdateEvent
 from weightline.lab.workloads.summary import Sample
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.planner import Planner, PlannerSettings
@@ -28,7 +29,7 @@ from weightline.records.anywhere import Offer
 from weightline.records.attachments import Target
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL
-from weightline.records.loads import Ability
+from weightline.records.loads import Ability, Prestart
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.names import version_of
@@ -62,6 +63,8 @@ class SimulatedReplica:
     reason: Reason | None = None
     fetch_wait_s: float = 0.0
     loaded_at: float = 0.0
+    has_gpus_at: float = math.inf
+    """When a prestart can have begun."""
     ready: bool = False
     estimate_s: float | None = None
 
@@ -126,6 +129,9 @@ class SimulatedCluster:
         """A replica has ended before its hold."""
         self.on_unattached: Callable[[AttachEvent], None] = lambda event: None
         """It has no replica yet, or has lost it."""
+        self.updated: set[str] = set()
+        """The labels whose starts are played as deployments."""
+        self._deployments: dict[str, SimulatedDeployment] = {}
         self.served: set[int] = set()
         """The `id` of each event with `expect` of which a replica became ready."""
         verifies = not isinstance(settings, Baseline)
@@ -165,11 +171,13 @@ class SimulatedCluster:
         self.violations = 0
         self.used_copies: set[tuple[str, str]] = set()
         store_bytes = DiskBudget.of_cap(fleet.disk_bytes).store_bytes
+        self._prestarts = fleet.prestart and verifies
+        prestarts = [Ability.PRESTART] * self._prestarts
         for machine in self.machines:
             rack = f"r{machine.index % fleet.racks}"
             spec = MachineSpec(rack, fleet.gpus, store_bytes, fleet.disk_bytes, "", {_RUNTIME: ()}, _RUNTIME)
             spec = replace(spec, memory_bytes=machine.memory.capacity if reports_memory else 0, level=LEVEL)
-            spec = replace(spec, abilities={_RUNTIME: (Ability.ATTACH,)})
+            spec = replace(spec, abilities={_RUNTIME: (Ability.ATTACH, Ability.RELOAD, *prestarts)})
             self._scheduler.observe(record := Machine(machine.name, spec, 1, ""), clock.now)
             if self._dispatcher:
                 self._dispatcher.apply([record])
@@ -211,12 +219,40 @@ class SimulatedCluster:
         """Asks for a replica for each estimate, and returns how many were queued."""
         self.learn(event.version)
         spec = StartSpec(event.version, priority=event.priority, preemptible=event.preemptible)
+        if event.label in self.updated:
+            return self._deploy(event, spec, len(estimates_s), at_s)
         starts = self._submit(commands.CreateStarts("", spec, len(estimates_s))).starts
         queued = [start for start in starts if start.state is State.QUEUED]
         for start, estimate_s in zip(queued, estimates_s, strict=False):
             self._replicas[start.name] = SimulatedReplica(event, start, at_s, until_s, estimate_s=estimate_s)
         self.unready += len(queued)
         return len(queued)
+
+    def _deploy(self, event: StartEvent, spec: StartSpec, replicas: int, at_s: float) -> int:
+        room = sum(tier.replicas for tier in self._scheduler.anywhere.offer("", spec).tiers)
+        name = f"d{len(self._deployments)}"
+        deployment = self._deployments[name] = SimulatedDeployment(
+            name, event, self._clock, self._submit, self._note
+        )
+        deployment.create(spec, min(replicas, room), at_s)
+        self.unready += deployment.waits
+        return deployment.count
+
+    def update(self, event: UpdateEvent) -> None:
+        for deployment in self._deployments.values():
+            if deployment.count and deployment.event.label == event.of:
+                self.learn(event.version)
+                if deployment.update(event, not self.state.holding_any(event.version)):
+                    self.unready += deployment.count
+                else:
+                    self.refuse(event, deployment.count, event.at_s)
+
+    def _follow_deployments(self) -> None:
+        for name, deployment in self._deployments.items():
+            if deployment.count:
+                before = deployment.waits
+                deployment.see(self.state.starts_of_deployment[name])
+                self.unready += deployment.waits - before
 
     def attach(self, event: AttachEvent) -> None:
         """Gives the version to a running replica with that label, by choice one that holds it."""
@@ -246,7 +282,10 @@ class SimulatedCluster:
         self.unready -= 1
         if sample is None:
             self.on_unattached(event)
-            return
+        else:
+            self._note(event, sample)
+
+    def _note(self, event: Awaited, sample: Sample) -> None:
         self.samples.append(sample)
         if event.expect and sample.wait_s is not None:
             self.served.add(id(event))
@@ -262,7 +301,7 @@ class SimulatedCluster:
     def gpus_of(self, version: str) -> int:
         return self.saved[version].gpus * self.saved[version].machines if version in self.saved else 0
 
-    def refuse(self, event: StartEvent | AttachEvent, replicas: int, at_s: float) -> None:
+    def refuse(self, event: Awaited, replicas: int, at_s: float) -> None:
         self.samples += [Sample(event.version, at_s, None, refused=True, label=event.label)] * replicas
 
     def _submit(self, command: commands.Command) -> commands.Outcome:
@@ -300,7 +339,7 @@ class SimulatedCluster:
                 self._send_orders(self._by_name[self._unordered.popitem()[0]])
             for change in step.changes:
                 if isinstance(change, Start):
-                    self._obey(self._replicas.get(change.name) or self._new_member(change), change)
+                    self._obey(self._replicas.get(change.name) or self._new_replica(change), change)
                 elif isinstance(change, EndedStart) and change.name in self._replicas:
                     self._ended(self._replicas.pop(change.name))
                 elif isinstance(change, Inventory):
@@ -314,6 +353,7 @@ class SimulatedCluster:
             while self._unadvanced:
                 next(iter(self._unadvanced)).advance()
             if not (self._undecided or self._unreported):
+                self._follow_deployments()
                 return
         raise RuntimeError(f"the scheduler and its machines never come to rest at {now} s")
 
@@ -321,10 +361,11 @@ class SimulatedCluster:
         if self._dispatcher and machine.is_online and machine.obey(self._dispatcher.orders_for(machine.name)):
             self._unadvanced[machine] = None
 
-    def _new_member(self, start: Start) -> SimulatedReplica:
-        group = self._replicas[start.replica_id]
-        member = self._replicas[start.name] = SimulatedReplica(group.event, start, group.at_s)
-        return member
+    def _new_replica(self, start: Start) -> SimulatedReplica:
+        """A group's member, or a deployment's replica."""
+        owner = self._deployments[start.deployment] if start.deployment else self._replicas[start.replica_id]
+        replica = self._replicas[start.name] = SimulatedReplica(owner.event, start, start.created_at)
+        return replica
 
     def has_label(self, label: str) -> bool:
         return any(each.event.label == label for each in self._replicas.values())
@@ -339,6 +380,8 @@ class SimulatedCluster:
 
     def _obey(self, replica: SimulatedReplica, start: Start) -> None:
         before, replica.start = replica.start, start
+        if (before.attempt, before.gpus) != (start.attempt, start.gpus) or math.isinf(replica.has_gpus_at):
+            replica.has_gpus_at = self._clock.now
         if start.group:
             if start.state is State.RUNNING and not replica.ready:
                 members = (self._replicas[each.name] for each in self.state.bookings(start))
@@ -351,9 +394,16 @@ class SimulatedCluster:
         elif start.state is State.PLACED and replica.phase is Phase.PINNED:
             self._check_gpus(start)
             replica.phase = Phase.STARTING
-            self._clock.at(max(self._clock.now, replica.loaded_at) + LAUNCH_S, self._ready, replica)
+            began_at = replica.has_gpus_at if self._prestarts else self._clock.now
+            up_at = max(self._clock.now, began_at + self._fleet.startup_s)
+            self._clock.at(max(up_at, replica.loaded_at) + LAUNCH_S, self._ready, replica)
         elif start.state is State.STOPPING:
             self._release(replica, Phase.EXITED)
+        elif (start.reload or before.reload) and replica.phase is Phase.READY:
+            if start.spec.copy != before.spec.copy:
+                replica.machine.pinned[start.spec.copy] += 1
+                replica.machine.unpin(before.spec.copy)
+            self._attaching.reload(start.name, start.reload, replica.machine)
 
     def _check_gpus(self, start: Start) -> None:
         others = (
@@ -392,6 +442,8 @@ class SimulatedCluster:
 
     def _serve(self, replica: SimulatedReplica) -> None:
         event, start, replica.ready = replica.event, replica.start, True
+        if start.deployment:
+            return
         self.unready -= 1
         wait_s, moved = self._clock.now - replica.at_s, start.attempt > 1
         self.samples.append(
@@ -441,7 +493,7 @@ class SimulatedCluster:
     def _ended(self, replica: SimulatedReplica) -> None:
         self._leave(replica)
         self._attaching.server_ended(replica.start.name)
-        if replica.start.member:
+        if replica.start.member or replica.start.deployment:
             return
         event, fetched = replica.event, replica.start.fetched
         if not replica.ready:
@@ -484,12 +536,13 @@ class SimulatedCluster:
             Holding(
                 id,
                 each.start.attempt,
-                each.start.spec,
+                each.start.spec.of_copy(copy) if (copy := self._attaching.reloaded(id)) else each.start.spec,
                 each.start.gpus,
                 each.phase,
                 reason=each.reason,
                 meeting=Meeting(name, 1) if each.start.member else None,
                 loads=self._attaching.loads_of(id),
+                prestart=Prestart(self._fleet.startup_s) if self._prestarts else None,
             )
             for id, each in self._replicas_on[name].items()
         ]

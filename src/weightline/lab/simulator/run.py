@@ -29,6 +29,7 @@ from weightline.lab.workloads.model import (
     PublishEvent,
     RetireEvent,
     StartEvent,
+    UpdateEvent,
     Workload,
 )
 from weightline.lab.workloads.summary import Sample, Summary, summarize
@@ -64,7 +65,6 @@ class Result:
 
 
 def simulate(workload: Workload, settings: PlannerSettings, seed: int = 0) -> Result:
-    workload.refuse_unbuilt()
     return _Player(workload, settings, seed).play()
 
 
@@ -95,6 +95,7 @@ class _Player:
             site.cluster.on_lost = partial(self._ask_again, site)
             site.cluster.on_unattached = lambda event: self._at(self._clock.now, self._happen, event)
             site.cluster.saved, site.cluster.bases = self._saved, self._base_names
+            site.cluster.updated = workload.updated_labels()
         self._models = {model.version: model for model in workload.models}
         self._publishes_left = Counter(e.saved_as for e in workload.events if isinstance(e, PublishEvent))
         self._unpublished: defaultdict[str, list[Event]] = defaultdict(list)
@@ -189,6 +190,9 @@ class _Player:
             self._unpublished[event.version].append(event)
         elif isinstance(event, StartEvent | AttachEvent) and is_away:
             site.cluster.refuse(event, event.replicas, event.at_s)
+        elif isinstance(event, UpdateEvent):
+            for each in self._sites.values():
+                self._once_serving(each, each.cluster.update, event)
         elif isinstance(event, AttachEvent):
             site = next((s for s in (site, *self._sites.values()) if s.cluster.has_label(event.of)), site)
             self._once_serving(site, site.cluster.attach, event)

@@ -67,6 +67,10 @@ class Fleet(Data):
     """Simulator only: how fast a server reads files that are in memory. None takes no time."""
     page_cache_bytes: Count | None = None
     """The memory that a machine has for copies. In the simulator, None is an eighth of the disk."""
+    startup_s: Annotated[float, Meta(ge=0)] = 0.0
+    """Simulator only: how long a server takes before it reads its files."""
+    prestart: bool = False
+    """Simulator only: that time runs beside the fetch. The rival policies cannot do that."""
     far_origin: bool = False
     """The origin answers late and limits each connection, like a bucket. The simulator ignores it."""
     sites: tuple[Site, ...] = ()

@@ -13,7 +13,6 @@ from weightline.lab.workloads.fleet import Count, Index
 from weightline.lab.workloads.fleet import Fleet as Fleet
 from weightline.records.base import Data
 from weightline.records.parts import Parts, in_order
-from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import MAX_MEMBERS
 from weightline.records.units import format_bytes
 from weightline.records.views import Priority
@@ -137,8 +136,15 @@ class StartEvent(_Event, tag="start"):
 
 
 class UpdateEvent(_Event, tag="update"):
+    """Moves every replica of the starts with the label `of` to the version."""
+
     of: str
     version: str
+
+    @property
+    def hold_s(self) -> float:
+        """It holds nothing of its own."""
+        return 0.0
 
 
 class AttachEvent(_Event, tag="attach"):
@@ -163,7 +169,7 @@ class FaultEvent(_Event, tag="fault"):
         return self.kind in ("kill", "power", "wipe")
 
 
-Awaited = StartEvent | AttachEvent
+Awaited = StartEvent | AttachEvent | UpdateEvent
 """The events whose waits are measured."""
 Event = PublishEvent | RetireEvent | DeleteEvent | StartEvent | UpdateEvent | AttachEvent | FaultEvent
 
@@ -200,6 +206,9 @@ class Workload(Data):
             later |= lent - used - self.preloaded()
         return [model for model in self.models if model.version not in later]
 
+    def updated_labels(self) -> set[str]:
+        return {event.of for event in self.events if isinstance(event, UpdateEvent)}
+
     def preloaded(self) -> set[str]:
         return {version for disk in self.preload for version in disk.versions}
 
@@ -208,20 +217,6 @@ class Workload(Data):
         models = {model.version: model for model in self.models}
         named = [event for event in self.events if isinstance(event, PublishEvent) and event.name]
         return {event.saved_as: models[event.version] for event in reversed(named)} | models
-
-    def refuse_unbuilt(self) -> None:
-        """Refuses a workload that needs what Weightline cannot do yet. No stand-in would time it rightly."""
-        for what, feature in self._unbuilt():
-            raise WeightlineError(
-                Code.BAD_REQUEST, f"cannot play {self.name}: {what}, and this release has no {feature}"
-            )
-
-    def _unbuilt(self) -> Iterator[tuple[str, str]]:
-        for event in self.events:
-            which = f"the event at {event.at_s:g} s"
-            match event:
-                case UpdateEvent():
-                    yield f"{which} is an `update`", "way to move a running start to another version"
 
     def _faults_of_models(self) -> Iterator[str]:
         versions = Counter(model.version for model in self.models)
@@ -263,6 +258,11 @@ class Workload(Data):
                 yield f"the event at {event.at_s} s names {event.version}, which is not in `models`"
             elif isinstance(event, UpdateEvent | AttachEvent) and event.of not in labels:
                 yield f"the event at {event.at_s} s is `of` {event.of}, which is no start's label"
+        models = self.models_by_name() if self.updated_labels() else {}
+        shapes = {(e.label, *_shape(models, e)) for e in self.events if models and isinstance(e, StartEvent)}
+        for update in (event for event in self.events if isinstance(event, UpdateEvent)):
+            if {each[1:] for each in shapes if each[0] == update.of} != {_shape(models, update)}:
+                yield f"the update at {update.at_s} s would change a replica's `gpus` or `machines`"
         for expect, count in Counter(event.expect for event in self.events).items():
             if expect in ("one-refused", "at-most-one") and count % 2:
                 yield f"`expect: {expect}` is for pairs of events, but {count} have it"
@@ -290,6 +290,10 @@ class Workload(Data):
                 yield f"`preload` gives machine {disk.machine} a version twice"
             if (size := sum(held.values())) > self.fleet.disk_bytes:
                 yield f"`preload` gives machine {disk.machine} {format_bytes(size)}, more than its disk holds"
+
+
+def _shape(models: dict[str, Model], event: StartEvent | UpdateEvent) -> tuple[int, int]:
+    return models[event.version].gpus, models[event.version].machines
 
 
 def load(path: Path | str) -> Workload:
