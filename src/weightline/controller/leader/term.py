@@ -63,7 +63,7 @@ COMMIT_TIMEOUT_S = 2.0
 MAX_WAITING = 5_000
 HOLD_S = 4.0
 """While other machines could take it, a start waits no longer for those that are about to report."""
-BATCH_DECIDING_S = 0.04
+BATCH_DECIDING_S, BATCH_WHILE_BEHIND_S = 0.04, 0.1
 MAX_BATCH_COMMANDS = 500
 BEHIND_S = 0.25
 """Once every batch has left commands waiting for this long, advice gives way to them."""
@@ -124,6 +124,8 @@ class Term:
         self._waiting: deque[_Waiting] = deque()
         self._unanswered: dict[str, _Waiting] = {}
         self._woken = asyncio.Event()
+        self._most_taken = MAX_BATCH_COMMANDS
+        """Taking more commands than there is time for would have their keys read again and again."""
         self._level_at = math.inf
         """When a batch last took all the commands, unless the latest did."""
         self._shed: OrderedDict[int, None] = OrderedDict()
@@ -196,34 +198,37 @@ class Term:
         liveness = self._scheduler.liveness
         settled, held_since = liveness.settled, self._monotonic() - HOLD_S
         self._waiting = deque(sorted(self._waiting, key=attrgetter("due_at")))
-        while self._waiting and len(taken) < MAX_BATCH_COMMANDS:
+        while self._waiting and len(taken) < self._most_taken:
             waiting = self._waiting.popleft()
             must_hold = not settled and isinstance(waiting.submit.command, CreateStarts | SteerPods)
             overdue = must_hold and waiting.due_at < held_since and bool(liveness.usable)
             (held if must_hold and not overdue else taken).append(waiting)
         self._waiting.extendleft(reversed(held))
-        if len(taken) == MAX_BATCH_COMMANDS:
+        if len(taken) == self._most_taken:
             self.wake()
         return taken
 
     def _decide(self, taken: list[_Waiting], used: dict[str, Request]) -> tuple[list[Outcome], list[Change]]:
         outcomes: list[Outcome] = []
         changes: list[Change] = []
-        began = self._clock.now()
+        behind = self._monotonic() > self._level_at + BEHIND_S
+        until = self._clock.now() + (BATCH_WHILE_BEHIND_S if behind else BATCH_DECIDING_S)
         for waiting in taken:
             if self._has_waited_too_long(waiting, used):
                 outcomes.append(self._refuse_for_time(waiting.replies))
             else:
                 outcomes.append(self._apply_once(waiting.submit, used, changes))
-            if self._clock.now() - began > BATCH_DECIDING_S:
+            if self._clock.now() > until:
                 self._waiting.extendleft(reversed(taken[len(outcomes) :]))
                 self.wake()
                 break
-        if len(outcomes) == len(taken) < MAX_BATCH_COMMANDS:
+        if len(outcomes) == len(taken) < self._most_taken:
             self._level_at = math.inf
         else:
             self._level_at = min(self._level_at, self._monotonic())
-        step = self._scheduler.step(self._clock.now(), self._monotonic() > self._level_at + BEHIND_S)
+        room = len(outcomes) if len(outcomes) < len(taken) else self._most_taken
+        self._most_taken = min(2 * room + 32, MAX_BATCH_COMMANDS)
+        step = self._scheduler.step(self._clock.now(), behind)
         self._next_step_in_s = step.next_in_s
         self._send_guidance(step.guidance)
         if step.unfinished:
