@@ -346,7 +346,7 @@ class Core:
         self.audit.catalog_changed(others)
         self.departures.catalog_changed(others)
         self._other_versions.catalog_changed(others)
-        self.origin_tokens.catalog_changed(transitions)
+        self.origin_tokens.catalog_changed(others)
         ended = self._ended.copy()
         self._ended.clear()
         for subscriber in self._subscribers.copy():

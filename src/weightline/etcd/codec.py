@@ -71,7 +71,7 @@ class DamagedError(WeightlineError):
 
 
 KINDS: tuple[type[Record], ...] = get_args(Record)
-PREFIXES = {kind: f"{kind.__struct_config__.tag}/".encode() for kind in KINDS}
+PREFIXES: dict[type, bytes] = {kind: f"{kind.__struct_config__.tag}/".encode() for kind in KINDS}
 LIVE_PREFIXES = tuple(PREFIXES[kind] for kind in get_args(MirroredRecord))
 _KINDS_BY_TAG = {prefix[:-1]: kind for kind, prefix in PREFIXES.items()}
 _DECODERS: dict[type[Record], Any] = {kind: msgpack.Decoder(kind).decode for kind in KINDS}
@@ -96,9 +96,9 @@ def seal(key: bytes, content: object) -> bytes:
 
 def write_of(change: Change) -> tuple[bytes, bytes | None]:
     """Its key and the new value, which is None for a deletion."""
-    if isinstance(change, Deletion):
+    if type(change) is Deletion:
         return key_of(change.kind, change.name), None
-    key = key_of(type(change), change.name)
+    key = PREFIXES[type(change)] + change.name.encode()
     return key, seal(key, change)
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator
-from itertools import chain, groupby
+from itertools import groupby
 from typing import Any
 
 import grpc
@@ -24,6 +24,12 @@ class GapError(UnavailableError):
     def __init__(self, after: int, revision: int) -> None:
         super().__init__(f"the watch went from revision {after} to {revision}")
         self.gap = after, revision
+
+
+def _by_revision(events: list[Any]) -> list[tuple[int, list[Any]]]:
+    if events and (revision := events[0].kv.mod_revision) == events[-1].kv.mod_revision:
+        return [(revision, events)]
+    return [(revision, list(some)) for revision, some in groupby(events, lambda event: event.kv.mod_revision)]
 
 
 async def watch(
@@ -56,8 +62,7 @@ async def watch(
                 raise CompactedError(reply.compact_revision)
             if not reply or reply.canceled:
                 raise UnavailableError(f"the watch ended at revision {after}")
-            by_revision = groupby(chain(unfinished, reply.events), key=lambda event: event.kv.mod_revision)
-            groups = [(revision, list(events)) for revision, events in by_revision]
+            groups = _by_revision([*unfinished, *reply.events])
             unfinished = groups.pop()[1] if reply.fragment else []
             for revision, events in groups:
                 if revision != after + 1:

@@ -24,8 +24,9 @@ UNSERVED = (State.REFUSED, State.FAILED, State.LOST)
 
 _EVERY_START: Term = ("", None)
 _BEYOND_ALL_IDS = "\U0010ffff"
-_MOST_UNINDEXED = 3_000
-"""The most changes that may wait to be indexed. A read first indexes them, which takes about 10 ms."""
+_MOST_UNINDEXED = 15_000
+"""The most starts that may wait to be indexed. A list first indexes them, which takes about 50 ms."""
+_PASSING = (State.QUEUED, State.PLACED, State.STOPPING)
 
 
 class Names:
@@ -115,8 +116,9 @@ class StartIndex:
             state: defaultdict(dict) for state in State
         }
         """Ids are sorted only when a list asks for them. Most have left their state again by then."""
+        self._counts = dict.fromkeys(State, 0)
         self._unindexed: dict[str, Start] = {}
-        """The latest changes. A start changes three times in its first second, and is indexed only once."""
+        """Those in a state that most leave within a second."""
 
     def __contains__(self, start_id: str) -> bool:
         return start_id in self._summaries or start_id in self._unindexed
@@ -126,10 +128,13 @@ class StartIndex:
         return self._summaries[start_id]
 
     def put(self, start: Start) -> None:
-        self._unindexed[start.name] = start
-        if len(self._unindexed) > _MOST_UNINDEXED:
-            for name in list(islice(self._unindexed, _MOST_UNINDEXED // 10)):
-                self._index(self._unindexed.pop(name))
+        if earlier := self._unindexed.pop(start.name, None) or self._summaries.get(start.name):
+            self._counts[earlier.state] -= 1
+        self._counts[start.state] += 1
+        if start.state not in _PASSING or len(self._unindexed) >= _MOST_UNINDEXED:
+            self._index(start)
+        else:
+            self._unindexed[start.name] = start
 
     def _catch_up(self) -> None:
         while self._unindexed:
@@ -154,14 +159,18 @@ class StartIndex:
             if earlier.state is summary.state and earlier.terms() == summary.terms():
                 self._summaries[start.name] = summary
                 return
-            self.remove(start.name)
+            self._unlist(start.name)
         self._summaries[start.name] = summary
         unsorted = self._unsorted[start.state]
         for term in summary.terms():
             unsorted[term][start.name] = None
 
     def remove(self, start_id: str) -> None:
-        self._unindexed.pop(start_id, None)
+        if latest := self._unindexed.pop(start_id, None) or self._summaries.get(start_id):
+            self._counts[latest.state] -= 1
+        self._unlist(start_id)
+
+    def _unlist(self, start_id: str) -> None:
         if summary := self._summaries.pop(start_id, None):
             unsorted, lists = self._unsorted[summary.state], self._ids[summary.state]
             for term in summary.terms():
@@ -175,6 +184,8 @@ class StartIndex:
                         del lists[term]
 
     def count(self, state: State, term: Term = _EVERY_START) -> int:
+        if term == _EVERY_START:
+            return self._counts[state]
         self._catch_up()
         return len(self._ids[state].get(term, ())) + len(self._unsorted[state].get(term, ()))
 

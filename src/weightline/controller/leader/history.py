@@ -11,6 +11,7 @@ from weightline.catalog.catalog import Catalog
 from weightline.records.catalog import Change, Deletion, Expiry
 from weightline.records.starts import EndedStart, Request, State
 
+_KINDS = (EndedStart, Request)
 DAY_S = 86_400.0
 START_KEY_PREFIX = "start/"
 ONCE_KEY_PREFIX = "once/"
@@ -132,6 +133,7 @@ class History:
         if now - self._saved_at > SAVE_CLOCK_S:
             self._saved_at = now
             upkeep.append(Expiry(CLOCK, now, (), 0))
+        batch = [change for change in batch if type(change) in _KINDS]
         for series in self._series:
             added = {change.name: change for change in batch if series.takes(change)}
             listed = list(added)

@@ -204,18 +204,19 @@ class AgentSessions:
             session.channel.close()
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
-        for _, record in transitions:
+        others = [pair for pair in transitions if type(pair[0] or pair[1]) is not Start]
+        for _, record in others:
             if isinstance(record, Enrolment):
                 self.revocations.note(record)
         for machine, guidance in list(self._early_guidance.items()):
             self.guide(machine, guidance)
-        changed = list(machines_in(transitions, (Machine,)))
-        added = (new for old, new in transitions if old is None and type(new) is Version)
+        changed = list(machines_in(transitions, (Machine,))) if self._sessions else []
+        added = (new for old, new in others if old is None and type(new) is Version)
         if saved := {name for version in added for name in copy_names(version)}:
             changed += [name for name, each in self._sessions.items() if each.unsaved_versions & saved]
-        if any(type(new) is PodAccess for _, new in transitions):
+        if any(type(new) is PodAccess for _, new in others):
             changed += [start.machine or "" for start in self._catalog.state.start_of_pod.values()]
-        leased = self._leases_changed([pair for pair in transitions if type(pair[0] or pair[1]) is not Start])
+        leased = self._leases_changed(others)
         for name in dict.fromkeys(changed) | leased:
             if session := self._sessions.get(name):
                 session.custody = None if name in leased else session.custody
