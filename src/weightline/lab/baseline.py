@@ -76,6 +76,9 @@ class NearestTier:
     def __init__(self, index: CopyIndex, values: Values) -> None:
         self._index = index
 
+    def would_stay(self, host: MachineEntry, version: VersionState, gpus: int, now: float) -> bool:
+        return False
+
     def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
         index = self._index
         read_s, fetch_s = index.rates.read_s(version), index.rates.fetch_s(version)
@@ -98,6 +101,9 @@ class KubernetesScores:
 
     def __init__(self, index: CopyIndex, values: Values) -> None:
         self._index = index
+
+    def would_stay(self, host: MachineEntry, version: VersionState, gpus: int, now: float) -> bool:
+        return False
 
     def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice:
         fleet = self._index.fleet

@@ -265,6 +265,10 @@ class CatalogState:
 
     def apply(self, change: Change) -> Transition:
         """Records that are not mirrored change nothing and give (None, None)."""
+        if type(change) is Start:
+            earlier, self.starts[change.name] = self.starts.get(change.name), change
+            self._index_start(earlier, change)
+            return earlier, change
         if type(change) is Deletion:
             table, new = self.tables.get(change.kind), None
         else:

@@ -288,6 +288,13 @@ class Start(Data, tag="start"):
         return self.state is State.RUNNING and self.reason is None
 
     @property
+    def is_plain(self) -> bool:
+        """It belongs to nothing, has no trouble, and is not draining, preempting, preempted or reloading."""
+        belongs = self.deployment or self.member or self.group
+        is_changing = self.awaited_gpus or self.yields_to or self.reload or self.has_turn
+        return not (belongs or self.reason or is_changing) and self.stop_at is None
+
+    @property
     def booked_gpus(self) -> tuple[int, ...]:
         return self.gpus or self.awaited_gpus
 

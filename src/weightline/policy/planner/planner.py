@@ -17,7 +17,7 @@ from weightline.policy.planner.caching.salvage import Salvage
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.copies import CopyIndex
-from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
+from weightline.policy.planner.index.entities import REMEMBERED, MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
 from weightline.policy.planner.index.gpus import free_gpus, gpus_of, pick_soundest
 from weightline.policy.planner.index.masks import assign, members, without
@@ -53,6 +53,7 @@ from weightline.records.versions import Version
 
 _NEWS_S = 10.0
 """A record that is older than this is being loaded from the catalog, and does not count as an event."""
+_STEPS = (State.QUEUED, State.PLACED), (State.PLACED, State.RUNNING)
 
 
 class Planner:
@@ -88,12 +89,15 @@ class Planner:
         self._reserving = Reserving(state, fleet, self.queue, working_s)
         self._advisor = Advisor(index, values)
         self._state = state
-        self._last_need: Need | None = None
+        self._needs: dict[str, Need] = {}
+        """The latest for each version. They hold until a machine, a version or a group of Pods changes."""
         self._review_at: dict[VersionState, float] = {}
         self._movable: dict[VersionState, None] = {}
 
     def changed(self, old: MirroredRecord | None, new: MirroredRecord | None, now: float) -> None:
-        record, index, self._last_need = new or old, self._index, None
+        record, index = new or old, self._index
+        if isinstance(record, Machine | Version | PodGroup) or len(self._needs) > REMEMBERED:
+            self._needs.clear()
         if isinstance(record, Start):
             self.start_changed(old if isinstance(old, Start) else None, record if new else None, now)
         elif isinstance(record, Inventory):
@@ -174,6 +178,10 @@ class Planner:
                 for each in (old, new)
             )
             self._given(before, after, now)
+        if old and new and _has_only_moved_on(old, new):
+            if self._fleet.by_name[new.machine or ""].fetches:
+                index.set_start(old, new, now, True)
+            return
         if new and old is None and not (index.leading or new.rank) and now - new.created_at < _NEWS_S:
             self.requested(new.spec, 1, now)
         stays = (
@@ -246,8 +254,12 @@ class Planner:
         need = self._need(spec)
         if isinstance(need, Reason) or count < 1 or not need.possible:
             return
-        ranks = (self._for_rank(need, rank) for rank in range(spec.machines or 1))
-        for version, each in Counter(v for rank in ranks for v in rank.versions if v.startable).items():
+        copies = dict.fromkeys(need.versions, 1)
+        if spec.machines:
+            copies = Counter(v for rank in range(spec.machines) for v in self._for_rank(need, rank).versions)
+        for version, each in copies.items():
+            if not version.startable:
+                continue
             version.gpus = max(1, need.gpus)
             if spec.machine is None:
                 self._warmer.latest_spec[version.model] = spec
@@ -291,6 +303,11 @@ class Planner:
         if size > 1:
             return Reason(Code.NO_DISK_SPACE, f"too few machines with free GPUs have room for {need.names}")
         raise RuntimeError(f"no machine was chosen for {spec.version}, although one passes every rule")
+
+    def place_alike(self, spec: StartSpec, last: Assignment, now: float) -> Assignment | None:
+        """Spares a search, if the start that has just been booked at `last` leaves as good a place there."""
+        need = self._need(spec) if last.is_ideal else None
+        return self._placer.alike(need, last, now) if isinstance(need, Need) else None
 
     def place_again(
         self, start: Start, now: float, avoid: Collection[str], suspects: Collection[str]
@@ -460,8 +477,8 @@ class Planner:
     def _need(
         self, spec: StartSpec, deployment: str | None = None, avoid: Collection[str] = ()
     ) -> Need | Reason:
-        """The latest is remembered, since the starts of one request all need the same."""
-        if self._last_need is None or self._last_need.spec != spec:
+        need = self._needs.get(spec.version)
+        if need is None or need.spec != spec:
             if unknown := [name for name in spec.versions if not self._state.holdable(name)]:
                 return Reason(Code.UNKNOWN_VERSION, f"{unknown[0]} is not a saved version")
             gpus = self._state.versions[spec.version].gpus if spec.gpus is None else spec.gpus
@@ -471,11 +488,12 @@ class Planner:
                 # A replica in parts is judged by the largest, since no machine needs room for the whole.
                 ranks = (self._for_rank(need, rank) for rank in range(spec.machines))
                 need = max(ranks, key=lambda each: each.version.room_bytes)._replace(spec=spec)
-            self._last_need = need._replace(possible=filters.passing(self._fleet, need, filters.LASTING))
+            need = need._replace(possible=filters.passing(self._fleet, need, filters.LASTING))
+            self._needs[spec.version] = need
         if deployment or avoid or self.queue.reserving:
             avoided, reserved = self._fleet.mask(avoid), self.queue.against(spec, deployment)
-            return self._last_need._replace(deployment=deployment, avoided=avoided, reserved=reserved)
-        return self._last_need
+            return need._replace(deployment=deployment, avoided=avoided, reserved=reserved)
+        return need
 
     def moves(self, now: float, avoid: Callable[[Start], Collection[str]] = lambda start: ()) -> Moves:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
@@ -582,3 +600,13 @@ class Planner:
         self._warmer.stalled.clear()
         self._budget.forget()
         return self._histories.save(now)
+
+
+def _has_only_moved_on(old: Start, new: Start) -> bool:
+    """Whether it has been placed or come to run, which changes nothing but the fetches that it waits for."""
+    return (
+        (old.state, new.state) in _STEPS
+        and bool(new.gpus)
+        and (old.machine, old.gpus, old.spec, old.reason) == (new.machine, new.gpus, new.spec, new.reason)
+        and not new.spec.preemptible
+    )

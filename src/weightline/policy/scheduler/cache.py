@@ -39,6 +39,7 @@ class SchedulerCache:
         self.epoch = 0
         self._listeners: dict[type, list[Callable[[Any, Any], None]]] = {k: [] for k in self.state.tables}
         self.end_listeners: list[Callable[[Start], None]] = []
+        self._on_plain_starts: list[Callable[[Any, Any], None]] = []
         self._committed_at: float | None = None
         self._batch: dict[tuple[type, str], Change] = {}
 
@@ -57,10 +58,19 @@ class SchedulerCache:
     def listen(self, kind: type[R], listener: Callable[[R | None, R | None], None]) -> None:
         """The listener gets each record of this kind as it was and as it is, when it changes."""
         self._listeners[kind].append(listener)
+        if kind is Start:
+            self._on_plain_starts.append(listener)
+
+    def listen_unless_plain(self, listener: Callable[[Start | None, Start | None], None]) -> None:
+        """The listener gets every start's end, but no other change after and before which it `is_plain`."""
+        self._listeners[Start].append(listener)
 
     def observe(self, change: Change) -> None:
         old, new = self.state.apply(change)
-        if old or new:
+        if type(new) is Start and new.is_plain and (type(old) is not Start or old.is_plain):
+            for listener in self._on_plain_starts:
+                listener(old, new)
+        elif old or new:
             for listener in self._listeners[type(new or old)]:
                 listener(old, new)
 

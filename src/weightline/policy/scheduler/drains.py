@@ -14,7 +14,7 @@ class Drains:
         self._cache = cache
         self._spans: dict[str, tuple[float, float]] = {}
         """When each drain began and when it ends, on the cache's `working_s`."""
-        cache.listen(Start, self._changed)
+        cache.listen_unless_plain(self._changed)
 
     def elapsed_s(self, start: Start) -> float:
         return self._cache.working_s - self._spans[start.name][0]

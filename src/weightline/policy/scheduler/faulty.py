@@ -42,6 +42,7 @@ class FaultyMachines:
         self._rejections: dict[str, dict[str, Code]] = {}
         """By queued start: the machines that have turned it away, and what each answered."""
         cache.end_listeners.append(self._ended)
+        self._latest: tuple[StartSpec, _Record] | None = None
         cache.listen(Start, self._start_changed)
         cache.listen(Machine, self._machine_changed)
 
@@ -114,9 +115,11 @@ class FaultyMachines:
         return runs or witness is None or witness.dead
 
     def _record(self, spec: StartSpec) -> _Record:
+        if self._latest and self._latest[0] == spec:
+            return self._latest[1]
         release = _release(spec)
         record = self._releases.pop(release) if release in self._releases else _Record()
-        self._releases[release] = record
+        self._releases[release], self._latest = record, (spec, record)
         if len(self._releases) > MAX_RELEASES:
             del self._releases[next(iter(self._releases))]
         return record

@@ -47,7 +47,7 @@ class Groups:
         self._due: dict[str, None] = {}
         self._unsteady: dict[str, float] = {}
         """The replicas that are not running, and since when this scheduler has known so."""
-        cache.listen(Start, self._changed)
+        cache.listen_unless_plain(self._changed)
         # The other listeners then find the replica as this end leaves it.
         cache.end_listeners.insert(0, lambda ended: roster.note_end(cache, ended))
         lifecycle.on_member_news = self._touch

@@ -59,7 +59,7 @@ class Liveness:
         """Others of that cluster, of which its backup has no record."""
         cache.listen(Machine, self._changed)
         cache.listen(Enrolment, self._enrolment_changed)
-        cache.listen(Start, self._start_changed)
+        cache.listen_unless_plain(self._start_changed)
 
     @property
     def alive(self) -> int:

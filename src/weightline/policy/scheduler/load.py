@@ -1,7 +1,5 @@
 """How many starts are queued, and which machines have as many as one message of orders can carry."""
 
-from collections import Counter
-
 from msgspec import msgpack
 
 from weightline.policy.planner import Planner
@@ -11,6 +9,7 @@ from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, State
 
 _BYTES_BESIDE_SPEC = 500
+_QUEUED = State.QUEUED
 
 
 class Load:
@@ -19,7 +18,7 @@ class Load:
     def __init__(self, cache: SchedulerCache, planner: Planner) -> None:
         self.queued = 0
         self._planner = planner
-        self._bytes: Counter[str] = Counter()
+        self._bytes: dict[str, int] = {}
         cache.listen(Start, self._changed)
 
     def refusal(self, more: int) -> Reason | None:
@@ -28,17 +27,17 @@ class Load:
         return Reason(Code.OVERLOADED, f"the limit of {MAX_QUEUED_STARTS} queued starts is reached")
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
-        stays = old and new and old.machine == new.machine and old.spec == new.spec
+        self.queued += bool(new and new.state is _QUEUED and not new.group)
+        self.queued -= bool(old and old.state is _QUEUED and not old.group)
+        if old and new and old.machine == new.machine and old.spec == new.spec:
+            return
         for start, sign in (old, -1), (new, 1):
-            if start and start.state is State.QUEUED and not start.group:
-                self.queued += sign
-            if start and start.machine and not stays:
+            if start and start.machine:
                 self._add(start.machine, sign * (_BYTES_BESIDE_SPEC + len(msgpack.encode(start.spec))))
 
     def _add(self, machine: str, size: int) -> None:
-        was_crowded = self._bytes[machine] >= MAX_MACHINE_START_BYTES
-        self._bytes[machine] += size
-        if was_crowded != (self._bytes[machine] >= MAX_MACHINE_START_BYTES):
-            self._planner.set_crowded(machine, not was_crowded)
-        if not self._bytes[machine]:
-            del self._bytes[machine]
+        before = self._bytes.pop(machine, 0)
+        if after := before + size:
+            self._bytes[machine] = after
+        if (before >= MAX_MACHINE_START_BYTES) != (after >= MAX_MACHINE_START_BYTES):
+            self._planner.set_crowded(machine, after > before)

@@ -64,7 +64,7 @@ class Preemptions:
         self._uncommitted: dict[str, None] = {}
         """Losers of whose drain no router can know yet."""
         self._ready_in: dict[str, float] = {}
-        cache.listen(Start, self._start_changed)
+        cache.listen_unless_plain(self._start_changed)
 
     def committed(self) -> None:
         while self._uncommitted:

@@ -41,7 +41,7 @@ class Reloads:
         """By replica. It is infinite until the turn is committed, since no router can know of it before."""
         self._drained: set[str] = set()
         self._stuck_since: dict[str, float] = {}
-        cache.listen(Start, self._changed)
+        cache.listen_unless_plain(self._changed)
 
     # The steps
 

@@ -58,14 +58,17 @@ class Starts:
         if retired := self._cache.retirement(spec):
             return [], retired
         admitted: list[Start] = []
+        alike: Assignment | None = None
         while len(admitted) < count:
             survivors = prefer[len(admitted)] if len(admitted) < len(prefer) else {}
-            spots = self.load.refusal(spec.machines or 1) or self.find_spots(
-                spec, avoid, deployment, survivors
+            spots = self.load.refusal(spec.machines or 1) or (
+                [alike] if alike else self.find_spots(spec, avoid, deployment, survivors)
             )
             if isinstance(spots, Reason):
                 return admitted, spots
             admitted.append(self._book(self.new(spec, deployment), spots))
+            if len(spots) == 1 and len(admitted) < count:
+                alike = self._planner.place_alike(spec, spots[0], self._cache.now)
         return admitted, None
 
     def _book(self, replica: Start, spots: Sequence[Assignment]) -> Start:

@@ -51,10 +51,11 @@ class Budget:
 
     def used(self, host: MachineEntry, version: VersionState, missing_bytes: int) -> None:
         """A start has come to the machine, which must begin to fetch `missing_bytes` for it."""
-        refund, in_burst = self._guesses.pop((host, version), _Guess())
+        guess = self._guesses.pop((host, version), None)
         if missing_bytes:
             self._credit[False] += _CREDIT_SHARE * missing_bytes
-        else:
+        elif guess:
+            refund, in_burst = guess
             self._pay(refund, in_burst)
             self._credit[in_burst] += refund * (_BURST_CREDIT_SHARE if in_burst else _CREDIT_SHARE)
 

@@ -160,10 +160,13 @@ class Fleet:
             for size in filter(None, (host.free_block, free_block)):
                 self._by_free_block[size] ^= host.bit
             host.free_block = free_block
-        if level == host.level and bool(self.idle & host.bit) == (level == host.spec.gpus):
+        was_idle = bool(self.idle & host.bit)
+        if level == host.level and was_idle == (level == host.spec.gpus):
             return
-        self.idle = assign(self.idle, host.bit, level == host.spec.gpus)
-        self.usable = assign(self.usable, host.bit, level is not None)
+        if was_idle != (level == host.spec.gpus):
+            self.idle ^= host.bit
+        if (host.level is None) != (level is None):
+            self.usable ^= host.bit
         for entry in (host.level, level):
             if entry is not None:
                 self.by_free_gpus[entry] ^= host.bit

@@ -31,7 +31,7 @@ def assign(mask: Mask, machines: Mask, included: bool) -> Mask:
 
 def without(mask: Mask, excluded: Mask) -> Mask:
     # Several times faster than `& ~`, for which CPython converts to two's complement and back.
-    return mask ^ (mask & excluded)
+    return mask ^ (mask & excluded) if excluded else mask
 
 
 def prefer(mask: Mask, liked: Mask) -> Mask:

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Iterator
 
+from msgspec.structs import replace
+
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, VersionState
 from weightline.policy.planner.index.fleet import RoomKind
@@ -31,6 +33,8 @@ class Assignment(Data):
     why: str
     preempts: bool = False
     """Preemptible starts have yet to leave some of `gpus`."""
+    is_ideal: bool = False
+    """Nothing would be ready sooner, and no preference but the fit had a say."""
 
 
 Moves = Iterator[tuple[Start, Assignment]]
@@ -81,7 +85,15 @@ class Placer:
             gpus = self._yielding.gpus_to_take(host, need, free)
             return Assignment(host.name, gpus, fetch, why, True)
         gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
-        return Assignment(host.name, gpus, fetch, why)
+        is_ideal = not (seconds or fetch or need.deployment or need.reserved.by_gpus or need.gains)
+        return Assignment(host.name, gpus, fetch, why, is_ideal=is_ideal and need.gpus > 0)
+
+    def alike(self, need: Need, last: Assignment, now: float) -> Assignment | None:
+        host = self._fleet.by_name[last.machine]
+        if self._fleet.crowded & host.bit or not self._chooser.would_stay(host, need.version, need.gpus, now):
+            return None
+        gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
+        return replace(last, gpus=gpus)
 
     def _soonest(self, need: Need, candidates: Mask, now: float) -> Choice:
         """Chooses the machine that would be ready soonest.

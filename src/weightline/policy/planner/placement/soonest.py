@@ -29,6 +29,9 @@ class Chooser(Protocol):
 
     def choose(self, version: VersionState, gpus: int, candidates: Mask, now: float) -> Choice: ...
 
+    def would_stay(self, host: MachineEntry, version: VersionState, gpus: int, now: float) -> bool:
+        """Whether a machine that has just been chosen, at no wait, is right for the next such start too."""
+
 
 ChooserFactory = Callable[[CopyIndex, Values], Chooser]
 
@@ -61,6 +64,11 @@ class SoonestReady:
                 break
         fetch = best[0].host.fetches.get(version)
         return best[0]._replace(seconds=fetch.remaining_s(now)) if fetch else best[0]
+
+    def would_stay(self, host: MachineEntry, version: VersionState, gpus: int, now: float) -> bool:
+        """It fits more tightly than it did, so only harm or a broken block of GPUs speaks against it."""
+        harmless_s = NEGLIGIBLE_SHARE**2 * self._index.rates.fetch_s(version)
+        return host.free_block >= gpus and self._values.stranded_s(host, version, gpus, now) <= harmless_s
 
     def _best_fits(self, version: VersionState, gpus: int, machines: Mask) -> Iterator[MachineEntry]:
         """A few machines, the tightest fit first, from the racks with the fewest starts of the version."""

@@ -13,7 +13,7 @@ class Ages:
         self._well_since: dict[str, float] = {}
         self._just_ended: dict[str, float] = {}
         """The listeners of a start's end are told after its record has gone."""
-        cache.listen(Start, self._changed)
+        cache.listen_unless_plain(self._changed)
 
     def ran_s(self, start: Start) -> float:
         now_s = self._cache.working_s

@@ -35,7 +35,7 @@ class Deployments:
         self._stuck, self._ages = Stuck(context.cache), Ages(context.cache)
         self._warming: dict[str, dict[str, list[str]]] = {}
         """For each version, the machines on which each deployment wants it ahead of its roll."""
-        context.cache.listen(Start, self._start_changed)
+        context.cache.listen_unless_plain(self._start_changed)
         for kind in (Deployment, Machine, Version):
             context.cache.listen(kind, self._changed)
         context.cache.end_listeners.append(self._ended)

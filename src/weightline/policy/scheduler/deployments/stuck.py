@@ -16,7 +16,7 @@ class Stuck:
     def __init__(self, cache: SchedulerCache) -> None:
         self._cache = cache
         self._ending_since: dict[str, float] = {}
-        cache.listen(Start, self._changed)
+        cache.listen_unless_plain(self._changed)
 
     def newly(self, deployment: Deployment) -> list[tuple[Start, Reason]]:
         """The replicas that are stuck and that the record does not yet list, with what their agents say."""
