@@ -46,6 +46,7 @@ os.execv(sys.executable, [sys.executable, "-m", "pytest", "-q", "-p", "no:cachep
         "launcher",
         "what_servers_leave",
         "real_disk",
+        "memory_folder",
     ],
 )
 def test_they_pass_for_an_ordinary_user(name):

@@ -89,7 +89,7 @@ async def test_a_save_that_may_yet_claim_its_name_is_not_reported_as_given_up(ht
 async def test_a_refusal_after_the_claim_leaves_the_outcome_unknown(monkeypatch):
     monkeypatch.setattr(saving, "_refuse_as_the_leader_would", AsyncMock())
     api = AsyncMock(**{"state.sites": {}, "core.now": float})
-    api.state.versions = api.state.taken = {}
+    api.state.tags = {}
     api.core.names.is_taken_by_another = lambda _: False
     api.core.origin.confirm_hold.side_effect = WeightlineError(Code.CONFLICT, "a purge took the hold")
     with pytest.raises(WeightlineError, match="a purge took") as raised:

@@ -16,6 +16,7 @@ import yaml
 from lightkube.resources.core_v1 import Event, Pod
 
 from tests.support.clusters import eventually, sha256_of_files, write_model
+from tests.support.deltas import next_release
 from tests.support.installed_chart import (
     CHECK,
     DISK,
@@ -206,6 +207,23 @@ def test_a_mount_alone_keeps_its_copy(site: Installation) -> None:
     kill(site, "node-agent")
     try_to_evict_everything(site, "after-loss")
     assert seen_by(site, "unrecorded") == hashes
+
+
+def test_a_release_in_memory_outlasts_the_nodes_own_pod(site: Installation) -> None:
+    run_pod(site, "hot", 4 * MB)
+    sources = site.cluster.root / "sources"
+    source = next_release(sources / "ok+hot:1", sources / "ok+hot:2")
+    site.cluster.run("publish", "ok/hot:2", source, "--warm", 0, "--base", "ok/hot:1", "--in-memory")
+    site.create("volatile", "ok/hot:2")
+    assert site.checked("volatile") == (hashes := under("v0", sha256_of_files(source)))
+    site.plane.kubectl(
+        "delete", "pod", "--namespace=weightline", "-l", "app.kubernetes.io/name=weightline-node"
+    )
+    site.create("second", "ok/hot:2")
+    assert site.checked("second") == under("v0", seen_by(site, "volatile")) == hashes
+    eventually(
+        lambda: [(c.in_memory, len(c.pins)) for c in site.client.copies(version="ok/hot:2")] == [(True, 2)]
+    )
 
 
 def test_a_fetch_outlives_the_agent_and_the_driver(site: Installation) -> None:

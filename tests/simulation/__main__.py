@@ -17,6 +17,7 @@ from tests.simulation.contests import simulate_contest
 from tests.simulation.deadlines import simulate_deadlines
 from tests.simulation.disasters import simulate_disasters
 from tests.simulation.groups import simulate_groups
+from tests.simulation.in_memory import simulate_in_memory
 from tests.simulation.long_halts import simulate_long_halt
 from tests.simulation.losses import simulate_losses
 from tests.simulation.memberships import simulate_memberships
@@ -54,6 +55,7 @@ def main() -> None:
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--rebuilds", simulate_rebuilds, "simulate releases that come as deltas, onto full disks"),
+        ("--in-memory", simulate_in_memory, "simulate releases that live in memory alone"),
         ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),
         ("--deadlines", simulate_deadlines, "simulate machines that must be empty by a deadline"),
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),

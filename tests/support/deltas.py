@@ -1,5 +1,9 @@
 """Releases that differ as checkpoints do, and their delta files."""
 
+import shutil
+from pathlib import Path
+from zlib import crc32
+
 import numpy as np
 
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
@@ -26,3 +30,10 @@ def delta_file(base: bytes, target: bytes, shift: int = 0, chunk_bytes: int | No
         codec.make(joined[at : at + step], target[at : at + step]) for at in range(0, len(target), step)
     ]
     return head_of(counterpart, list(map(len, records)), hash_chunks(target, step)) + b"".join(records)
+
+
+def next_release(source: Path, folder: Path) -> Path:
+    """A copy of the model in which a few values of each `.bin` file differ."""
+    for path in shutil.copytree(source, folder).rglob("*.bin"):
+        path.write_bytes(nudged(data := path.read_bytes(), 0.01, crc32(data)))
+    return folder

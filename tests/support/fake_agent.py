@@ -517,6 +517,9 @@ class FakeAgent:
 
     def _check(self) -> None:
         assert self.disk.used_bytes() <= self.cap_bytes, "over the cap"
+        assert sum(len(f.content) for f in self.disk.files_in_memory()) <= self.memory_bytes, (
+            "over the budget"
+        )
         assert not self.mapped or {*self.mapped.values()} <= {*self.disk.files().values()}, (
             "deleted but mapped"
         )

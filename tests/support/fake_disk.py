@@ -50,6 +50,8 @@ class FakeDisk:
         self.root = Folder(folders, dict(folders))
         self.immutable: set[File] = set()
         """Files that cannot be deleted."""
+        self.memory: dict[str, Folder] = {}
+        """By name. Each stands in the tree for its link, and outlasts that."""
         self._numbers = count(1)
 
     def find(self, path: str) -> File | Folder | None:
@@ -69,7 +71,13 @@ class FakeDisk:
         return {name: node for name, node in self.walk(path) if isinstance(node, File)}
 
     def used_bytes(self) -> int:
-        return sum(len(file.content) for file in set(self.files().values()))
+        return sum(len(file.content) for file in set(self.files().values()) - self.files_in_memory())
+
+    def files_in_memory(self) -> set[File]:
+        nodes: list[File | Folder] = list(self.memory.values())
+        for node in nodes:
+            nodes += node.content.values() if isinstance(node, Folder) else ()
+        return {node for node in nodes if isinstance(node, File)}
 
     def stamps(self, paths: Iterable[str]) -> Stamps:
         links = Counter(self.files().values())
@@ -79,7 +87,8 @@ class FakeDisk:
     def survey(self, job: int) -> DiskScanned:
         manifests = [layout.decode_manifest(file.content) for file in self.files(layout.MANIFESTS).values()]
         folders = tuple(path for path, node in self.walk() if isinstance(node, Folder))
-        return DiskScanned(job, self.stamps(self.files()), folders, tuple(filter(None, manifests)))
+        found = tuple(filter(None, manifests))
+        return DiskScanned(job, self.stamps(self.files()), folders, found, frozenset(self.memory))
 
     def folder_fault(self, manifest: Manifest, root: str) -> str | None:
         folders = {path for path, node in self.walk(root) if isinstance(node, Folder)}
@@ -116,6 +125,13 @@ class FakeDisk:
             case actions.MakeFolder() if not isinstance(self.find(step.path), Folder):
                 self._remove(step.path)
                 self._add(step.path, Folder())
+            case actions.MakeInMemory():
+                self._remove(step.path)
+                self.memory[step.path.rpartition("/")[2]] = self._add(step.path, Folder())
+            case actions.FreeMemory():
+                self.memory.pop(step.name, Folder()).content.clear()
+            case actions.Link() if self._is_in_memory(step.existing) or self._is_in_memory(step.path):
+                raise AssertionError("a hard link between the disk and memory")
             case actions.Prune():
                 for path, node in list(self.walk(step.path)):
                     if path not in (step.files if isinstance(node, File) else step.folders):
@@ -223,6 +239,11 @@ class FakeDisk:
         staging, copies = self.find(layout.STAGING), self.find(layout.COPIES)
         staging.synced = {k: v for k, v in staging.synced.items() if v not in copies.synced.values()}
         settle(self.root)
+        for folder in self.memory.values():
+            folder.content, folder.synced = {}, {}
+
+    def _is_in_memory(self, path: str) -> bool:
+        return self.find("/".join(path.split("/")[:2])) in self.memory.values()
 
     def _get(self, path: str) -> File | Folder:
         if node := self.find(path):

@@ -54,7 +54,10 @@ class Releases(Cluster):
         count: int = 6,
         cap_bytes: int = 1000 * MB,
         parts: bool = False,
+        memory_bytes: int = 0,
     ) -> None:
+        """With `memory_bytes`, each machine has so much, and the releases may live in it."""
+        self._memory_bytes = memory_bytes
         self.from_origin = Counter[str]()
         self._sources: dict[tuple[str, int, str], str] = {}
         self._unfed_since: dict[tuple[str, int, str], float] = {}
@@ -62,7 +65,8 @@ class Releases(Cluster):
         """The delta files that pass their own hashes, and yet give other bytes."""
         super().__init__(machines, *others, cap_bytes=cap_bytes)
         for base, target in pairwise([None, *map(release, range(count))]):
-            delta, terms = base and delta_between(base, target), Terms(2, RANKS) if parts else Terms()
+            delta = base and delta_between(base, target)
+            terms = Terms(*(2, RANKS) * parts, in_memory=memory_bytes > 0)
             assert not self.submit(commands.SaveVersion(target, 1, warm=0, terms=terms, delta=delta)).refusal
         self.models |= {
             name: each.manifest for name, each in (self.state.versions | self.state.parts).items()
@@ -76,6 +80,8 @@ class Releases(Cluster):
     def restart(self, name: str) -> None:
         self._sources = {key: each for key, each in self._sources.items() if key[0] != name}
         self._unfed_since = {key: each for key, each in self._unfed_since.items() if key[0] != name}
+        if self._memory_bytes:
+            self.nodes[name].agent.memory_bytes = self._memory_bytes
         super().restart(name)
 
     def downloaded(self, name: str) -> set[str]:

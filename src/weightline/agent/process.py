@@ -141,12 +141,14 @@ class Agent:
         self._transfers = Transfers(config, network, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
         # An import is not held to the link's rate.
-        disk = Disk(home, None if config.import_dirs else config.link_bytes_per_s or float("inf"))
+        disk = Disk(
+            home, None if config.import_dirs else config.link_bytes_per_s or float("inf"), config.memory_dir
+        )
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
         self._servers = Servers(
             config, root, LaunchSpecBuilder(config, root, config_file), watcher, tasks, self._emit
         )
-        self._pods = PodService(root, self._state, tasks, self._emit)
+        self._pods = PodService(root, self._state, tasks, self._emit, config.memory_dir)
         remembered = self._known.addresses or directory.known_controllers(root)
         controllers = list(dict.fromkeys((*config.controllers, *remembered)))
         context = self._credentials.client_context()

@@ -31,6 +31,7 @@ def publish(
     warm: Annotated[int | None, Parameter(validator=validators.Number(gte=0))] = None,
     base: str | None = None,
     base_dir: str | None = None,
+    in_memory: Flag = False,
     only_in: Patterns = None,
     allow_guest: Patterns = None,
     machines: int | None = None,
@@ -65,6 +66,8 @@ def publish(
         Also save a delta from this version, where that pays. Machines that hold it then fetch only the delta.
     base_dir
         A folder with the base's files, which are otherwise read from the origin.
+    in_memory
+        Machines that rebuild it from a delta need not write it to their disks.
     only_in
         Only this site or region may hold the version, for good. May be repeated.
     allow_guest
@@ -109,6 +112,7 @@ def publish(
                 warm=warm,
                 base=base,
                 base_dir=base_dir,
+                in_memory=in_memory,
                 only_in=only_in or (),
                 allow_guest=allow_guest or (),
                 machines=machines,

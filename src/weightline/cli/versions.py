@@ -64,7 +64,7 @@ def copies(
 
 
 def _leases_of(copy: CopyView) -> str:
-    return ",".join(["kept"] * copy.kept + ["custody"] * copy.custody)
+    return ",".join(["kept"] * copy.kept + ["custody"] * copy.custody + ["in-memory"] * copy.in_memory)
 
 
 def warm(

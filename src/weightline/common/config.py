@@ -19,6 +19,7 @@ from weightline.records.sites import check_site_name
 
 T = TypeVar("T")
 
+MEMORY_DIR = "/dev/shm"
 CONFIG_NAME = "config.toml"
 JOIN_TOKEN_NAME = "join.token"
 
@@ -143,6 +144,8 @@ class AgentConfig(Config, kw_only=True):
     cache_bytes: Size = 10 * 10**9
     memory_bytes: Annotated[int, Meta(ge=0, extra={"kind": "size"})] | None = None
     """The most of the page cache that is counted on for verified copies. Default: half the memory."""
+    memory_dir: FilePath = MEMORY_DIR
+    """A tmpfs for the releases that live in memory alone. They count towards `memory_bytes`."""
     hide: tuple[FilePath, ...] = ()
     """More files and folders that no server may read."""
     runtimes_file: FilePath | None = None

@@ -65,7 +65,10 @@ class Retainer:
                     view = replace(view, problem=next(filter(None, problems), view.problem))
                 gone = {n: None for n in view.due if (known := self._state.versions.get(n)) and known.purged}
                 views[index] = replace(view, purged=(*gone,), due=tuple(n for n in view.due if n not in gone))
-            if uncleared := [each for each in self._state.versions.values() if each.uncleared]:
+            ruled = (name for model in self._state.retention for name in self._state.tags.get(model, ()))
+            if uncleared := [
+                each for each in map(self._state.versions.get, ruled) if each and each.uncleared
+            ]:
                 await purging.clear(self._core, uncleared)
                 for first in range(0, len(uncleared), MOST_AT_ONCE):
                     names = (each.name for each in uncleared[first : first + MOST_AT_ONCE])
@@ -73,12 +76,25 @@ class Retainer:
             return views
 
     async def look(self, rules: Sequence[Retention]) -> Sequence[RetentionView]:
-        state, tags = self._state, defaultdict[str, list[str]](list)
-        for name in {**state.taken, **state.versions} if rules else ():
-            fate = state.versions.get(name) or state.rulings.get(name)
-            if not (fate and fate.purged):
-                tags[name.rpartition(":")[0]].append(name)
-        return await asyncio.gather(*(self._look(rule, tags[rule.name]) for rule in rules))
+        """One question to each site serves all the rules."""
+        sites, peers = self._core.sites, nearest_trusted(self._core.sites)
+        names = [name for rule in rules for name in self._to_look_at(rule)]
+        by_rule = defaultdict[str, dict[str, list[Tag]]](dict)
+        answers: dict[str, list[Tag]] = {}
+        if names:
+            answers, _ = await ask_each(sites, filter(sites.is_reachable, peers), TAGS, names, ANSWER_S)
+            for site, tags in [("", await self._own_tags(names)), *sorted(answers.items())]:
+                for tag in tags:
+                    by_rule[tag.name.rpartition(":")[0]].setdefault(site, []).append(tag)
+        silent = {*peers} - answers.keys()
+        return await asyncio.gather(*(self._view(rule, by_rule[rule.name], silent) for rule in rules))
+
+    def _to_look_at(self, rule: Retention) -> list[str]:
+        """Its tags that are not purged, if there are more than it keeps in any case."""
+        state = self._state
+        fates = {n: state.versions.get(n) or state.rulings.get(n) for n in state.tags.get(rule.name, ())}
+        names = [name for name, fate in fates.items() if not (fate and fate.purged)]
+        return names if len(names) > rule.last and not is_guest(state.sites) else []
 
     def _own_rules(self) -> list[Retention]:
         """A rule whose site has left falls to the first of the others."""
@@ -87,22 +103,18 @@ class Retainer:
         first = min([own, *others])
         return [r for r in rules if (r.site if r.site in (own, *others) else first) == own]
 
-    async def _look(self, rule: Retention, names: list[str]) -> RetentionView:
-        sites, view = self._core.sites, RetentionView(rule.name, rule.last, rule.used_within_s or None)
-        if len(names) <= rule.last or is_guest(self._state.sites):
-            return view
-        peers = nearest_trusted(sites)
-        answers, _ = await ask_each(sites, filter(sites.is_reachable, peers), TAGS, names, ANSWER_S)
-        by_site = {"": await self._own_tags(names)} | dict(sorted(answers.items()))
+    async def _view(self, rule: Retention, by_site: dict[str, list[Tag]], silent: set[str]) -> RetentionView:
         older = judge(rule, by_site)
         admitted = {t.name: t.guests for tags in by_site.values() for t in tags if older.get(t.name) == ""}
         older |= await self._needed_by_guests(rule, admitted)
-        silent = {*peers} - answers.keys()
-        return replace(
-            view,
+        is_held_up = silent and (by_site or self._to_look_at(rule))
+        return RetentionView(
+            rule.name,
+            rule.last,
+            rule.used_within_s or None,
             due=tuple(name for name, reason in older.items() if not reason),
             spared={name: reason for name, reason in older.items() if reason},
-            problem=f"nothing goes until {listed(silent)} can be asked" if silent else None,
+            problem=f"nothing goes until {listed(silent)} can be asked" if is_held_up else None,
         )
 
     async def _needed_by_guests(

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Literal
 
 from weightline.client import Client
+from weightline.common.config import MEMORY_DIR
 from weightline.lab.addresses import plan_machines, plan_nodes
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node, Options
 from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
@@ -17,6 +18,7 @@ from weightline.lab.disks import remove_tree
 from weightline.lab.launch import Launch
 from weightline.lab.processes import NodeProcesses
 from weightline.lab.wan.calls import Counts, Crossed, ask
+from weightline.policy.agent.layout import memory_folder
 from weightline.records.reasons import Code, WeightlineError
 
 Action = Literal["kill", "crash", "restart", "power", "pause", "resume", "cut", "cut-in", "cut-out", "heal"]
@@ -117,6 +119,7 @@ class LocalCluster:
             # All at once and first, so that the catalog keeps no trace of a half-stopped cluster.
             processes.kill(_names(blueprint.of(Kind.CONTROLLER, Kind.ORIGIN, Kind.SWITCH)))
             processes.terminate(_names(blueprint.of(Kind.AGENT)), _SERVER_GRACE_S)
+            self._lose_memory(_names(blueprint.of(Kind.AGENT)))
 
     def fault(self, action: Action, *targets: str) -> None:
         """A target is a node, or `site:NAME`. The nodes of a cut site still reach each other."""
@@ -131,6 +134,7 @@ class LocalCluster:
             match action:
                 case "kill":
                     processes.kill(names)
+                    self._lose_memory(names)
                 case "crash":
                     processes.crash(names)
                 case "pause":
@@ -140,11 +144,17 @@ class LocalCluster:
                 case "restart" | "power":
                     switch = [node for node in blueprint.of(Kind.SWITCH) if not processes.own(node.name)]
                     (processes.kill if action == "power" else processes.crash)(names)
+                    self._lose_memory(names if action == "power" else [])
                     self._clear_remains(processes, nodes)
                     launch.start([*switch, *nodes])
                 case _:
                     raise WeightlineError(Code.BAD_REQUEST, f"{action!r} is not a fault")
         launch.wait_until_listening()
+
+    def _lose_memory(self, machines: list[str]) -> None:
+        for name in machines:
+            folder = memory_folder(str(self.layout.disk(name).resolve()), MEMORY_DIR)
+            shutil.rmtree(folder, ignore_errors=True)
 
     def wipe(self, name: str) -> None:
         """Empties the disk of a node that has been killed."""

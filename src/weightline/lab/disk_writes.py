@@ -21,6 +21,7 @@ BLOCK_BYTES = 64 * 1024
 _SAVINGS_S = 0.02
 _WRITE, _WAIT_AFTER = 2, 4
 """Flags of sync_file_range."""
+_IN_MEMORY = "/weightline-copies-"
 _FS_IOC_GETVERSION = 0x80087601
 
 
@@ -40,6 +41,8 @@ class SlowDisk:
         status = os.fstat(descriptor)
         size = status.st_size
         if not stat.S_ISREG(status.st_mode) or size <= BLOCK_BYTES or status.st_mtime_ns < self._born_ns:
+            return 0.0
+        if _IN_MEMORY in os.readlink(f"/proc/self/fd/{descriptor}"):
             return 0.0
         blocks = range(
             offset // BLOCK_BYTES, -(-min(size, offset + length if length else size) // BLOCK_BYTES)

@@ -55,6 +55,12 @@ def footprint(manifest: Manifest) -> Footprint:
     return Footprint(own, {digest: file_room(file) for digest, file in shared.items()})
 
 
+def footprint_in_memory(manifest: Manifest) -> Footprint:
+    """Of a copy whose files are in memory, so that the disk has only its records."""
+    lists = (Room(in_blocks(size), 1) for file in manifest.files if (size := stored_list_bytes(file)))
+    return Footprint(overhead(manifest).plus(total_of(lists)), {})
+
+
 def shareable_files(manifest: Manifest) -> dict[str, FileEntry]:
     """The files that may be hard links to another copy's, by digest. All others are private to the copy.
 

@@ -7,6 +7,8 @@ delta for one more version, and a rank gets only what its part needs.
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from weightline.records.deltas import DELTA_FORMAT, Delta
 from weightline.records.manifests import Hop, Manifest, Share
 from weightline.records.names import copy_name, delta_name, part_of, target_of, version_of
@@ -44,7 +46,8 @@ class Lineage:
             return None
         records = self._records.setdefault(version_of(delta), {})
         if delta not in records:
-            manifest = delta_manifest(target.manifest, target.delta)
+            in_memory = target.terms.in_memory and not target.origin_broken
+            manifest = replace(delta_manifest(target.manifest, target.delta), in_memory=in_memory)
             terms = Terms(only_in=target.terms.only_in, guests=target.terms.guests)
             record = Version(delta, manifest, 0, target.published_at, purged=target.purged, terms=terms)
             records[delta] = record if manifest.files else None

@@ -52,9 +52,9 @@ def tags_in(state: CatalogState, names: Iterable[str], now: float) -> list[Tag]:
 
 def time_of_save(state: CatalogState, version: str, now: float) -> float:
     """After every tag of its name that this site has heard of, so that no clock makes the newest look old."""
-    prefix = version[: version.index(":") + 1]
-    times = [each.claimant.at for name, each in state.versions.items() if name.startswith(prefix)]
-    times += [each.at for name, each in state.taken.items() if name.startswith(prefix)]
+    tags = state.tags.get(version.rpartition(":")[0], ())
+    times = [each.claimant.at for each in map(state.versions.get, tags) if each]
+    times += [each.at for each in map(state.taken.get, tags) if each]
     return max(now, max(times, default=0.0) + 0.001)
 
 

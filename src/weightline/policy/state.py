@@ -1,7 +1,7 @@
 """The mirrored records, with the indexes that every reader needs."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from typing import Any, TypeVar, cast
 
 from weightline.policy.lineage import Lineage
@@ -88,6 +88,8 @@ class CatalogState:
         self.pod_groups: dict[str, PodGroup] = {}
         self.rulings: dict[str, Ruling] = {}
         self.taken: dict[str, Taken] = {}
+        self.tags: dict[str, list[str]] = {}
+        """By NAME: each NAME:TAG that is in `versions` or `taken`."""
         self.retention: dict[str, Retention] = {}
         self.last_uses: dict[str, LastUse] = {}
         self.consents: dict[str, Consent] = {}
@@ -286,6 +288,9 @@ class CatalogState:
         elif table is self.versions:
             self._derive_parts(old, new)
             self.lineage.forget(change.name)
+            self._index_tag(change.name, old, new, self.taken)
+        elif table is self.taken:
+            self._index_tag(change.name, old, new, self.versions)
         elif table is self.custody:
             self._index_custody(change.name, old, new)
         elif table is self.remote_starts:
@@ -323,6 +328,11 @@ class CatalogState:
             self.members.setdefault(new.member.group, {})[new.member.rank] = new
         elif new and new.deployment:
             self.starts_of_deployment[new.deployment][new.name] = new
+
+    def _index_tag(self, name: str, old: object, new: object, other_table: Container[str]) -> None:
+        if (old is None) != (new is None) and name not in other_table:
+            tags = self.tags.setdefault(name.rpartition(":")[0], [])
+            (tags.append if old is None else tags.remove)(name)
 
     def _derive_parts(self, old: Version | None, new: Version | None) -> None:
         manifests = [self.parts.pop(name).manifest for name in part_names(old)] if old else []

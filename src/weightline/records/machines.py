@@ -140,6 +140,8 @@ class Inventory(Data, tag="inventory"):
     """Versions of which it has only what a fetch that broke off has left. A purge removes that too."""
     deltas: tuple[str, ...] = ()
     """They feed other machines, but nothing relies on them."""
+    in_memory: tuple[str, ...] = ()
+    """Those of `versions` whose files are in memory alone."""
 
 
 def copy_folder(version: str) -> str:

@@ -56,6 +56,8 @@ class Manifest(Data):
     """A saved version has none."""
     hops: tuple[Hop, ...] = ()
     """What these files make, if they are a delta's."""
+    in_memory: bool = False
+    """What they make need not be written to the disk."""
 
     @property
     def bytes(self) -> int:

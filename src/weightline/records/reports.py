@@ -117,6 +117,7 @@ class Report(Data, tag="report"):
     fetched_bytes: int = 0
     """Received since this agent process began."""
     wire_bytes: int = 0
+    written_bytes: int = 0
     """What `fetched_bytes` took on the link."""
     read_bytes_per_s: float = 0.0
     """How fast its re-reads have been."""

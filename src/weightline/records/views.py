@@ -236,6 +236,8 @@ class VersionView(View):
     """The version from which its delta rebuilds it, if it has one."""
     delta_bytes: int | None = None
     """What a machine that holds the base has to fetch."""
+    in_memory: bool = False
+    """Machines that rebuild it need not write it to their disks."""
     last_used_at: float | None = None
     """In this site. It is the present while a start has the version."""
     unheard: tuple[str, ...] | UnsetType = UNSET
@@ -271,6 +273,7 @@ class VersionBody(Body):
     parts: tuple[tuple[str, ...], ...] = ()
     base: Name | None = None
     patches: Annotated[tuple[PatchBody, ...], Meta(max_length=MAX_FILES)] = ()
+    in_memory: bool = False
     published_at: float = 0.0
     delta_bytes: int | None = None
     copies: int = 0
@@ -328,6 +331,8 @@ class MachineView(View):
     """How many of its copies are in custody."""
     room_ready: bool = True
     """Whether the largest version would fit with no read of a last copy."""
+    written_bytes: int = 0
+    """Of copies and deltas, to its disk, since its agent started."""
     drain_by: float | None = None
     """The deadline of its drain, in Unix seconds."""
     site: ItsSite = UNSET
@@ -355,6 +360,8 @@ class CopyView(View):
     """It has no lease, and goes at once when its room is needed."""
     part: int | None = None
     """The rank, if the copy is not whole."""
+    in_memory: bool = False
+    """The disk has only its base and deltas."""
     site: ItsSite = UNSET
 
 

@@ -101,6 +101,7 @@ spec:
             seccompProfile: {type: RuntimeDefault}
           volumeMounts:
             - {name: state, mountPath: /var/lib/weightline-agent}
+            - {name: memory, mountPath: /dev/shm}
             - {name: store, mountPath: {{ quote $node.storePath }}}
             - {name: socket, mountPath: /run/weightline}
             - {name: authority, mountPath: /etc/weightline, readOnly: true}
@@ -143,6 +144,7 @@ spec:
       volumes:
         - {name: state, hostPath: {path: {{ quote $node.statePath }}, type: DirectoryOrCreate}}
         - {name: store, hostPath: {path: {{ quote $node.storePath }}, type: DirectoryOrCreate}}
+        - {name: memory, hostPath: {path: /dev/shm/weightline-node, type: DirectoryOrCreate}}
         - {name: pods, hostPath: {path: {{ printf "%s/pods" $node.kubeletDir | quote }}, type: Directory}}
         - {name: own, hostPath: {path: {{ quote $own }}, type: DirectoryOrCreate}}
         - {name: plugins, hostPath: {path: {{ printf "%s/plugins_registry" $node.kubeletDir | quote }}, type: Directory}}

@@ -147,7 +147,8 @@ class LaunchSpecBuilder:
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
         join_token = config_file and config_file.with_name(JOIN_TOKEN_NAME)
         neighbours = [credentials.parent.parent / name for name in _NEIGHBOURS]
-        own = (config_file, join_token, config.runtimes_file, key, self.caches, *neighbours)
+        in_memory = layout.memory_folder(str(root), config.memory_dir)
+        own = (config_file, join_token, config.runtimes_file, key, self.caches, in_memory, *neighbours)
         # A local cluster hides its cluster file, and beside that what all its nodes keep.
         labs = [os.path.dirname(path) for path in config.hide if os.path.basename(path) == _CLUSTER_FILE]
         labs = [lab for lab in labs if within(os.path.abspath(credentials), os.path.realpath(lab))]

@@ -14,6 +14,7 @@ import msgspec
 
 from weightline.agent.pods import pin_files
 from weightline.agent.pods.mounts import is_missing, mounted_versions, strays
+from weightline.common.config import MEMORY_DIR
 from weightline.common.threads import in_thread
 from weightline.policy.agent import AgentState, actions, events, layout
 from weightline.protocol import volumes
@@ -40,9 +41,15 @@ class PodService:
     """The agent's end of the socket to the CSI driver. Nothing in it waits for the disk on the event loop."""
 
     def __init__(
-        self, root: Path, state: AgentState, tasks: asyncio.TaskGroup, emit: Callable[[events.Event], None]
+        self,
+        root: Path,
+        state: AgentState,
+        tasks: asyncio.TaskGroup,
+        emit: Callable[[events.Event], None],
+        memory_dir: str = MEMORY_DIR,
     ) -> None:
         self._root = root
+        self._memory_folder = Path(layout.memory_folder(str(root), memory_dir))
         self._state = state
         self._tasks = tasks
         self._emit = emit
@@ -247,7 +254,9 @@ class PodService:
     async def _find_mounts(self, deleted: bool = False) -> frozenset[str]:
         while True:
             try:
-                return await in_thread("mounts", mounted_versions, self._root / layout.COPIES, deleted)
+                folders = self._root / layout.COPIES, self._memory_folder
+                found = [await in_thread("mounts", mounted_versions, each, deleted) for each in folders]
+                return found[0] | found[1]
             except OSError as error:
                 log.warning("cannot tell which copies are mounted, so they stay: %s", error)
                 await asyncio.sleep(SCAN_AGAIN_S)

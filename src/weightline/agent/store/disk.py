@@ -17,13 +17,17 @@ from weightline.agent.store.delays import Delays
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk_blocks import RecentReads
 from weightline.agent.store.leases import lease_largest, release
+from weightline.agent.store.memory_folder import MemoryFolder
 from weightline.agent.store.reclaiming import Reclaimer
+from weightline.common.config import MEMORY_DIR
 from weightline.common.files import sync
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import (
     DiskJob,
+    FreeMemory,
     Link,
     MakeFolder,
+    MakeInMemory,
     MoveFiles,
     OwnFile,
     Prune,
@@ -48,10 +52,13 @@ _FULL = (errno.ENOSPC, errno.EDQUOT)
 class Disk:
     """Performs the state machine's jobs. The fake disk of the tests is held to the same contract."""
 
-    def __init__(self, directory: Directory, fill_bytes_per_s: float | None = None) -> None:
+    def __init__(
+        self, directory: Directory, fill_bytes_per_s: float | None = None, memory_dir: str = MEMORY_DIR
+    ) -> None:
         """`fill_bytes_per_s` is the most that fetches can write, unless files are also filled otherwise."""
         self.directory = directory
         self.root = directory.root
+        self.memory = MemoryFolder(self.root, memory_dir)
         self.delays = Delays()
         self.recent_reads = RecentReads()
         self.reclaimer = Reclaimer(fill_bytes_per_s)
@@ -121,9 +128,13 @@ class Disk:
         """Raises OSError."""
         self.directory.claim()
         self.recent_reads = RecentReads()
-        stamps, folders, manifests = {}, [], []
+        stamps, folders, manifests, in_memory = {}, [], [], set(self.memory.names())
         # What others keep here may be private, or vanish meanwhile. That fails no survey.
-        for path, status in trees.walk(str(self.root), _is_excused, _UNCOUNTED):
+        for path, status in self._walk(in_memory.copy()):
+            if self._leads_to_memory(path, status):
+                folders.append(path)
+                in_memory.add(os.path.basename(path))
+                continue
             if stat.S_ISDIR(status.st_mode):
                 folders.append(path)
                 if status.st_mode & _LISTABLE != _LISTABLE and not _is_foreign(path):
@@ -135,7 +146,18 @@ class Disk:
                 stamps[path] = stamps[path]._replace(bytes=_foreign_bytes(status))
             if path.startswith(f"{layout.MANIFESTS}/") and stat.S_ISREG(status.st_mode):
                 manifests.append(self._read_manifest(path))
-        return DiskScanned(job, stamps, tuple(folders), tuple(filter(None, manifests)))
+        return DiskScanned(job, stamps, tuple(folders), tuple(filter(None, manifests)), frozenset(in_memory))
+
+    def _walk(self, in_memory: set[str]) -> Iterator[tuple[str, os.stat_result]]:
+        for path, status in trees.walk(str(self.root), _is_excused, _UNCOUNTED):
+            yield path, status
+            if self._leads_to_memory(path, status) and os.path.basename(path) in in_memory:
+                inside = trees.walk(self.path(path), lambda *_: True)
+                yield from ((f"{path}/{below}", each) for below, each in inside)
+
+    def _leads_to_memory(self, path: str, status: os.stat_result) -> bool:
+        is_link = stat.S_ISLNK(status.st_mode) and os.path.dirname(path) in (layout.COPIES, layout.STAGING)
+        return is_link and self.memory.is_linked_from(self.path(path))
 
     def foreign_bytes(self) -> int:
         """What others keep here, counted as a survey counts it."""
@@ -153,6 +175,7 @@ class Disk:
     def folder_fault(self, manifest: Manifest, folder: str) -> str | None:
         """Names a stray entry or a missing folder in the copy, if any. It also mends folders' modes."""
         root = self.path(folder)
+        root = os.path.realpath(root) if self.memory.is_linked_from(root) else root
         paths, folders = {file.path for file in manifest.files}, {"", *subfolders(manifest)}
         try:
             for path, status in (("", os.lstat(root)), *trees.walk(root)):
@@ -207,6 +230,10 @@ class Disk:
             case MakeFolder():
                 with self.delays.timing():
                     files.make_folder(self.path(step.path))
+            case MakeInMemory():
+                self.memory.make(self.path(step.path), step.bytes)
+            case FreeMemory():
+                self.memory.free(step.name)
             case Prune():
                 files.prune(self.path(step.path), step.files, step.folders)
             case Link():

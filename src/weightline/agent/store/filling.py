@@ -181,7 +181,7 @@ class Filling:
         A tmpfs, which has no device, would zero its pages now. While evicted files are still being freed, the
         blocks could take the disk over its cap.
         """
-        if os.major(os.stat(self._disk.root).st_dev) and not self._disk.reclaimer.busy:
+        if os.major(os.stat(self._disk.path(self.order.folder)).st_dev) and not self._disk.reclaimer.busy:
             for path, lease in self._leases.items():
                 if sizes[path] >= MIN_ALLOCATED_BYTES:
                     kernel.allocate(lease.fileno(), sizes[path])

@@ -26,6 +26,7 @@ class PublishOptions(TypedDict, total=False):
     warm: int | None
     base: str | None
     base_dir: AnyPath | None
+    in_memory: bool
     only_in: Iterable[str]
     allow_guest: Iterable[str]
     machines: int | None
@@ -78,6 +79,7 @@ class VersionCalls(Caller):
         warm: int | None = None,
         only_in: Iterable[str] = (),
         allow_guest: Iterable[str] = (),
+        in_memory: bool = False,
         **options: Any,
     ) -> "views.VersionView | PublishPlan":
         """Uploads a folder or URL to the origin, and returns once the version is saved.
@@ -101,6 +103,7 @@ class VersionCalls(Caller):
                 parts=division.parts,
                 base=options["base"] if patches else None,
                 patches=patches,
+                in_memory=in_memory,
             ),
             **options,
         )
@@ -119,6 +122,7 @@ class VersionCalls(Caller):
         parts: Iterable[Iterable[str]] = (),
         base: str | None = None,
         patches: Iterable[views.PatchBody] = (),
+        in_memory: bool = False,
     ) -> views.VersionView:
         """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin.
 
@@ -137,6 +141,7 @@ class VersionCalls(Caller):
             parts=tuple(map(names_in, parts)),
             base=base,
             patches=tuple(patches),
+            in_memory=in_memory,
         )
         path = f"/v1/versions/{segment(version)}"
         # The controller checks every file at the origin first.

@@ -163,6 +163,7 @@ class Renderer:
             part_copies=tuple(map(self._state.count_copies, part_names(version))),
             base=delta.base if delta else None,
             delta_bytes=delta.bytes if delta else None,
+            in_memory=version.terms.in_memory,
             last_used_at=self._last_use(version.name),
         )
 
@@ -197,6 +198,7 @@ class Renderer:
             disk_bytes=machine.spec.disk_cap_bytes,
             used_bytes=report.used_bytes if report else 0,
             fetched_bytes=report.fetched_bytes if report else 0,
+            written_bytes=report.written_bytes if report else 0,
             wire_bytes=report.wire_bytes if report else 0,
             copies=len(inventory.versions) if inventory and not machine.dead else 0,
             starts=len(starts),
@@ -246,7 +248,8 @@ class Renderer:
                 custody = self._state.custody.get(version)
                 kept, in_custody = version in leased, version in self._state.custody_on.get(machine, ())
                 is_free = record.spec.level >= LEVEL and not (kept or in_custody or version in needed)
-                evictable = is_free and custody is not None and custody.covered
+                in_memory = version in inventory.in_memory
+                evictable = is_free and (in_memory or (custody is not None and custody.covered))
                 yield views.CopyView(
                     version_of(version),
                     machine,
@@ -257,6 +260,7 @@ class Renderer:
                     in_custody,
                     evictable,
                     part_of(version),
+                    in_memory,
                 )
 
     def is_unconfirmed(self, start: Start) -> bool:

@@ -1,5 +1,6 @@
 """Calls about the rules that say which of a name's tags are kept."""
 
+import asyncio
 from math import inf
 
 from weightline.controller.api.context import Api
@@ -34,9 +35,10 @@ async def set_retention(api: Api, name: str, body: RetentionBody, key: str | Non
     """
     await _check(api, name)
     rule = Retention(name, inf, body.last, body.used_within_s or 0.0)
-    (view,) = await api.core.retainer.look([rule])
-    if not body.dry_run:
-        await _set(api, SetRetention(name, rule.last, rule.used_within_s), key)
+    looking, command = api.core.retainer.look([rule]), SetRetention(name, rule.last, rule.used_within_s)
+    if body.dry_run:
+        return (await looking)[0]
+    (view,), _ = await asyncio.gather(looking, _set(api, command, key))
     return view
 
 

@@ -40,9 +40,10 @@ async def terms_of(api: Api, body: VersionBody) -> Terms:
         parts=in_order(body.parts),
         only_in=tuple(sorted({*body.only_in})),
         guests=tuple(sorted({*body.allow_guest})),
+        in_memory=body.in_memory,
     )
     if terms != Terms():
-        await api.require_upgrade("a version's parts, regions and guests")
+        await api.require_upgrade("a version's parts, regions, guests and `in_memory`")
     return terms
 
 

@@ -27,6 +27,19 @@ class MakeFolder(Data):
     path: str
 
 
+class MakeInMemory(Data):
+    """Leaves a link to an empty folder in memory. It fails unless there is room for so many bytes."""
+
+    path: str
+    bytes: int
+
+
+class FreeMemory(Data):
+    """Deletes the folder in memory to which a link of this name led. A `Remove` takes only the link."""
+
+    name: str
+
+
 class Prune(Data):
     """Removes for good everything inside a folder, if it is there, except these files and these folders."""
 
@@ -89,7 +102,21 @@ class Sync(Data):
     paths: tuple[str, ...]
 
 
-Step = Write | MakeFolder | Prune | Link | RemoveSpare | OwnFile | Rename | MoveFiles | Remove | Touch | Sync
+Step = (
+    Write
+    | MakeFolder
+    | MakeInMemory
+    | FreeMemory
+    | Prune
+    | Link
+    | RemoveSpare
+    | OwnFile
+    | Rename
+    | MoveFiles
+    | Remove
+    | Touch
+    | Sync
+)
 
 
 class DiskJob(Data):

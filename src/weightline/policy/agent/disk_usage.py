@@ -55,6 +55,10 @@ class HeldFile:
         return self.entry.bytes >= MIN_MAPPED_BYTES
 
     @property
+    def in_memory(self) -> bool:
+        return not self.shareable and any(copy.in_memory for copy in self.holders)
+
+    @property
     def saved(self) -> bool:
         """Whether a copy that has it has been flushed."""
         return any(copy.committed and not copy.staged for copy in self.holders)
@@ -145,6 +149,8 @@ class Copy:
     """A server may have been started on its staged folder, which is therefore treated like a listed one."""
     resumed: bool = False
     """It has taken over a leftover that may have good files."""
+    in_memory: bool = False
+    """Its folder is a link into a tmpfs. It shares no file, and nothing relies on it."""
 
     is_delta: bool = field(init=False)
 
@@ -163,7 +169,7 @@ class Copy:
     @property
     def precious(self) -> bool:
         """Whether its folder may have a whole file that no other copy here has. A first fetch has none."""
-        if self.is_delta:
+        if self.is_delta or self.in_memory:
             return False
         alone = (file.whole and len(file.holders) == 1 for file in self.files.values())
         return self.committed or self.exposed or self.resumed or any(alone)
@@ -231,7 +237,8 @@ class DiskUsage:
         self.used_bytes = self._foreign_bytes = 0
         self.copies: dict[str, Copy] = {}
         self.deltas: dict[str, Copy] = {}
-        """They are among `copies`."""
+        """They are among `copies`, as are the next."""
+        self.in_memory: dict[str, Copy] = {}
         self.leftovers: dict[str, Room] = {}
         """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
         self._links: dict[str, Links] = {}
@@ -240,6 +247,10 @@ class DiskUsage:
         self.by_digest: dict[str, dict[HeldFile, None]] = {}
         self.mapped: dict[int, HeldFile] = {}
         """By their numbers."""
+
+    @property
+    def memory_bytes(self) -> int:
+        return sum(copy.manifest.bytes for copy in self.in_memory.values())
 
     def count_foreign(self, size: int) -> None:
         self.used_bytes += size - self._foreign_bytes
@@ -269,6 +280,8 @@ class DiskUsage:
         self.copies[copy.version] = copy
         if copy.is_delta:
             self.deltas[copy.version] = copy
+        if copy.in_memory:
+            self.in_memory[copy.version] = copy
         self.used_bytes += own.bytes + sum(file.room.bytes for file in shared if not file.holders)
         for path, file in files.items():
             file.holders[copy] = path
@@ -284,6 +297,7 @@ class DiskUsage:
         self.remains[copy_folder(copy.version)] = Remains(copy.manifest, copy.precious, damaged)
         del self.copies[copy.version]
         self.deltas.pop(copy.version, None)
+        self.in_memory.pop(copy.version, None)
         for file in dict.fromkeys(copy.files.values()):
             del file.holders[copy]
             if not file.holders:

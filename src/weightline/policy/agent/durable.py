@@ -8,8 +8,10 @@ from collections.abc import Iterable, Mapping
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import (
     BeginFlush,
+    FreeMemory,
     Link,
     MakeFolder,
+    MakeInMemory,
     MoveFiles,
     OwnFile,
     Prune,
@@ -45,11 +47,11 @@ def trim_leftover(manifest: Manifest, files: Iterable[FileEntry], twins: Mapping
     ]
 
 
-def make_folder(manifest: Manifest, links: Mapping[str, str]) -> list[Step]:
+def make_folder(manifest: Manifest, links: Mapping[str, str], in_memory: bool = False) -> list[Step]:
     """Makes the staged folder, with links (by path) to other copies' files."""
     staged, folders = layout.staged_path(manifest.version), subfolders(manifest)
     return [
-        MakeFolder(staged),
+        MakeInMemory(staged, manifest.bytes) if in_memory else MakeFolder(staged),
         *(MakeFolder(f"{staged}/{folder}") for folder in folders),
         *(Link(existing, f"{staged}/{path}") for path, existing in links.items()),
     ]
@@ -91,6 +93,11 @@ def flush(job: int, manifest: Manifest, read_back: bool = False) -> BeginFlush:
     return BeginFlush(job, staged, manifest.files, records, read_back)
 
 
+def flush_record(job: int, version: str) -> BeginFlush:
+    """For a copy in memory. After a reboot, its record says what is to be rebuilt."""
+    return BeginFlush(job, layout.staged_path(version), (), (layout.manifest_path(version), layout.MANIFESTS))
+
+
 def commit(version: str) -> list[Step]:
     return [Rename(layout.staged_path(version), layout.copy_path(version)), Sync((layout.COPIES,))]
 
@@ -108,6 +115,10 @@ def uncommit(name: str, is_evicted: bool = False) -> list[Step]:
         Remove(folder) if is_evicted else MoveFiles(folder, staged),
         Sync((layout.COPIES,)),
     ]
+
+
+def remove_from_memory(name: str) -> list[Step]:
+    return [*remove_leftover(name), FreeMemory(name)]
 
 
 def remove_leftover(name: str) -> list[Step]:

@@ -154,6 +154,8 @@ class DiskScanned(Data):
     folders: tuple[str, ...]
     manifests: tuple[Manifest, ...]
     """Those in the manifests folder that could be decoded."""
+    in_memory: frozenset[str] = frozenset()
+    """The names of the folders in memory. A link to one counts as that folder, which a reboot has emptied."""
 
 
 class StoreReplaced(Data):

@@ -79,7 +79,7 @@ class Evictor:
 
         # Neither a delta nor a copy that is made for others is of any use without the base.
         for_others = (version for version, each in needs.rebuilds.items() if each.for_others)
-        outranks = newcomers.keys().isdisjoint({*needs.spared, *for_others} - needs.awaited.keys())
+        outranks = urgent and newcomers.keys().isdisjoint({*needs.spared, *for_others} - needs.awaited.keys())
         kept, late = self.kept_leftovers(needs), {*map(copy_folder, self._last_copies.late(now))}
         if late.isdisjoint(self._usage.leftovers):
             return plan(kept)
@@ -114,8 +114,8 @@ class Evictor:
     def discard_purged(self, needs: Needs, now: float) -> None:
         if not self._leases.orders.purged:
             return
-        lost = set(self._last_copies.lost())
-        free = [v for v in self._leases.orders.purged if v not in lost and not self._must_stay(v, needs)]
+        kept = {*self._last_copies.lost(), *needs.spared}
+        free = [v for v in self._leases.orders.purged if v not in kept and not self._must_stay(v, needs)]
         copies, leftovers = self._usage.copies, self._usage.leftovers
         purged = Eviction(
             [name for name in map(copy_folder, free) if name in leftovers],

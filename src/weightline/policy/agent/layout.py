@@ -1,5 +1,6 @@
 """Where things lie under an agent's directory, and how its cap is shared out."""
 
+from hashlib import sha256
 from typing import NamedTuple
 from zlib import crc32
 
@@ -26,6 +27,7 @@ CHUNK_LISTS = "chunks"
 STORE_FOLDERS = (CHUNK_LISTS, MANIFESTS, COPIES, STAGING)
 UNFINISHED_BLOBS = "format-1"
 """A folder in STAGING with the files, by digest, that format 1 was still fetching when it was migrated."""
+IN_MEMORY = "weightline-copies-"
 LOGS = "logs"
 """Has a budget of its own, and is no part of the store."""
 POD_PINS = "pins"
@@ -72,6 +74,11 @@ def version_in(folder: str) -> str:
 
 def staged_path(version: str) -> str:
     return f"{STAGING}/{copy_folder(version)}"
+
+
+def memory_folder(root: str, memory_dir: str) -> str:
+    """A copy that lives in memory has its folder in here, and a link to that in COPIES or STAGING."""
+    return f"{memory_dir}/{IN_MEMORY}{sha256(root.encode(errors='replace')).hexdigest()[:16]}"
 
 
 def encode_manifest(manifest: Manifest) -> bytes:

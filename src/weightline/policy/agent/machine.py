@@ -76,7 +76,7 @@ class AgentState:
         self.settings = settings
         self._actions_due = ActionQueue()
         store_bytes = DiskBudget.of_cap(settings.disk_cap_bytes).store_bytes
-        self.store = Store(store_bytes, self._actions_due)
+        self.store = Store(store_bytes, self._actions_due, settings.memory_bytes)
         self.memory = Memory(self.store, self._actions_due, settings.memory_bytes)
         self.verifier = Verifier(self.store, self.memory, self._actions_due, settings.scrub_period_s)
         if settings.disk_bytes_per_s:
@@ -108,6 +108,7 @@ class AgentState:
         self._sequence = 0
         self._verify_asked_at = -inf
         self._versions: tuple[str, ...] = ()
+        self._in_memory: tuple[str, ...] = ()
         self._unsynced: tuple[str, ...] = ()
         self._remains: tuple[str, ...] = ()
         self._begun: tuple[str, ...] = ()
@@ -147,6 +148,7 @@ class AgentState:
         # While the disk is being listed again, a running server's copy and pin must stay in the reports.
         if self.store.condition is Condition.SOUND:
             self._versions = tuple(sorted(copy.version for copy in copies))
+            self._in_memory = tuple(sorted(filter(self.store.listed, self.store.usage.in_memory)))
             self._remains, self._begun, self._partial = self.store.remains(), self.store.begun(), False
             pinned = self.holdings.pinned() | self.holdings.recorded()
             self._unsynced = tuple(sorted(filter(self.store.is_unsynced, pinned)))
@@ -154,7 +156,8 @@ class AgentState:
             in_use = self.holdings.pinned().keys() - self.store.damage.versions
             self._versions, self._unsynced, self._partial = tuple(sorted(in_use)), (), True
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
-        lists = versions, unsynced, self._remains, self._partial, self._begun, self.store.listed_deltas()
+        deltas, in_memory = self.store.listed_deltas(), self._in_memory
+        lists = versions, unsynced, self._remains, self._partial, self._begun, deltas, in_memory
         if lists != self._sent_versions:
             self._sent_versions = lists
             self._sequence += 1
@@ -173,6 +176,7 @@ class AgentState:
             used_bytes=self.store.usage.taken_bytes,
             fetched_bytes=self._fetched_bytes,
             wire_bytes=self.wire_bytes,
+            written_bytes=self.store.written_bytes,
             flows=self._flows,
             read_bytes_per_s=self.verifier.read_bytes_per_s,
             slow_disk=self.store.health.slow,
@@ -419,6 +423,7 @@ class AgentState:
             self.store.give_way(alone, now)
         self.custodian.advance(now)
         self._container_checks.advance(blind, self.store.listed, now)
+        self.memory.give_way()
         self.memory.give_back(lambda: self.holdings.versions(UNLAUNCHED))
         admitted = [hold for hold in admitted if hold.phase is Phase.WAITING]
         first = {version: hold.began_at for hold in admitted for version in self._to_read_first(hold, now)}

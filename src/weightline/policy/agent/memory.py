@@ -1,6 +1,7 @@
 """Which files are kept in memory, within `memory_bytes`."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 from weightline.policy.agent.actions import ActionQueue
@@ -31,10 +32,11 @@ class Memory:
         self._actions_due = actions_due
         self._borrowed: set[int] = set()
         """The numbers of files that are mapped beyond the capacity, from their fetch to their launch."""
+        store.in_memory.locked_bytes = lambda: _bytes(self.locks.files())
 
     @property
     def used_bytes(self) -> int:
-        return _bytes(self._kept())
+        return _bytes(self._kept()) + self._store.usage.memory_bytes
 
     def admit(self, copies: Sequence[Copy], files: Iterable[HeldFile], spared: Collection[str]) -> None:
         """Maps these files of the copies, which are about to be hashed, if the copies can be kept whole."""
@@ -55,6 +57,12 @@ class Memory:
         self._store.unmap(in_use)
         self._store.unmap(victims, uncache=True)
         self._number(newcomers)
+
+    def give_way(self) -> None:
+        """To the releases that live in memory alone."""
+        leaving = self._in_order_of_leaving(()) if self._store.usage.in_memory else ()
+        for group in takewhile(lambda _: self.used_bytes > self.capacity_bytes, leaving):
+            self._store.unmap(group)
 
     def borrow(self, files: Iterable[HeldFile]) -> None:
         """Maps files that were not admitted, which spares their first starts a second hash.
@@ -108,10 +116,15 @@ class Memory:
         groups: dict[Copy, list[HeldFile]] = {}
         locked = self.locks.files()
         for file in self._kept():
-            if file not in locked and not any(copy.version in spared for copy in file.holders):
+            if (
+                file not in locked
+                and not file.in_memory
+                and not any(copy.version in spared for copy in file.holders)
+            ):
                 groups.setdefault(max(file.holders, key=worth), []).append(file)
         return (groups[copy] for copy in sorted(groups, key=worth))
 
 
 def _bytes(files: Iterable[HeldFile]) -> int:
-    return sum(file.entry.bytes for file in files)
+    """A copy that lives in memory takes its share whether or not it is mapped."""
+    return sum(file.entry.bytes for file in files if not file.in_memory)

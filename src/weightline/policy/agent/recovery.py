@@ -11,6 +11,7 @@ from weightline.policy.agent.events import DiskScanned, Stamp, Stamps
 from weightline.policy.footprint import (
     BLOCK_BYTES,
     Room,
+    footprint_in_memory,
     in_blocks,
     overhead,
     refuses_links,
@@ -31,6 +32,7 @@ class Recovery(NamedTuple):
     repairs: dict[str, Manifest]
     damaged: set[str]
     """The versions whose folders hold wrong bytes, or lack some."""
+    lost_from_memory: list[Manifest]
 
 
 def recover(
@@ -73,21 +75,28 @@ def recover(
     ]
     stranded = [version for version in pinned if version not in {manifest.version for manifest in whole}]
     names = [copy_folder(version) for version in (*(manifest.version for manifest in whole), *stranded)]
-    links = Counter(stamp.inode for name in names for stamp in folders.get(name, {}).values())
+    links = Counter(
+        stamp.inode for name in {*names} - survey.in_memory for stamp in folders.get(name, {}).values()
+    )
     inodes: dict[int, HeldFile] = {}
     for manifest in whole:
         name = copy_folder(manifest.version)
         copy = Copy(manifest, now, Stage.RESERVED if name in early else Stage.LISTED, exposed=name in early)
         if record := survey.files.get(layout.manifest_path(manifest.version)):
             copy.used_at = copy.checked_at = min(now, record.modified_ns / 1e9)
-        _list(usage, copy, folders[name], links, inodes)
+        if name in survey.in_memory:
+            copy.in_memory = True
+            usage.add(copy, footprint_in_memory(manifest))
+        else:
+            _list(usage, copy, folders[name], links, inodes)
     for version in stranded:
         manifest = found.get(version, Manifest(MANIFEST_FORMAT, version, ()))
         fault = "a file does not match its checksum" if version in damaged else "its folder is incomplete"
         copy = Copy(manifest, now, Stage.WITHDRAWN, fault=fault)
         if copy_folder(version) in early:
             copy.folder = layout.staged_path(version)
-        _strand(usage, copy, folders.get(copy_folder(version), {}), inodes)
+        copy.in_memory = copy_folder(version) in survey.in_memory
+        _strand(usage, copy, {} if copy.in_memory else folders.get(copy_folder(version), {}), inodes)
 
     marks = (name + layout.DAMAGED for name in folders)
     kept = {layout.MANIFESTS: {*names, *marks}, layout.CHUNK_LISTS: _listed_digests(whole)}
@@ -96,6 +105,10 @@ def recover(
     usage.used_bytes += stray_bytes
     steps: list[Step] = [Remove(f"{top}/{name}") for top, name in strays]
     steps += [Remove(f"{layout.COPIES}/{name}") for name in stand_ins if name not in early]
+    for name in sorted(survey.in_memory.difference(names)):
+        steps += durable.remove_from_memory(name)
+        folders.pop(name, None)
+        tree[layout.STAGING].pop(name, None)
     for name, files in tree[layout.STAGING].items():
         if name in names:
             stray_bytes += _room(files.values()).bytes
@@ -110,7 +123,8 @@ def recover(
         # The first also covers a commit that the last process did not live to sync.
         steps = [Sync((layout.COPIES,)), *steps, durable.SYNC_REMOVALS]
     repairs = {v: m for v, m in found.items() if v not in usage.copies}
-    return Recovery(usage, steps, stray_bytes, repairs, damaged)
+    lost = [repairs.pop(version) for version in sorted(repairs) if copy_folder(version) in survey.in_memory]
+    return Recovery(usage, steps, stray_bytes, repairs, damaged, lost)
 
 
 def _lacks_files(manifest: Manifest, folder: Stamps) -> bool:

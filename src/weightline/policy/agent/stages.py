@@ -42,8 +42,9 @@ Admit = Callable[[Copy, Collection[HeldFile]], None]
 class Stages:
     """Orders the disk jobs for each copy. `Store` decides which copies come and go; this carries that out."""
 
-    def __init__(self, usage: DiskUsage, actions_due: ActionQueue) -> None:
+    def __init__(self, usage: DiskUsage, actions_due: ActionQueue, written_bytes: int = 0) -> None:
         self.usage = usage
+        self.written_bytes = written_bytes
         self.removals: dict[int, str] = {}
         """By job: the name of the folder that it takes away, or "" if it only syncs."""
         self._actions_due = actions_due
@@ -64,6 +65,7 @@ class Stages:
             name = copy_folder(copy.version)
             resumed = name in self.usage.leftovers
             self.usage.add(copy, needs)
+            self.written_bytes += copy.own.bytes if copy.in_memory else 0
             own = [entry for entry in copy.manifest.files if len(copy.files[entry.path].holders) == 1]
             links = {path: file.location()[1] for path, file in copy.files.items() if len(file.holders) > 1}
             early = {path: source for path, source in links.items() if copy.files[path] in linked}
@@ -71,7 +73,7 @@ class Stages:
                 trimming = durable.trim_leftover(copy.manifest, own, links if copy.resumed else {})
                 self._remove(name, trimming, map(copy.files.__getitem__, early))
             watched = {source: copy.files[path] for path, source in early.items()}
-            self._order(copy, durable.make_folder(copy.manifest, early), watched)
+            self._order(copy, durable.make_folder(copy.manifest, early, copy.in_memory), watched)
             # The other links are to files that an earlier one of these copies has yet to make.
             later = {path: source for path, source in links.items() if path not in early}
             last_steps[copy] = durable.make_files(copy.manifest, own, later, migrated)
@@ -102,6 +104,9 @@ class Stages:
         self.unmap(file for file in copy.files.values() if not file.saved)
         name = copy_folder(copy.version)
         steps = [] if copy.staged else durable.uncommit(name, is_evicted)
+        if copy.in_memory:
+            self.usage.drop_leftover(name)
+            steps = durable.remove_from_memory(name)
         listed = {file.entry.digest: None for file in copy.files.values() if stored_list_bytes(file.entry)}
         steps += [Remove(layout.chunk_list_path(d)) for d in listed if d not in self.usage.by_digest]
         if steps:
@@ -202,6 +207,7 @@ class Stages:
         flushing = copy.stage is Stage.FLUSHING and copy.staged
         if flushing or copy.stage is Stage.FETCHING:
             self._actions_due.add(EndJob(copy.job))
+            self.written_bytes += 0 if copy.in_memory else _bytes_filled(copy)
             self.unmap(file for file in (copy.files[entry.path] for entry in copy.targets) if not file.whole)
             self._copies.pop(copy.job, None)
             copy.stage, copy.job, copy.targets, copy.progress = Stage.RESERVED, 0, (), None
@@ -237,6 +243,9 @@ class Stages:
         if not missing:
             copy.stage, copy.job, copy.advanced_at = Stage.FLUSHING, self._actions_due.new_job(), now
             self._copies[copy.job] = copy
+            if copy.in_memory:
+                self._actions_due.add(durable.flush_record(copy.job, copy.version))
+                return
             inherited = copy.exposed
             copy.early = not inherited and _may_pin_early(copy)
             copy.exposed |= copy.early
@@ -314,6 +323,11 @@ def _rivals(copy: Copy, others: Iterable[Copy]) -> list[Copy]:
         f.entry.digest for f in copy.files.values() if not f.whole and f.entry.bytes > SMALL_FILE_BYTES
     }
     return [other for other in others if any(entry.digest in lacking for entry in other.targets)]
+
+
+def _bytes_filled(copy: Copy) -> int:
+    is_done = all(copy.files[entry.path].whole for entry in copy.targets)
+    return sum(entry.bytes for entry in copy.targets) - (0 if is_done else _bytes_left(copy))
 
 
 def _bytes_left(copy: Copy) -> int:

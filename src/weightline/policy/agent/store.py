@@ -23,6 +23,7 @@ from weightline.policy.agent.events import (
 )
 from weightline.policy.agent.eviction import CRAMPED_S, Evictor
 from weightline.policy.agent.health import DiskHealth
+from weightline.policy.agent.in_memory import InMemory, latest_among
 from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
@@ -79,7 +80,7 @@ class _Attempt:
 class Store:
     """Decides what the disk holds. `Evictor` makes room, `Stages` orders work and `DiskUsage` counts."""
 
-    def __init__(self, capacity_bytes: int, actions_due: ActionQueue) -> None:
+    def __init__(self, capacity_bytes: int, actions_due: ActionQueue, memory_bytes: int = 0) -> None:
         self.condition = Condition.SURVEYING
         self.health = DiskHealth()
         self.leases = Leases()
@@ -107,6 +108,12 @@ class Store:
             self.last_copies,
             lambda version: self._repairs.pop(version, None),
         )
+        self.in_memory = InMemory(self.evictor, memory_bytes)
+        self._lost_from_memory: list[Manifest] = []
+
+    @property
+    def written_bytes(self) -> int:
+        return self._stages.written_bytes
 
     @property
     def usage(self) -> DiskUsage:
@@ -153,16 +160,16 @@ class Store:
         for copy in self.usage.copies.values():
             self._stages.end_job(copy)
         self.unmap(list(self.usage.mapped.values()))
-        self._stages = Stages(DiskUsage(self.usage.capacity_bytes), self._actions_due)
+        self._stages = Stages(DiskUsage(self.usage.capacity_bytes), self._actions_due, self.written_bytes)
         self.condition, self._survey_job, self._tidy_job = Condition.SURVEYING, self._actions_due.new_job(), 0
         self._actions_due.add(ScanDisk(self._survey_job))
 
     def surveyed(self, survey: DiskScanned, pinned: Collection[str], now: float) -> None:
         if survey.job == self._survey_job:
             found = recover(survey, self.usage.capacity_bytes, pinned, now, self.damage.versions)
-            usage, steps, self._stray_bytes, repairs, damaged = found
+            usage, steps, self._stray_bytes, repairs, damaged, self._lost_from_memory = found
             self.damage.surveyed(damaged)
-            self._stages = Stages(usage, self._actions_due)
+            self._stages = Stages(usage, self._actions_due, self.written_bytes)
             self._repairs = {v: m for v, m in (repairs | self._repairs).items() if v not in usage.copies}
             self._tidy_job = self._actions_due.on_disk(steps)
             self._stages.offer(usage.by_digest)
@@ -288,11 +295,13 @@ class Store:
                 self.survey()
         elif self.condition is Condition.SOUND:
             self._review(needs)
+            needs = self._use_memory(needs, now)
             self._reserve_all(needs, now)
             self.evictor.shrink(needs, now)
             self.evictor.discard_purged(needs, now)
             self.last_copies.settle()
             self.rebuilds.advance(needs, self._stages, self._setbacks, now)
+            self.in_memory.confirm(self._stages, self.rebuilds.waiting)
             self._stages.advance(needs.hurried, needs.plans, admit, now, self.rebuilds.waiting)
             if now >= self.room.review_at:
                 self.room.review(
@@ -301,6 +310,21 @@ class Store:
                     self.evictor.kept_leftovers(needs),
                     now,
                 )
+
+    def _use_memory(self, needs: Needs, now: float) -> Needs:
+        """Gives the needs with the leases of the releases in memory."""
+        if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory):
+            return needs
+        memory, wanted = self.in_memory, {**needs.awaited, **needs.ahead, **self._repairs}
+        memory.refused &= wanted.keys()
+        for manifest in wanted.values():
+            memory.place(manifest, self._stages, needs, now)
+        lost, self._lost_from_memory = self._lost_from_memory, []
+        for manifest in latest_among(self.usage, lost) if lost else ():
+            if memory.place(manifest, self._stages, needs, now):
+                self._repairs[manifest.version] = manifest
+        memory.tidy(self._stages, needs, now)
+        return needs._replace(bases=(*needs.bases, *memory.sources(self.usage)))
 
     def obey(self, orders: Orders, now: float) -> None:
         before = self.leases.orders
@@ -326,7 +350,9 @@ class Store:
         unsaved = [file for file in others if copy.stage is Stage.FLUSHING and not file.saved]
         self.withdraw(copy, event.reason.message)
         self._distrust(unsaved, event.reason.message)
-        if event.reason.code is Code.NO_DISK_SPACE:
+        if copy.in_memory and event.reason.code in (Code.NO_DISK_SPACE, Code.DISK_ERROR):
+            self.in_memory.refused.add(copy.version)
+        elif event.reason.code is Code.NO_DISK_SPACE:
             lack = needed.minus(event.available or needed)
             if not lack.fits_in(Room()):
                 attempt.lack = lack

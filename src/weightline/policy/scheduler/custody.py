@@ -175,6 +175,7 @@ class Custodies:
     def _inventory_changed(self, old: Inventory | None, new: Inventory | None) -> None:
         if self._leading:
             changed = {*(old.versions if old else ())} ^ {*(new.versions if new else ())}
+            changed |= {*(old.in_memory if old else ())} ^ {*(new.in_memory if new else ())}
             self._due |= dict.fromkeys(sorted(changed))
 
     def _version_changed(self, old: Version | None, new: Version | None) -> None:

@@ -48,6 +48,9 @@ class Handover:
         self._cache, self._state, self._known, self._version = cache, cache.state, holders, version
         self._name = name = version.name
         self._holders: Collection[str] = self._state.holders.get(name, ())
+        if version.terms.in_memory:
+            inventories = self._state.inventories
+            self._holders = {each: None for each in self._holders if name not in inventories[each].in_memory}
         self._sparing: Collection[str] = holders.sparing.get(name, ())
         self._just_read: str | None = None
         self._custodians: dict[str, Custodian] = {}

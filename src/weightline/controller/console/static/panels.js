@@ -133,7 +133,7 @@ export function versions(items, matching) {
   if (!items.length) return orElse([], "No version to show.");
   const item = ({ version, bytes: size, copies, running, note, last_used_at, retained }) =>
     versionLink(version, "item.columns",
-      Object.assign(row(name(version), note && el("span.warning", note)), {
+      Object.assign(row(name(version), note ? el("span.warning", note) : last_used_at && dim(`used ${duration(Math.max(0, Date.now() / 1000 - last_used_at))} ago`)), {
         title: phrases(last_used_at && `last used ${new Date(last_used_at * 1000).toLocaleString()}`, retained && `the last ${plural(retained, "tag")} retained`),
       }),
       dim(bytes(size)), el("span", count(copies)), el("span", count(running)));

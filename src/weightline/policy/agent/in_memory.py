@@ -1,0 +1,139 @@
+"""Releases that live in memory alone, since the disk has a base and deltas that make them again."""
+
+from collections.abc import Callable, Collection, Iterable
+from itertools import chain
+from math import inf
+
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
+from weightline.policy.agent.eviction import Evictor
+from weightline.policy.agent.needs import Needs
+from weightline.policy.agent.recipes import ingredients
+from weightline.policy.agent.stages import Stages
+from weightline.policy.footprint import footprint_in_memory
+from weightline.records.machines import copy_folder
+from weightline.records.manifests import Manifest
+from weightline.records.names import delta_name
+
+MOST_DELTAS = 16
+"""Each makes a rebuild from the disk slower. The next release is written whole, and becomes the base."""
+IDLE_S = 3600.0
+"""The kernel cannot take a tmpfs's pages back, so a release that is idle for this long gives them up."""
+
+
+class InMemory:
+    """A release is rebuilt in memory if it may be, and if there is room. Otherwise it goes to the disk."""
+
+    def __init__(self, evictor: Evictor, capacity_bytes: int) -> None:
+        self.refused: set[str] = set()
+        """Wanted versions that must go to the disk after all."""
+        self.locked_bytes: Callable[[], int] = int
+        self._evictor = evictor
+        self._capacity_bytes = capacity_bytes
+        self._sources: dict[str, list[Copy]] = {}
+
+    def sources(self, usage: DiskUsage) -> list[str]:
+        """The bases and deltas that the releases in memory lease."""
+        before, self._sources = self._sources, {}
+        for version, copy in usage.in_memory.items():
+            known = before.get(version, [])
+            is_current = known and all(usage.copies.get(each.version) is each for each in known)
+            self._sources[version] = known if is_current else _sources_of(usage, copy.manifest)
+        return [copy.version for copy in chain(*self._sources.values())]
+
+    def place(self, manifest: Manifest, stages: Stages, needs: Needs, now: float) -> bool:
+        """Reserves it in memory, in place of any room on the disk to which nothing has been written yet."""
+        usage, version, name = stages.usage, manifest.version, copy_folder(manifest.version)
+        reserved, held = usage.copies.get(version), usage.deltas.get(delta_name(version))
+        if reserved and (reserved.in_memory or reserved.stage is not Stage.RESERVED or reserved.precious):
+            return False
+        delta = needs.ahead.get(delta_name(version)) or (held.manifest if held else None)
+        if not (delta and delta.in_memory) or version in self.refused or usage.is_precious(name):
+            return False
+        victims, idle = list[Copy](), self._idle(usage, needs)
+        if not _can_be_made_again(usage, manifest):
+            if version not in needs.rebuilds:
+                return False
+            idle = [copy for copy in idle if copy.version not in needs.spared]
+        room_bytes = self._capacity_bytes - self.locked_bytes() - usage.memory_bytes
+        while room_bytes + _bytes(victims) < manifest.bytes:
+            if not idle:
+                return False
+            victims.append(idle.pop())
+        self._evictor.release(Eviction([], victims), needs)
+        eviction = Eviction([name] * (name in usage.leftovers), [*victims, *filter(None, [reserved])])
+        copy = Copy(manifest, now, advanced_at=now, in_memory=True)
+        stages.reserve({copy: footprint_in_memory(manifest)}, eviction)
+        return True
+
+    def confirm(self, stages: Stages, waiting: Collection[str]) -> None:
+        """Call it before fetches begin. A copy is placed on trust while it is `waiting` for its deltas."""
+        for version, copy in list(stages.usage.in_memory.items()):
+            is_due = copy.stage is Stage.RESERVED and copy.checked_at == -inf and version not in waiting
+            if is_due and not _can_be_made_again(stages.usage, copy.manifest):
+                self.refused.add(version)
+                stages.abandon(copy)
+
+    def tidy(self, stages: Stages, needs: Needs, now: float) -> None:
+        """One earlier release stays for a rollback, if the next would still find its room ready."""
+        usage, spared = stages.usage, needs.spared
+        if not (idle := [copy for copy in self._idle(usage, needs) if copy.version not in spared]):
+            return
+        earlier = _made_into_others(
+            usage, (c.manifest for c in usage.copies.values() if c.stage is Stage.LISTED)
+        )
+        going = [copy for copy in idle if not earlier.isdisjoint(copy.manifest.distinct_files())]
+        if going and usage.memory_bytes - _bytes(going[1:]) + _bytes(going[:1]) <= self._capacity_bytes:
+            del going[0]
+        idle_s = IDLE_S if usage.memory_bytes <= self._capacity_bytes else 0.0
+        going += [copy for copy in idle if now >= copy.used_at + idle_s and copy not in going]
+        self._evictor.release(Eviction([], going), needs)
+        stages.evict(Eviction([], going))
+
+    def _idle(self, usage: DiskUsage, needs: Needs) -> list[Copy]:
+        """The most recently used first."""
+        copies = (c for v, c in usage.in_memory.items() if c.committed and v not in needs.ahead)
+        idle = (copy for copy in copies if not self._evictor.has_lease(copy.version, needs))
+        return sorted(idle, key=lambda copy: -copy.used_at)
+
+
+def latest_among(usage: DiskUsage, releases: list[Manifest]) -> list[Manifest]:
+    earlier = _made_into_others(usage, releases)
+    return [each for each in releases if earlier.isdisjoint(each.distinct_files())]
+
+
+def _made_into_others(usage: DiskUsage, releases: Iterable[Manifest]) -> set[str]:
+    """The digests of the files from which those of these releases descend."""
+    bases = {hop.target.digest: hop.bases for delta in usage.deltas.values() for hop in delta.manifest.hops}
+    rebuilt = (each for each in releases if delta_name(each.version) in usage.deltas)
+    earlier: set[str] = set()
+    for files in map(Manifest.distinct_files, rebuilt):
+        due = list(files)
+        for digest in due:
+            found = [base for base in bases.get(digest, ()) if base not in earlier and base not in files]
+            earlier.update(found)
+            due += found
+    return earlier
+
+
+def _can_be_made_again(usage: DiskUsage, manifest: Manifest) -> bool:
+    return 0 < sum(copy.is_delta for copy in _sources_of(usage, manifest)) <= MOST_DELTAS
+
+
+def _sources_of(usage: DiskUsage, manifest: Manifest) -> list[Copy]:
+    """The copies on the disk from which all its files can be made. None if any cannot."""
+    made = ingredients(usage, manifest.files, lambda file: not file.in_memory)
+    files: list[HeldFile] = list(made.bases)
+    for digest in manifest.distinct_files():
+        if digest not in made.hops:
+            if not (twins := [f for f in usage.by_digest.get(digest, ()) if f.whole and not f.in_memory]):
+                return []
+            files.append(twins[0])
+    sources = dict.fromkeys(made.deltas)
+    for file in files:
+        if sources.keys().isdisjoint(file.holders):
+            sources[file.location()[0]] = None
+    return list(sources)
+
+
+def _bytes(copies: Iterable[Copy]) -> int:
+    return sum(copy.manifest.bytes for copy in copies)

@@ -1,0 +1,111 @@
+"""Which releases live in memory alone, with the real leader and agents on fake disks."""
+
+from random import Random
+
+import pytest
+
+from tests.support.custody import MB
+from tests.support.fake_agent import manifest_of
+from tests.support.rebuilding import Releases, release, weights_of
+from weightline.policy.agent import actions
+from weightline.policy.agent.in_memory import IDLE_S, MOST_DELTAS
+from weightline.records import commands
+from weightline.records.starts import State
+
+SIZE = release(0).bytes
+COLD = [manifest_of(f"cold:{n}", **{f"cold{n}": 200 * MB}) for n in range(4)]
+
+
+def roll(cluster: Releases, version: str) -> bool:
+    """The old server stays until the new one runs. Says whether the copy is in memory alone."""
+    old, start = tuple(cluster.state.starts), cluster.start(version, "m0")
+    cluster.run(2)
+    assert cluster.latest(start).state is State.RUNNING, cluster.latest(start)
+    cluster.submit(commands.StopStarts(old))
+    cluster.run(0.5)
+    return version in cluster.state.inventories["m0"].in_memory
+
+
+def purge(cluster: Releases, number: int) -> None:
+    cluster.submit(commands.RetireVersion(f"hot:{number}"))
+    assert not cluster.submit(commands.PurgeVersion(f"hot:{number}")).refusal
+
+
+def test_every_seventeenth_release_is_written_and_frees_the_purged_ones_before_it():
+    cluster, written = Releases(1, count=MOST_DELTAS + 4, memory_bytes=2 * SIZE), []
+    for number in range(MOST_DELTAS + 4):
+        written += [] if roll(cluster, f"hot:{number}") else [number]
+        if number:
+            purge(cluster, number - 1)
+    cluster.run(2)
+    assert written == [0, MOST_DELTAS + 1]
+    assert 2 * SIZE < cluster.reports["m0"].written_bytes < 2.3 * SIZE
+    assert cluster.nodes["m0"].held == {"hot:17", "hot:19"}
+    assert cluster.deltas_on("m0") == {"hot:18~d", "hot:19~d"}
+    assert not cluster.custodians("hot:19")
+
+
+@pytest.mark.parametrize("part", ["", "~1"])
+def test_a_reboot_rebuilds_the_latest_from_a_purged_base_that_other_copies_have_not_displaced(part):
+    cluster = Releases(1, *COLD, cap_bytes=720 * MB, memory_bytes=4 * SIZE, parts=bool(part))
+    assert [roll(cluster, f"hot:{number}{part}") for number in range(4)] == [False, True, True, True]
+    for number in range(2):
+        purge(cluster, number)
+    for cold in COLD:
+        cluster.cache(cold.version, "m0")
+    cluster.origin_is_away = True
+    cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+    cluster.restart("m0")
+    cluster.run(2)
+    assert cluster.state.inventories["m0"].in_memory == (f"hot:3{part}",)
+    assert not cluster.downloaded("m0") & weights_of(3)
+
+
+def test_it_evicts_nothing_from_a_full_disk():
+    cluster = Releases(1, *COLD, cap_bytes=round(2.2 * SIZE), memory_bytes=2 * SIZE)
+    cluster.cache("cold:0", "m0")
+    assert [roll(cluster, f"hot:{number}") for number in range(4)] == [False, True, True, True]
+    assert "cold:0" in cluster.nodes["m0"].held
+
+
+@pytest.mark.parametrize(("releases", "kept"), [(0.9, [False] * 4), (1.5, [False, True, False, True])])
+def test_what_the_budget_has_no_room_for_goes_to_the_disk(releases, kept):
+    cluster = Releases(1, memory_bytes=round(releases * SIZE))
+    assert [roll(cluster, f"hot:{number}") for number in range(4)] == kept
+    assert not cluster.downloaded("m0") & weights_of(3)
+
+
+def test_a_full_tmpfs_or_a_lost_delta_sends_it_to_the_disk():
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    take = (disk := cluster.nodes["m0"].agent.disk).take
+
+    def without_memory(step: actions.Step) -> None:
+        if isinstance(step, actions.MakeInMemory):
+            raise OSError("full")
+        take(step)
+
+    roll(cluster, "hot:0")
+    disk.take = without_memory
+    assert not roll(cluster, "hot:1")
+    disk.take = take
+    cluster.lost.add("to-a2")
+    assert not roll(cluster, "hot:2")
+    assert roll(cluster, "hot:3")
+
+
+def test_a_start_that_has_no_other_room_takes_the_base():
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    cluster.cache("hot:0", "m0")
+    cluster.cache("hot:1", "m0")
+    cluster.cache("cold:0", "m0")
+    assert cluster.nodes["m0"].held == {"hot:1", "cold:0"}
+
+
+def test_an_idle_release_gives_its_memory_back():
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    cluster.cache("hot:0", "m0")
+    cluster.cache("hot:1", "m0")
+    assert cluster.nodes["m0"].agent.disk.memory
+    cluster.now += IDLE_S
+    cluster.run(1)
+    assert not cluster.nodes["m0"].agent.disk.memory
