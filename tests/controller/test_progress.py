@@ -8,6 +8,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from weightline.controller.leader import leadership
 from weightline.controller.messages import AgentNews
 from weightline.controller.sessions import agents
 from weightline.controller.sessions.relay import STUDIED_A_TICK, Relay
@@ -101,3 +102,20 @@ async def test_in_a_crowd_an_agent_reports_progress_once_a_round_and_anything_el
     beat(15, CROWD)
     beat(16, CROWD)
     assert [report.sequence for report in sent] == [1, 2, 4, 8, 12, 14, 15, 16]
+
+
+def test_a_leader_takes_a_whole_fleets_news_a_part_at_each_step(monkeypatch):
+    monkeypatch.setattr(leadership, "NEWS_A_STEP", 400)
+    monkeypatch.setattr(leadership, "Scheduler", Mock())
+    config = Mock(link_bytes_per_s=None, origin_bytes_per_s=None, wan_bytes_per_s=None)
+    controller, heard = Controller(), []
+    leader = leadership.Leadership(config, Mock(), Mock(), Mock(), Mock(), controller.telemetry, Random(0))
+    controller.relay.on_news, controller.relay.on_progress = leader.hear, leader.hear_progress
+    leader._term, leader.scheduler.hear = Mock(), lambda report, _: heard.append(report)
+    controller.hear(*(replace(fetching(name, 2), revision=2) for name in MACHINES))
+    controller.hear(latest := replace(fetching(MACHINES[-1], 3), revision=2))
+    leader.scheduler.note_progress.assert_called_once_with({})
+    for count in (400, 800, len(MACHINES)):
+        assert [report.machine for report in heard] == MACHINES[:count]
+        leader._catch_up(400)
+    assert heard[-1] == latest

@@ -163,7 +163,7 @@ class Core:
         mesh.on_dialled = self._dialled
         mesh.is_fit = lambda: self._health.fit
         self._relay.on_news = self._leadership.hear
-        self._relay.on_progress = lambda reports: self._leadership.scheduler.note_progress(reports)
+        self._relay.on_progress = self._leadership.hear_progress
         self._relay.on_arrival = self._leadership.reconnected
 
     @cached_property

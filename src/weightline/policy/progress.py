@@ -15,10 +15,6 @@ GATHERING_S = 0.75
 """A round's reports have arrived by then."""
 
 
-def is_gathered(now: float) -> bool:
-    return now % ROUND_S >= GATHERING_S
-
-
 def next_gathered_at(now: float) -> float:
     return now + ROUND_S - (now - GATHERING_S) % ROUND_S
 

@@ -5,6 +5,7 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from itertools import islice
 from random import Random
 
 from weightline.catalog.catalog import Catalog
@@ -45,6 +46,8 @@ RECENT_S = 8.0
 STAGGER_S = 0.15
 WATCH_S = 0.025
 REBUILD_AGAIN_S = 5.0
+NEWS_A_STEP = 1_000
+"""A whole fleet can have news at once, and acting on all of it would outlast the standbys' patience."""
 
 log = logging.getLogger(__name__)
 
@@ -85,6 +88,8 @@ class Leadership:
         self._hearing = hearing
         self._telemetry = telemetry
         self._term: Term | None = None
+        self._unheard: dict[str, None] = {}
+        self._news_left = NEWS_A_STEP
         self._fence: Fence | None = None
         self._fence_moved_s = 0.0
         self._terms_began_s: deque[float] = deque(maxlen=8)
@@ -138,9 +143,31 @@ class Leadership:
     def hear(self, news: list[Report | Inventory]) -> None:
         def hear_each(now: float) -> None:
             for item in news:
-                self.scheduler.hear(item, now)
+                if self._term and self._news_left <= 0:
+                    self._unheard[item.machine if isinstance(item, Report) else item.name] = None
+                else:
+                    self._news_left -= 1
+                    self.scheduler.hear(item, now)
 
         self._tell(hear_each)
+
+    def hear_progress(self, reports: dict[str, Report]) -> None:
+        # One that overtook its machine's other news would make that look like mere progress too.
+        self.scheduler.note_progress(
+            {name: each for name, each in reports.items() if name not in self._unheard}
+        )
+
+    def _catch_up(self, most: int) -> None:
+        """Gives the scheduler the news that has had to wait, as far as one step can take it."""
+        machines, telemetry = list(islice(self._unheard, most)), self._telemetry
+        for machine in machines:
+            del self._unheard[machine]
+            for item in telemetry.inventories.get(machine), telemetry.reports.get(machine):
+                if item:
+                    self.scheduler.hear(item, self._clock.now())
+        self._news_left = most - len(machines)
+        if machines:
+            self.wake()
 
     def set_presence(self, machine: str, presence: Presence) -> None:
         self._tell(lambda now: self.scheduler.set_presence(machine, presence, now))
@@ -217,6 +244,7 @@ class Leadership:
         catalog = self._catalog
         log.info("leading", extra={"epoch": new.epoch})
         self._term = Term(new, self._clock, catalog, self.scheduler, self._send_guidance)
+        self._term.after_step, self._news_left = lambda: self._catch_up(NEWS_A_STEP), NEWS_A_STEP
         with self._guard(), suppress(DeposedError):
             await self._term.run()
         log.info("no longer leading", extra={"epoch": new.epoch})
@@ -227,6 +255,7 @@ class Leadership:
             self.scheduler.follow(catalog.state, self._clock.now())
             # Their removal was decided but never committed, and took with it what had been heard of them.
             self._repeat_news(forgotten)
+            self._catch_up(len(self._unheard))
 
     def _send_guidance(self, guidance: dict[str, Guidance]) -> None:
         if self._broken:

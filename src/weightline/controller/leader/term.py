@@ -114,6 +114,7 @@ class Term:
         send_guidance: Callable[[dict[str, Guidance]], None],
     ) -> None:
         self.fence = fence
+        self.after_step: Callable[[], None] = lambda: None
         self._clock = clock
         self._catalog = catalog
         self._scheduler = scheduler
@@ -231,6 +232,7 @@ class Term:
         step = self._scheduler.step(self._clock.now(), behind)
         self._next_step_in_s = step.next_in_s
         self._send_guidance(step.guidance)
+        self.after_step()
         if step.unfinished:
             self.wake()
         changes += step.changes

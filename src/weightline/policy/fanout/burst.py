@@ -52,6 +52,7 @@ class Burst:
         self._bytes = sum(file.bytes for file in files)
         self._chunk_bytes = max((file.chunk_bytes for file in files), default=1)
         self.stripes = stripes
+        self.lag_s = 0.0
         self.is_fed_from_afar = False
         """Its "origin" may then be other sites, which set the pace, and which take seconds to dial."""
         self.is_in_a_site = self._bears_slow_holders = False
@@ -116,11 +117,11 @@ class Burst:
         )
         self._paused = {*paused, *unbegun}
 
-    def arrange(self, link_bytes_per_s: float, now: float, may_review: bool) -> Effort:
+    def arrange(self, link_bytes_per_s: float, now: float) -> Effort:
         if self._holder_came:
             self._relieve_origin()
         newcomers = yield from self._adopt([member for member in self._receivers if not member.is_placed])
-        is_due = may_review and now >= self._reviewed_at + REVIEW_EVERY_S
+        is_due = now >= self._reviewed_at + REVIEW_EVERY_S
         regrouped = (yield from self._review(link_bytes_per_s, now)) if is_due else []
         if newcomers or regrouped:
             yield from self._build([*newcomers, *(regrouped or self._tiers_to_merge(len(newcomers)))])
@@ -200,7 +201,7 @@ class Burst:
     @property
     def _tier_bytes(self) -> float:
         least = max(TIER_CHUNKS * self._chunk_bytes, MERGED_SHARE * self._bytes)
-        return max(least, TIER_S * self.stragglers.link_bytes_per_s)
+        return max(least, (TIER_S + self.lag_s) * self.stragglers.link_bytes_per_s)
 
     def _demotion(self, member: Member) -> int:
         return PAUSED if member.peer.name in self._paused else self.stragglers.demotion(member.peer.name)

@@ -52,8 +52,8 @@ class Fanout:
     ) -> None:
         """The rates are only hints, since real ones are measured from the reports."""
         self.is_in_a_site = False
-        self.may_review = True
-        """False while the reports are of unlike ages."""
+        self.lag_s = 0.0
+        """How much older than usual a report may be."""
         self._stripes_for = stripes_for
         self._link_bytes_per_s = link_bytes_per_s
         self._best_seen_bytes_per_s = 0.0
@@ -94,7 +94,7 @@ class Fanout:
         spares = receivers.keys() - urgent
         paused = {name for others in (self._urgent.values() if spares else ()) for name in spares & others}
         burst.is_fed_from_afar, burst.is_in_a_site = from_afar is not None, self.is_in_a_site
-        spent = 0
+        spent, burst.lag_s = 0, self.lag_s
         for effort in self._work_on(burst, receivers, holders, paused, now):
             if (spent := spent + effort) >= FEEDS_A_STEP:
                 spent = 0
@@ -110,7 +110,7 @@ class Fanout:
         now: float,
     ) -> Effort:
         yield from burst.observe(receivers, holders, paused, now)
-        yield from burst.arrange(self._link_bytes_per_s or 0, now, self.may_review)
+        yield from burst.arrange(self._link_bytes_per_s or 0, now)
         self._best_seen_bytes_per_s = max(self._best_seen_bytes_per_s, burst.stragglers.link_bytes_per_s)
         unrouted, burst.unrouted = dict.fromkeys(burst.unrouted), []
         yield from burst.route(unrouted, now)

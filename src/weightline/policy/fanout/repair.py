@@ -140,7 +140,7 @@ class Repair:
                     self._shed(parent)
                 else:
                     readers[stripe] = [child]
-                yield searched // 4
+                yield searched
 
     def _opened(self, reader: Member, stripe: int) -> Member:
         """Returns a reader of the origin, ready to feed this stripe.

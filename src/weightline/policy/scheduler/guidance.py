@@ -172,9 +172,7 @@ class Guide:
             self._wants[machine] = wants
             self._unsent[machine] = None
             self.review(machine)
-        # In a crowd, a review needs a new round's reports, and all of them.
-        is_crowd = len(self._fetching) > progress.CROWD
-        self._fanout.may_review = not is_crowd or progress.is_gathered(cache.now)
+        self._fanout.lag_s = progress.ROUND_S if len(self._fetching) > progress.CROWD else 0.0
         # A new leader first answers the calls that have waited for it.
         feeds_left = FEEDS_A_STEP if self._sequence else 0
         for version, swarm in sorted(self._swarms.items(), key=lambda each: each[1].last_step):
@@ -186,8 +184,6 @@ class Guide:
                 if not at_once and cache.now < max(
                     self._rested_at, 0 if swarm.replanning else swarm.replan_at
                 ):
-                    continue
-                if not (swarm.owes_plans or self._fanout.may_review):
                     continue
                 feeds = len(swarm.receivers) * self._fanout.stripes(swarm.cargo) + len(swarm.sources)
                 # The other swarms may have to wait for the next step, so that commits go on in between.
@@ -252,8 +248,7 @@ class Guide:
 
     def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
         cache = self._cache
-        is_crowd = len(self._fetching) > progress.CROWD
-        swarm.replan_at = progress.next_gathered_at(cache.now) if is_crowd else cache.now + REPLAN_S
+        swarm.replan_at = progress.next_gathered_at(cache.now) if self._fanout.lag_s else cache.now + REPLAN_S
         size = swarm.cargo.manifest.bytes
         receivers, rebuilders = {}, self._rebuilders(version, swarm)
         for count, name in enumerate(list(swarm.receivers), 1):

@@ -179,12 +179,13 @@ class Fleet:
             self.count_slots()
 
     def set_warm(self, host: MachineEntry, versions: list[VersionState]) -> None:
-        for version in host.warm.keys() ^ set(versions):
+        before, host.warm = host.warm, dict.fromkeys(versions, 0)
+        for version in before.keys() ^ host.warm.keys():
             version.warm ^= host.bit
-        for version in [version for version in host.warm if not version.warm & host.bit]:
-            version.slots -= host.warm.pop(version)
+        for version in [version for version in before if version not in host.warm]:
+            version.slots -= before.pop(version)
             self.thinned[version] = None
-        host.warm = dict.fromkeys(versions, 0) | host.warm
+        host.warm |= before
         self._uncounted[host] = None
         self.count_slots()
 
