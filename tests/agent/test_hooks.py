@@ -166,19 +166,10 @@ async def test_a_keepers_notes_stay_small_however_many_loads_have_come_and_gone(
 
 async def test_a_command_is_confined_as_its_server_is_and_writes_to_its_log(home):
     script = (
-        f'cat "$1/w" left; echo " $2"; ls {home}/etc 2>/dev/null; touch "$1/x" 2>/dev/null; exit $(($? - 1))'
+        'cat "$1/w" left; echo " $2 $WEIGHTLINE_VERSION"; ! test -w "$1" -o -e $WEIGHTLINE_AGENT_DIR/../etc'
     )
     hooks = {
-        "on_attach": {
-            "command": [
-                "sh",
-                "-c",
-                script.replace(str(home), "$WEIGHTLINE_AGENT_DIR/.."),
-                "sh",
-                "{dir}",
-                "{name}",
-            ]
-        },
+        "on_attach": {"command": ["sh", "-c", script, "sh", "{dir}", "{name}"]},
         "on_detach": {"command": ["sh", "-c", "echo no such adapter; exit 3"], "timeout": 60},
     }
     async with launcher(home, {"r": shell("printf ' behind' > left", **hooks)}) as agent:
@@ -186,7 +177,7 @@ async def test_a_command_is_confined_as_its_server_is_and_writes_to_its_log(home
         assert await agent.move(start, ORDERS["detach"]) is None
         assert "on_detach exited with status 3: no such adapter" in await fatal_reason(agent, start)
         async with asyncio.timeout(60):
-            while await agent.output(start) != "ready\na:1 behind a\nno such adapter\n":
+            while await agent.output(start) != "ready\na:1 behind a a:1\nno such adapter\n":
                 await asyncio.sleep(0.01)
 
 

@@ -22,8 +22,8 @@ class Refusal(Exception):
 
 
 class HookCaller:
-    def __init__(self, become: "Callable[[list[str], bytes, int], int]", log: int) -> None:
-        """`become` turns a child into a command, with this input and output. `log` is the server's."""
+    def __init__(self, become: "Callable[[Call, int], int]", log: int) -> None:
+        """`become` turns a child into a command, with this output. `log` is the server's."""
         self._become, self._log = become, log
         self._forking = _thread.allocate_lock()
         self.process: int | None = None
@@ -33,7 +33,7 @@ class HookCaller:
         """False if it was not for this server. Raises Refusal, or OSError if the outcome is unknown."""
         if "command" not in call:
             return _post(call)
-        status, output = self._run(call["command"], call["stdin"])
+        status, output = self._run(call)
         if status:
             ending = f"exited with status {status}" if status > 0 else f"was ended by signal {-status}"
             raise (Refusal if status > 0 else OSError)(ending + _quoted(output))
@@ -46,17 +46,18 @@ class HookCaller:
                 self.process = None
                 os.write(self._end, b"%d" % status)
 
-    def _run(self, command: list[str], stdin: bytes) -> tuple[int, bytes]:
+    def _run(self, call: "Call") -> tuple[int, bytes]:
         """Its output is a file, so that what it leaves running can go on writing."""
         output, offset, tail = kernel.memfd_create("hook"), 0, b""
         try:
             with self._forking:
-                self.process = os.fork() or self._become(command, stdin, output)
+                self.process = os.fork() or self._become(call, output)
             while True:
                 has_ended = select.select([self._ended], [], [], 0.1)[0]
                 while data := os.pread(output, 1 << 16, offset):
                     offset, tail = offset + len(data), (tail + data)[-_QUOTED_BYTES:]
                     os.write(self._log, data)
+                    kernel.punch_hole(output, 0, offset)
                 if has_ended:
                     return int(os.read(self._ended, 16)), tail
         finally:

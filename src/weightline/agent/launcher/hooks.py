@@ -16,6 +16,9 @@ from weightline.records.base import Data
 ON_ATTACH, ON_DETACH, ON_LOAD = "on_attach", "on_detach", "on_load"
 HOOK_PLACEHOLDERS = ("name", "dir")
 """Besides the runtime's own, of which `{version}` is that of the copy."""
+OF_PLACED_STARTS = {"start_id", "rank", "head_host", "head_port", "hosts"}
+"""The placeholders that a prestarted process does not get. Its hooks do."""
+_VARIABLES = OF_PLACED_STARTS | {"version", "model_dir"}
 
 
 class Hook(Config, kw_only=True):
@@ -59,7 +62,9 @@ class ServerHooks(Data):
         values = {**self.values, **values}
         call: Call = {"title": key, "timeout_s": hook.timeout}
         if hook.command:
-            return call | {"command": [fill(word, values) for word in hook.command], "stdin": stdin}
+            environment = {f"WEIGHTLINE_{key.upper()}": values[key] for key in _VARIABLES - {*self.params}}
+            command = [fill(word, values) for word in hook.command]
+            return call | {"command": command, "environment": environment, "stdin": stdin}
         return call | {
             "address": (self.address, self.port),
             "must_listen": self.must_listen,

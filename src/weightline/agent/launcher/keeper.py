@@ -23,6 +23,7 @@ from weightline.agent import kernel
 from weightline.agent.launcher import confinement, launch_records, mounting
 from weightline.agent.launcher.allow_list import Unhideable
 from weightline.agent.launcher.direct_reads import Hold
+from weightline.agent.launcher.hook_calls import HookCaller
 from weightline.agent.launcher.keeper_record import (
     CANNOT_LAUNCH,
     DIR_VARIABLE,
@@ -30,12 +31,14 @@ from weightline.agent.launcher.keeper_record import (
     LOG,
     OLDER_LOG,
     PIN_BOOK,
+    Call,
     Exposure,
     LaunchSpec,
     Reader,
     add_notes,
     read_record,
 )
+from weightline.agent.launcher.loader import Loader, Mounts
 from weightline.agent.launcher.upkeep import keep_up
 
 TYPE_CHECKING = False
@@ -43,8 +46,6 @@ if TYPE_CHECKING:
     import signal
     from collections.abc import Callable
 
-    from weightline.agent.launcher.hook_calls import HookCaller
-    from weightline.agent.launcher.loader import Loader
     from weightline.agent.launcher.private_copy import PrivateCopy
     from weightline.agent.launcher.view import Upkeep
 else:
@@ -195,7 +196,7 @@ class _Parent:
             return error
         return None
 
-    def _confine(self, trouble: OSError | None) -> None:
+    def _confine(self, trouble: OSError | None = None) -> None:
         """It runs in a child: first the server, which builds the root, and later each command of a hook."""
         spec = self._launch_spec
         if trouble:
@@ -217,13 +218,9 @@ class _Parent:
             self._in_thread(self._load, "cannot give the server a copy")
 
     def _load(self) -> None:
-        # Most keepers do without these.
-        from weightline.agent.launcher.hook_calls import HookCaller
-        from weightline.agent.launcher.loader import Loader, Mounts
-
-        def become(command: list[str], stdin: bytes, output: int) -> int:
-            streams = stdin, output, output
-            return _become(command, self._launch_spec.environment, streams, lambda: self._confine(None))
+        def become(call: Call, output: int) -> int:
+            environment = self._launch_spec.environment | call["environment"]
+            return _become(call["command"], environment, (call["stdin"], output, output), self._confine)
 
         self._hooks = HookCaller(become, self._stderr)
         mounts = Mounts(self._root[2] if self._root else None, self._private)

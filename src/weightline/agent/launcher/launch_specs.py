@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from weightline.agent.launcher.checksum import Entry
 from weightline.agent.launcher.gpus import order_variable
-from weightline.agent.launcher.hooks import ServerHooks
+from weightline.agent.launcher.hooks import OF_PLACED_STARTS, ServerHooks
 from weightline.agent.launcher.keeper_record import (
     DIR_VARIABLE,
     SCRATCH,
@@ -31,7 +31,6 @@ from weightline.agent.launcher.runtimes import (
     CHECKSUMS,
     MIN_GRACE_S,
     OF_GROUPS,
-    OF_PLACED_STARTS,
     WITH,
     Runtime,
 )

@@ -13,7 +13,14 @@ from msgspec.structs import replace
 
 from weightline.agent.launcher.checksum import STARTUP
 from weightline.agent.launcher.commands import code_in, container_client, mount_read_only
-from weightline.agent.launcher.hooks import HOOK_PLACEHOLDERS, ON_ATTACH, ON_DETACH, ON_LOAD, Hook
+from weightline.agent.launcher.hooks import (
+    HOOK_PLACEHOLDERS,
+    OF_PLACED_STARTS,
+    ON_ATTACH,
+    ON_DETACH,
+    ON_LOAD,
+    Hook,
+)
 from weightline.agent.launcher.keeper_record import SERVER_HOME
 from weightline.agent.launcher.mount_table import within
 from weightline.agent.launcher.placeholders import PLACEHOLDER, fill, seconds
@@ -48,8 +55,6 @@ PLACEHOLDERS = (
 WITH = "with."
 MIN_GRACE_S = 10.0
 ATTACH_TIMEOUT_S = 120.0
-OF_PLACED_STARTS = {"start_id", "rank", "head_host", "head_port", "hosts"}
-"""The placeholders that a prestarted process does not get. Its hooks do."""
 _NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment", *OF_GROUPS}
 """Runtimes written for earlier releases may have params of these names, which then take their place."""
 _LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
