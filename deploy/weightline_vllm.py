@@ -36,12 +36,10 @@ def call_hook(words: list[str]) -> None:
 
 def serve(options: list[str]) -> None:
     global listener
-    # A forked engine need not import everything again. vLLM still spawns it if CUDA has been initialised.
-    os.environ.setdefault("VLLM_WORKER_MULTIPROC_METHOD", "fork")
-    import vllm.entrypoints.cli.serve
-    import vllm.v1.worker.gpu_worker  # noqa: F401
+    import vllm.entrypoints.cli.serve  # noqa: F401
     from vllm.entrypoints.cli.main import main
 
+    mend_cpu_adapters()
     (listener := socket.socket(socket.AF_UNIX)).bind(HOOKS)
     listener.listen()
     host, port = (options[options.index(name) + 1] for name in ("--host", "--port"))
@@ -146,7 +144,20 @@ def model_in(pieces: list[bytes]) -> object:
         return None
 
 
-if __name__ == "__main__":
+def mend_cpu_adapters() -> None:
+    """On a CPU, vLLM applies the last slot's adapter to a request that has none, if its batch is mixed."""
+    from vllm.lora.ops import torch_ops
+
+    def shrink(inputs, weights, output, slots, scaling=1.0, original=torch_ops.bgmv_shrink) -> None:
+        original(inputs, weights, output, slots, scaling)
+        output.masked_fill_(slots[:, None] < 0, 0)
+
+    torch_ops.bgmv_shrink = torch_ops.lora_ops.bgmv_shrink = shrink
+
+
+if __name__ == "__mp_main__":  # A worker that was spawned.
+    mend_cpu_adapters()
+elif __name__ == "__main__":
     if sys.argv[1] == "serve":
         import asyncio  # It would double the time of a hook.
 

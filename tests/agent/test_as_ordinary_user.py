@@ -42,6 +42,7 @@ os.execv(sys.executable, [sys.executable, "-m", "pytest", "-q", "-p", "no:cachep
         "ordinary_runtimes",
         "secrets",
         "attaching",
+        "hooks",
         "direct_reads",
         "launcher",
         "what_servers_leave",
