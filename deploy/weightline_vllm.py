@@ -49,7 +49,8 @@ def serve(options: list[str]) -> None:
         _, _, folder = json.loads(hook.makefile().readline())
         point_at(folder)
         hook.sendall(DONE)
-    sys.argv = ["vllm", "serve", str(MODEL), "--middleware", "__main__.Hooks", *options]
+    own = "--middleware", "__main__.Hooks", "--worker-extension-cls", "__main__.Reloading"
+    sys.argv = ["vllm", "serve", str(MODEL), *own, *options]
     main()
 
 
@@ -114,7 +115,7 @@ class Hooks:
         await self.drain([task for task, pieces in self.bodies.items() if any(pieces)])
         await engine.pause_generation(mode="abort", clear_cache=True)
         point_at(folder)
-        await engine.collective_rpc("reload_weights")
+        await engine.collective_rpc("reload_and_repack")
         self.state.openai_serving_models.base_model_paths[-1].name = version
         await engine.resume_generation()
 
@@ -135,6 +136,17 @@ class Hooks:
             for late in (await asyncio.wait(requests, timeout=DRAIN_S))[1]:
                 late.cancel()
             await asyncio.wait(requests)
+
+
+class Reloading:
+    def reload_and_repack(self) -> None:
+        """On a CPU, a head that is tied to the embeddings would keep its packed copy of the old ones."""
+        from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
+
+        self.reload_weights()
+        for layer in self.get_model().modules():
+            if isinstance(layer, ParallelLMHead) and hasattr(layer, "cpu_linear"):
+                layer.quant_method.process_weights_after_loading(layer)
 
 
 def model_in(pieces: list[bytes]) -> object:

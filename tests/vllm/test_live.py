@@ -31,7 +31,8 @@ def cluster(shared_up: Up, tmp_path_factory: pytest.TempPathFactory) -> LocalClu
     # With room for two adapters, the engine reads the files of the others again and again.
     runtime = on_cpu.runtime("--enforce-eager", "--max-cpu-loras", "2", name="vllm-live")
     runtime["params"]["loras"] = "2"
-    (file := folder / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": {"vllm-live": runtime}}))
+    runtimes = {"eager": runtime, "compiled": on_cpu.runtime(name="vllm-live")}
+    (file := folder / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
     cluster = shared_up(machines=1, gpus=6, runtimes=str(file))
     settings = shutil.copytree(on_cpu.small_model(), folder / "other") / "generation_config.json"
     settings.write_text(json.dumps(json.loads(settings.read_text()) | {"repetition_penalty": 1.5}))
@@ -56,9 +57,9 @@ def client(cluster: LocalCluster):
         eventually(lambda: not list(client.starts(state="live")), 90)
 
 
-def deployed(client: Client, **options: object) -> StartView:
+def deployed(client: Client, runtime: str = "eager", **options: object) -> StartView:
     client.wait_for_deployment(
-        client.scale("chat", "smol:1", 1, runtime="vllm-live", drain_s=0, max_unavailable=1, **options),
+        client.scale("chat", "smol:1", 1, runtime=runtime, drain_s=0, max_unavailable=1, **options),
         READY_S,
     )
     return client.endpoints("chat")[0]
@@ -113,13 +114,13 @@ def test_adapters_come_and_go_under_load(client: Client) -> None:
 
 
 # The model has three key-value heads, so three is the only number of workers that it splits over.
-@pytest.mark.parametrize("gpus", [1, 3])
-def test_a_reload_gives_the_tokens_of_a_fresh_start(client: Client, gpus: int) -> None:
+@pytest.mark.parametrize(("runtime", "gpus"), [("compiled", 1), ("eager", 3)])
+def test_a_reload_gives_the_tokens_of_a_fresh_start(client: Client, runtime: str, gpus: int) -> None:
     def answers(start: StartView) -> list[str]:
         return [complete(start.endpoint, name, 16, LONG_PROMPT) for name in (start.version, "tuned")]
 
-    asked = client.start("smol:2", runtime="vllm-live", gpus=gpus)
-    start, (fresh,) = deployed(client, gpus=gpus), client.wait(asked, READY_S)
+    asked = client.start("smol:2", runtime=runtime, gpus=gpus)
+    start, (fresh,) = deployed(client, runtime, gpus=gpus), client.wait(asked, READY_S)
     attach(client, "tuned", "noise:1")
     client.wait_for_attachment(fresh.id, client.attach(fresh.id, "tuned", "noise:1"), READY_S)
     before = answers(start)
