@@ -1,7 +1,7 @@
 """What a prestart and a reload save, on a real local cluster with a full, throttled disk.
 
     python -m bench.running_servers prestart [--size 1GB] [--rate 125MB/s] [--runs 3]
-    python -m tests.vllm.install && python -m bench.running_servers vllm [--rate 12MB/s] [--runs 3]
+    python -m tests.vllm.install && python -m bench.running_servers vllm [--rate 25MB/s] [--runs 3]
 
 `prestart` times cold starts of a stand-in whose start-up sleeps for as long as the fetch should take, and
 which maps its files. `vllm` times a compiled vLLM to its first token: a new release by a restart, with and
