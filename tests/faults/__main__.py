@@ -6,6 +6,7 @@ import shutil
 import sys
 import tempfile
 from pathlib import Path
+from random import Random
 from typing import Literal
 
 from cyclopts import App
@@ -23,6 +24,7 @@ from tests.faults.nemesis import disturb
 from tests.faults.record import Recorder, read_record, steady_clock
 from tests.faults.scenario import play
 from tests.faults.starvation import spare_client, start_busy_loops
+from tests.faults.storms import Storms
 
 app = App(name="python -m tests.faults", help=__doc__)
 PRIVATE = "WEIGHTLINE_FAULTS_HAVE_OWN_MOUNTS"
@@ -43,6 +45,7 @@ def run(
     stubborn: bool = False,
     purges: bool = False,
     batch: bool = False,
+    storms: bool = False,
     upgrade_from: Path | None = None,
     busy: int = 0,
     nice: int = 0,
@@ -62,6 +65,7 @@ def run(
         stubborn: Also draw faults that outlast a restart or a failover. Needs /dev/fuse.
         purges: Also purge versions, whose copies must then leave the disks.
         batch: Fill the fleet with preemptible work. Not with --upgrade-from.
+        storms: In place of single faults, those of storms.py, which hit many nodes at once.
         upgrade_from: A folder with an earlier release installed, to upgrade from. Implies --hosts.
         busy: Busy loops for each core, which starve the nodes but not the clients. Implies --hosts.
         nice: The nodes' niceness beside those loops, which have 0.
@@ -96,7 +100,10 @@ def run(
 
     async def faults(load: Load) -> None:
         start_busy_loops(busy)
-        await disturb(local, load, seed, seconds, only, disasters, overlaps, stubborn, purges)
+        if storms:
+            await Storms(local, load, Random(seed)).run(seconds, only)
+        else:
+            await disturb(local, load, seed, seconds, only, disasters, overlaps, stubborn, purges)
 
     async def inspect(load: Load) -> None:
         await local.inspect(load)

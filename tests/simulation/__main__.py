@@ -29,6 +29,7 @@ from tests.simulation.reloads import simulate_reloading_rolls, simulate_reloads
 from tests.simulation.retention import simulate_retention
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
+from tests.simulation.storms import simulate_storms
 from tests.simulation.world import simulate
 
 
@@ -61,6 +62,7 @@ def main() -> None:
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),
         ("--priorities", simulate_priorities, "simulate faults while starts preempt each other"),
         ("--attachments", simulate_attachments, "simulate faults while attachments come, change and go"),
+        ("--storms", simulate_storms, "simulate power cuts, long partitions and crashes with no catalog"),
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),
         ("--reloads", simulate_reloads, "simulate reloads and prestarts, with faults at every step"),
         ("--reloading-rolls", simulate_reloading_rolls, "simulate one deployment that mostly reloads"),

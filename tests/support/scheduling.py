@@ -13,6 +13,7 @@ from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.records import commands
 from weightline.records.catalog import Change
 from weightline.records.deployments import RollLimits
+from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
@@ -49,6 +50,7 @@ class Fleet:
         self.breaks: Callable[[Start], bool] = lambda _: False
         self.loads: Callable[[Start], bool] = lambda _: False
         self.unhealthy: set[str] = set()
+        self.guidance: dict[str, Guidance] = {}
         self.elapsed_s = 0.0
         """True time, which a test leaves alone when it sets `now`."""
         self.launched_s: dict[str, float] = {}
@@ -129,13 +131,25 @@ class Fleet:
         self.silent.remove(name)
         self.scheduler.set_presence(name, Presence.HEARD, self.now)
 
+    def reboot(self, name: str) -> None:
+        """A silent machine comes back without its servers."""
+        self.silent.remove(name)
+        self.join(name, f"process {next(self._sequence)}")
+        gone = Reason(Code.MACHINE_RESTARTED, "it is not running")
+        self.report(name, *(holding(s, Phase.EXITED, gone) for s in self.catalog.starts_on[name].values()))
+        self.commit()
+
+    def fetches(self) -> set[tuple[str, str]]:
+        return {(name, version) for name, each in self.guidance.items() for version in each.wants.fetch}
+
     def report(self, name: str, *holdings: Holding, incarnation: int | None = None) -> None:
         incarnation = incarnation or self.catalog.machines[name].incarnation
         report = Report(name, incarnation, next(self._sequence), 1, self.revision, holdings)
         self.scheduler.hear(report, self.now)
 
     def commit(self) -> list[Change]:
-        changes = self.scheduler.step(self.now).changes
+        changes = (step := self.scheduler.step(self.now)).changes
+        self.guidance |= step.guidance
         self._checker.committed(changes)
         self.revision += 1
         self.scheduler.committed(1, self.revision, self.now)

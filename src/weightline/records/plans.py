@@ -7,6 +7,8 @@ as it receives.
 from weightline.records.base import Data
 from weightline.records.manifests import Hop, Share
 
+ORIGIN_BUSY = "origin_busy"
+"""The cause in the reason of a fetch that is `behind` another."""
 MAX_STRIPES = 32
 TINY_BYTES = 512 * 1024
 """Up to this size, a further thread or request costs more than it gains."""
@@ -78,6 +80,8 @@ class FetchPlan(Data):
     """Where it gets each share of its manifest or of `split`."""
     split: tuple[Share, ...] = ()
     """For a whole copy that is gathered from the holders of its parts: which files come down which trees."""
+    behind: str = ""
+    """The fetch is to stand still, since that version has the origin first."""
 
     @property
     def reads_origin(self) -> bool:

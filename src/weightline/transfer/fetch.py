@@ -14,7 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from weightline.records.manifests import Manifest
-from weightline.records.plans import FetchDetail, FetchPlan, Peer, Route, UnreachablePeer
+from weightline.records.plans import ORIGIN_BUSY, FetchDetail, FetchPlan, Peer, Route, UnreachablePeer
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.context import TransferContext
@@ -44,6 +44,7 @@ MAX_UNREACHABLE = 8
 """The most unreachable peers that a fetch reports, which keeps a report small."""
 _SLOW_DISK = Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
 _SLOW_REBUILD = Reason(Code.STALLED, "waiting for this machine's disk while it rebuilds", "slow_disk")
+_YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
 _CHECKING = Keepalive(
     reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"), slow=True
 )
@@ -256,10 +257,18 @@ class Fetch:
             [machine.choice for machine in machines],
             self._context.inbound.share_bytes_per_s(now),
             bool(self._context.config.link_bytes_per_s),
-            self._rank < 2 and any(other._takes_link_from(self._rank, now) for other in tuple(self._others)),
+            self._why_outranked(now),
             self._rank == 1,
             sum(each.wire_bytes_per_s for each in rates) / plain_bytes_per_s if plain_bytes_per_s else 1.0,
         )
+
+    def _why_outranked(self, now: float) -> Reason | None:
+        if first := self._plan.behind:
+            return Reason(Code.STALLED, f"the origin is sending {first} first", ORIGIN_BUSY)
+        yields = self._rank < 2 and any(
+            other._takes_link_from(self._rank, now) for other in tuple(self._others)
+        )
+        return _YIELDING if yields else None
 
     def _takes_link_from(self, rank: int, now: float) -> bool:
         is_receiving = self._copy.advanced_at > now - ACTIVE_S and not self._stop_fetchers.is_set()

@@ -26,8 +26,8 @@ class Observed:
     """An even share of the most that this machine's link is known to carry."""
     capped: bool = False
     """The agent holds itself to a configured rate."""
-    outranked: bool = False
-    """A more pressing fetch is using the link."""
+    outranked: Reason | None = None
+    """Says so if a more pressing fetch is using the link or the origin."""
     spare: bool = False
     """Starts on other machines wait for what this one forwards, but none waits here."""
     packed_share: float = 1.0

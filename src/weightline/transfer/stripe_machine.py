@@ -44,7 +44,6 @@ BUSY = 0.5
 HOPELESS_BYTES_PER_S = 8_000
 HOPELESS_S = 120.0
 """The fetch fails once its sources have only trickled for this long."""
-_YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
 
 
 class StripeMachine:
@@ -193,9 +192,9 @@ class StripeMachine:
         return self._has_part_of_piece and now < self._advanced_at + FINISH_PIECE_S
 
     def _observed(self, around: events.Observed, now: float) -> None:
+        if around.outranked or self.reason == self._around.outranked:
+            self.reason = around.outranked
         self._around = around
-        if around.outranked or self.reason is _YIELDING:
-            self.reason = _YIELDING if around.outranked else None
         # A stream to another site has many connections of its own.
         if isinstance(self.reading, Peer) and not self.reading.crossing and around.stripes:
             share = around.share_bytes_per_s if around.capped else math.inf
@@ -350,7 +349,7 @@ class StripeMachine:
     def _close(self, problem: str | None = None) -> None:
         if isinstance(self.reading, Peer):
             self.router.upstream = ()
-            if self.reason is not _YIELDING:
+            if self.reason != self._around.outranked:
                 self.reason = None
         self.reading, self.last_fault = None, problem or self.last_fault
         self._has_part_of_piece = self.winding_down = False

@@ -18,6 +18,7 @@ from tests.faults.checks import (
     preemption,
     serving,
     slowness,
+    storms,
     versions,
 )
 from tests.faults.checks.history import History, Violation
@@ -37,6 +38,7 @@ PARTS = (
     notices,
     operations,
     bystanders,
+    storms,
 )
 CHECKS = [check for part in PARTS for check in part.CHECKS]
 EXAMPLES = 3

@@ -6,6 +6,7 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from tests.support.scheduling import Fleet, holding
+from weightline.controller.sessions.agents import SILENT_AFTER_S
 from weightline.records import commands
 from weightline.records.deployments import Deployment, DeploymentChanges
 from weightline.records.machines import Duty
@@ -89,9 +90,9 @@ def test_a_silent_replica_is_replaced_and_the_surplus_trimmed_on_its_return():
     fleet = deployed(4, 2)
     machine = fleet.running()[0].machine
     fleet.silence(machine)
-    fleet.run(14)
+    fleet.run(14 - SILENT_AFTER_S)
     assert len(fleet.running()) == 2
-    fleet.run(3)
+    fleet.run(1.5)
     assert len(fleet.running()) == 3
     fleet.restore(machine)
     fleet.run(10, within(fleet, 2, 3))

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import reduce
 from operator import and_
 from random import Random
@@ -12,6 +12,7 @@ from weightline.policy.planner.caching.background import BackgroundWarmer
 from weightline.policy.planner.caching.budget import Budget
 from weightline.policy.planner.caching.bursts import BurstPrefetcher
 from weightline.policy.planner.caching.demand import Histories
+from weightline.policy.planner.caching.newcomers import Newcomers
 from weightline.policy.planner.caching.requests import Requests
 from weightline.policy.planner.caching.salvage import Salvage
 from weightline.policy.planner.caching.value import Values
@@ -30,6 +31,7 @@ from weightline.policy.planner.placement.placer import Assignment, Moves, Placer
 from weightline.policy.planner.placement.queue import Queue
 from weightline.policy.planner.placement.reserving import Reserving
 from weightline.policy.planner.placement.soonest import ChooserFactory, SoonestReady
+from weightline.policy.planner.placement.spare_room import SpareRoom, Wish
 from weightline.policy.planner.placement.yielding import Yielding
 from weightline.policy.planner.settings import Feature, PlannerSettings
 from weightline.policy.state import CatalogState
@@ -80,6 +82,7 @@ class Planner:
         self._warmer = warmer = Warmer(index, values, budget)
         self._bursts = BurstPrefetcher(warmer, settings.without)
         self._background = BackgroundWarmer(warmer, settings)
+        self._newcomers = Newcomers(warmer, settings)
         self._requests = Requests(warmer, Salvage(warmer, state.inventories), working_s)
         self._yielding = Yielding(state, fleet)
         self._placer = Placer(index, chooser(index, values), self._yielding)
@@ -102,6 +105,8 @@ class Planner:
             self.start_changed(old if isinstance(old, Start) else None, record if new else None, now)
         elif isinstance(record, Inventory):
             index.set_inventory(host := self._fleet.host(record.name), record.versions if new else (), now)
+            if new and not record.versions and (old is None or not self._fleet.alive & host.bit):
+                self._newcomers.joined(host, now)
             if record.remains:
                 index.dirty_versions |= {v: None for v in self._requests.in_force if v.name in record.remains}
             if new is None:
@@ -290,6 +295,10 @@ class Planner:
         wish, fleet, size = self._need(spec, deployment, avoid), self._fleet, spec.machines or 1
         if isinstance(wish, Reason):
             return wish
+        if survivors and size == 1:
+            wish = wish._replace(
+                near=fleet.mask(survivors.values()) & (wish.version.holders | wish.version.incoming)
+            )
         for need in self._ways_to_meet(wish, suspects):
             if size > 1:
                 needs = [self._for_rank(need, rank) for rank in range(size)]
@@ -322,6 +331,14 @@ class Planner:
         if reason := filters.refusal(self._fleet, need):
             return reason
         raise RuntimeError(f"no machine was chosen for {start.name}, although one passes every rule")
+
+    def find_spares(self, wishes: Sequence[Wish], before: Mapping[str, str], now: float) -> dict[str, str]:
+        return SpareRoom(self._warmer, self._placer, self._need).find(wishes, before, now)
+
+    def fetch_s(self, spec: StartSpec) -> float:
+        """How long one machine takes to fetch all that it needs for such a start."""
+        need = self._need(spec)
+        return sum(map(self._index.rates.fetch_s, need.versions)) if isinstance(need, Need) else 0.0
 
     def place_beside_copies(self, start: Start, now: float, avoid: Collection[str]) -> Assignment | None:
         """Free GPUs at which a queued start would fetch nothing, so that it need not preempt."""
@@ -528,6 +545,7 @@ class Planner:
                 break
         if not behind:
             self._background.advance(now)
+            self._newcomers.advance(now)
         index.effort = EFFORT_PER_CALL
         return self._advisor.changes(now)
 
@@ -550,6 +568,15 @@ class Planner:
     def is_awaited_on(self, machine: str) -> bool:
         """Whether a start waits for one of its fetches."""
         return bool(self._fleet.awaited & self._fleet.mask([machine]))
+
+    def unheld(self) -> list[VersionState]:
+        """The copies that are being fetched, and that no machine which answers has."""
+        heard = without(self._fleet.alive, self._fleet.silent)
+        return [version for version in self._index.in_flight if not version.at_hand & heard]
+
+    def receivers_of(self, versions: Collection[str]) -> list[str]:
+        copies = (each for each in self._index.in_flight if version_of(each.name) in versions)
+        return [host.name for copy in copies for host in copy.fetches] if versions else []
 
     def owes_wants(self, machine: str) -> bool:
         """Whether a later call of `wants` has yet to look at that machine."""

@@ -9,16 +9,21 @@ from msgspec.structs import replace
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.power_cuts import PowerCuts
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Duty, Enrolment, Machine, Reprieve
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Presence
 from weightline.records.starts import Start, State
 
+REPLACE_WITHIN_S = 15.0
+"""From a machine's last heartbeat until its replicas' replacements are made."""
+NOTICING_S = 2.5
+"""How much of that may pass before the machine is called silent, and until the next sweep."""
 SUSPICION_PATIENCE = 3
 """Silence must last this many times longer to count while over a third of the fleet is silent.
 
-The fault is then more likely the controllers' own.
+The fault is then more likely the controllers' own. Machines that were given up before say nothing of that.
 """
 MIN_SUSPICIOUS_MACHINES = 3
 AWAITED_SHARE = 0.02
@@ -42,8 +47,13 @@ class Liveness:
         self._planner = planner
         self._dead_after_s = dead_after_s
         self._silent_since: dict[str, float] = {}
-        self._undecided: dict[str, None] = {}
+        self.undecided: dict[str, None] = {}
         """Silent, and not yet dead."""
+        self._given_up: dict[str, float] = {}
+        """Those of them whose replicas are to be replaced, and since when."""
+        self._doubted: set[str] = set()
+        """Those that were given up in spite of a suspicion, which still puts off their death."""
+        self._power_cuts = PowerCuts(cache)
         self._presence: dict[str, Presence] = {}
         self._unconfirmed: set[str] = set()
         """Silent when this controller went deaf, and not heard since."""
@@ -79,8 +89,27 @@ class Liveness:
 
     @property
     def suspects_itself(self) -> bool:
-        silent = len(self._undecided)
-        return silent >= MIN_SUSPICIOUS_MACHINES and 3 * silent > self.alive
+        return self._is_suspicious_without(len(self._given_up) - len(self._doubted))
+
+    def _is_suspicious_without(self, explained: int) -> bool:
+        silent = len(self.undecided) - explained
+        return silent >= MIN_SUSPICIOUS_MACHINES and 3 * silent > self.alive - explained
+
+    def given_up_s(self, machine: str) -> float | None:
+        """For how long its replicas have been due for replacement, if they are."""
+        since_s = self._given_up.get(machine)
+        return None if since_s is None else self._cache.working_s - since_s
+
+    def give_up_overdue(self) -> None:
+        patience = SUSPICION_PATIENCE if self._is_suspicious_without(len(self._given_up)) else 1
+        since_s = self._cache.working_now_s - patience * REPLACE_WITHIN_S + NOTICING_S
+        for name in self.undecided:
+            if name not in self._given_up and self._silent_since[name] <= since_s:
+                self._given_up[name] = self._cache.working_s
+                _set_member(self._doubted, name, patience > 1)
+
+    def is_booting(self, machine: str) -> bool:
+        return self._power_cuts.hit(machine)
 
     def is_silent(self, machine: str) -> bool:
         return machine in self._silent_since
@@ -147,9 +176,11 @@ class Liveness:
         enrolment = self._cache.state.enrolments.get(name)
         _set_member(self._keyless, name, alive and enrolment is not None and enrolment.credential is None)
         if alive and silent and name not in self._keyless:
-            self._undecided[name] = None
+            self.undecided[name] = None
         else:
-            self._undecided.pop(name, None)
+            self.undecided.pop(name, None)
+            self._await_again(name)
+        self._power_cuts.set_away(name, alive and self.is_away(name))
         self._planner.set_silent(name, silent)
         on_duty = (
             machine is not None
@@ -163,7 +194,7 @@ class Liveness:
 
     def overdue(self) -> list[Machine]:
         """Death takes this controller's own judgement too, since the machine may have come back unheard."""
-        silent = (name for name in self._undecided if self._presence.get(name) is Presence.SILENT)
+        silent = (name for name in self.undecided if self._presence.get(name) is Presence.SILENT)
         due = {name: self._cut_off_with(name) for name in silent if self.silent_for(name, self._dead_after_s)}
         # They die together, or the first death would tell the rest of a group to stop.
         while early := [name for name, others in due.items() if not due.keys() >= others]:
@@ -217,7 +248,11 @@ class Liveness:
         state = self._cache.state
         members = (start for start in state.starts_on[machine].values() if start.member)
         groups = (state.replica_of(member).machines for member in filter(_is_staying_replica, members))
-        return {name for names in groups if self._undecided.keys() >= set(names) for name in names}
+        return {name for names in groups if self.undecided.keys() >= set(names) for name in names}
+
+    def _await_again(self, machine: str) -> None:
+        self._given_up.pop(machine, None)
+        self._doubted.discard(machine)
 
     def _enrolment_changed(self, old: Enrolment | None, new: Enrolment | None) -> None:
         if either := new or old:
@@ -231,6 +266,7 @@ class Liveness:
         if new:
             if old and old.incarnation != new.incarnation and self.is_silent(new.name):
                 self._silent_since[new.name] = self._cache.working_s
+                self._await_again(new.name)
             self.review(new.name)
         elif old:
             # A machine that registers again at once may be heard throughout.

@@ -14,9 +14,11 @@ from weightline.policy.scheduler import machines, membership, retention, version
 from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.cold_versions import ColdVersions
 from weightline.policy.scheduler.custody import Custodies, end_custody
 from weightline.policy.scheduler.deadlines import Deadlines
 from weightline.policy.scheduler.deployments import Context, Deployments
+from weightline.policy.scheduler.deployments.spares import Spares
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.further_versions import refuse_unused
@@ -122,10 +124,12 @@ class Scheduler:
                 self._deadlines,
                 self._reloads,
                 self._attachments,
+                Spares(cache, self.planner, self.liveness),
             )
         )
         self.anywhere = Anywhere(cache, self.planner, self._starts, self._create)
         self._guide: Guiding | None = None
+        self._cold = ColdVersions(cache, self.planner, settings.planner)
         self._inventories: dict[str, Inventory] = {}
         self._heard: set[str] = set()
         self._due: dict[str, None] = {}
@@ -157,6 +161,7 @@ class Scheduler:
         cache.now, cache.epoch = now, epoch
         fanout = Fanout(settings.planner.link_bytes_per_s, settings.rack_bytes_per_s)
         self._guide = guide or Guide(cache, self.planner, self.liveness, fanout, self._rng, self._entrances)
+        self._cold = ColdVersions(cache, self.planner, settings.planner)
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_s = cache.working_s + SAVE_DEMAND_S
         self.planner.lead(now)
@@ -241,6 +246,8 @@ class Scheduler:
             raise RuntimeError("only the leader decides")
         if abs(now - self._swept_at) >= SWEEP_S:
             self._sweep()
+            for machine in self._cold.review():
+                self._guide.resend(machine)
         self._reconcile_machines()
         for start, spot in self.planner.moves(now, self._faulty.shunned_by):
             self._starts.attempt(start, spot)
@@ -255,7 +262,7 @@ class Scheduler:
             self._due |= changed
             self._groups.settle()
         self._attachments.step()
-        guidance = self._guide.step(behind)
+        guidance = self._cold.marked(self._guide.step(behind))
         self._custodies.commit_kept()
         self._custodies.step()
         unfinished = (
@@ -414,6 +421,7 @@ class Scheduler:
     def _sweep(self) -> None:
         cache = self._cache
         self._swept_at = cache.now
+        self.liveness.give_up_overdue()
         for machine in self.liveness.overdue():
             self.liveness.declare_dead(machine, "stopped answering and was declared dead")
         self._returns.sweep()

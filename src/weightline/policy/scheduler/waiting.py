@@ -16,6 +16,7 @@ from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import note_delay
 from weightline.policy.telemetry import holding_of, in_line, work_for
 from weightline.records.machines import Duty
+from weightline.records.plans import ORIGIN_BUSY
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import PREEMPTING, Start, State
@@ -190,6 +191,8 @@ class Waiting:
                 # Its turn has only just come.
                 wait.advanced_s, wait.attempt_in_line = cache.working_s, None
         known_cause = start.reason or next((work.reason for work in works if work.reason), None)
+        if known_cause and known_cause.cause == ORIGIN_BUSY:
+            wait.advanced_s = cache.working_s
         if start.owner and (held := holding_of(report, start)) and held.phase is Phase.PINNED:
             known_cause = known_cause or Reason(Code.STALLED, "its Pod never reached a node", "unclaimed")
         if (start.awaited_gpus or start.member) and self._is_pinned(start):

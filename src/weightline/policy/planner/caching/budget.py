@@ -67,7 +67,7 @@ class Budget:
         self._credit[in_burst] += size
         self._wear += size
 
-    def allows(self, size: int, now: float, in_burst: bool) -> bool:
+    def allows(self, size: int, now: float, in_burst: bool, share: float = 1.0) -> bool:
         fleet = self._fleet
         daily = self._writes_per_day * max(fleet.disk_bytes, fleet.size * _LEAST_DRIVE_BYTES)
         days, self._at = min(1.0, max(0.0, now - self._at) / HOUR_S / 24), now
@@ -75,5 +75,5 @@ class Budget:
         self._credit = {kind: min(each, each * math.exp(-days)) for kind, each in self._credit.items()}
         credit = self._credit[False] + (self._credit[True] if in_burst else min(0.0, self._credit[True]))
         most = max(_OVERDRAFT_SHARE * fleet.size * size, fleet.disk_bytes / 100)
-        share = 1.0 if in_burst else _BACKGROUND_SHARE
+        share *= 1.0 if in_burst else _BACKGROUND_SHARE
         return credit > -share * most and self._wear > -share * daily / 4

@@ -4,7 +4,8 @@
 replicas, with the help of `ages` and `stuck`. `rollout` is the state machine, and states its invariants.
 `outgoing` chooses the old replicas that go, and `room` keeps the GPUs that they free. `failures` paces and
 halts a release whose servers end, `explaining` words the reason, `restoring` deals with a setting that came
-from a backup, `reloading` moves replicas to a release in place, and `controller` says when each runs.
+from a backup, `reloading` moves replicas to a release in place, `spares` says where and when those of absent
+machines are replaced, and `controller` says when each runs.
 """
 
 from weightline.policy.scheduler.deployments.context import Context

@@ -17,6 +17,7 @@ class BrokenGroups:
     def __init__(self, context: Context) -> None:
         self._cache, self._liveness = context.cache, context.liveness
         self._planner, self._deadlines = context.planner, context.deadlines
+        self._is_worth_awaiting = context.spares.is_worth_awaiting
         self._spares: dict[str, str] = {}
         """For each silent member, the machine that is to take its rank."""
         self._since: dict[str, tuple[float, StartSpec]] = {}
@@ -25,6 +26,11 @@ class BrokenGroups:
 
     def ended(self, replica: Start) -> None:
         self.vacated = [dict(enumerate(replica.machines)), *self.vacated[: VACATED_REMEMBERED - 1]]
+
+    def offer(self, machines: list[str], keeps_earlier: bool) -> None:
+        """Adds the machines for replacements of one machine each. An offer lasts for one pass."""
+        self.vacated = [each for each in self.vacated if keeps_earlier or len(each) > 1]
+        self.vacated += [{0: name} for name in machines]
 
     def review(self, census: Census, outgoing: OutgoingGroups) -> None:
         """Ends each group with a member that has long been silent, unless it could not be replaced.
@@ -56,6 +62,7 @@ class BrokenGroups:
         going = [
             each for start in troubled for each in state.bookings(start) if is_silent(each.machine or "")
         ]
+        going = [each for each in going if not self._liveness.is_booting(each.machine or "")]
         doomed = [s for s in (*census.leaving, *census.old) if s.group and census.has_deadline(s)]
         for start in doomed[: max(0, census.missing)]:
             going += filter(self._deadlines.concern, state.bookings(start))
@@ -70,8 +77,13 @@ class BrokenGroups:
         return None if isinstance(spot, Reason) else spot.machine
 
     def awaited(self, spec: StartSpec) -> int:
-        """How many replicas of this release should wait for survivors to leave their GPUs."""
+        """How many replicas of this release should wait for survivors to leave their GPUs, or to boot."""
+
+        def is_booting(machines: dict[int, str]) -> bool:
+            return any(self._is_worth_awaiting(name, spec) for name in machines.values())
+
+        self.vacated.sort(key=is_booting)
         since_s, live = self._cache.working_s - AWAIT_SURVIVORS_S, self._cache.state.starts
-        return sum(
+        return sum(map(is_booting, self.vacated)) + sum(
             name in live and its == spec and at_s > since_s for name, (at_s, its) in self._since.items()
         )

@@ -12,7 +12,6 @@ from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import UNKILLABLE, Start, StartSpec, State
 
-REPLACE_AFTER_S = 15.0
 PROVEN_AFTER_S = 3.0
 """Whatever `min_ready_s` says, no old replica is stopped on the strength of one that is younger."""
 
@@ -59,7 +58,7 @@ class Census:
         self._deployment, self._ages, self._starts = deployment, ages, context.starts
         self._cache, self._health, self._liveness = context.cache, context.health, context.liveness
         self._attachments = context.attachments
-        self._guessed = set(deployment.guessed)
+        self._guessed, self._spares = set(deployment.guessed), context.spares
         self._conditions: dict[str, Condition] = {}
         self._with_deadline: set[str] = set()
         for start in self._cache.state.starts_of_deployment[deployment.name].values():
@@ -93,7 +92,7 @@ class Census:
     def _is_away(self, start: Start) -> bool:
         if start.group:
             return any(map(self._is_away, self._cache.state.bookings(start)))
-        return start.machine is None or self._liveness.silent_for(start.machine, REPLACE_AFTER_S)
+        return start.machine is None or self._spares.gives_up(start)
 
     def _is_wanted(self, start: Start) -> bool:
         is_new = start.name == self._deployment.retry if self.plan.is_retry else start.spec == self.plan.new

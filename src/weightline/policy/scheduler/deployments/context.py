@@ -6,6 +6,7 @@ from weightline.policy.planner import Planner
 from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deadlines import Deadlines
+from weightline.policy.scheduler.deployments.spares import Spares
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.liveness import Liveness
@@ -24,3 +25,4 @@ class Context:
     deadlines: Deadlines
     reloads: Reloads
     attachments: Attachments
+    spares: Spares

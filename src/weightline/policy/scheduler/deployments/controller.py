@@ -4,13 +4,13 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments import desired, ranking, reloading, restoring
 from weightline.policy.scheduler.deployments.ages import Ages
-from weightline.policy.scheduler.deployments.census import REPLACE_AFTER_S
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.failures import without_halt
 from weightline.policy.scheduler.deployments.rollout import STARTS_PER_STEP, Rollout
 from weightline.policy.scheduler.deployments.room import Room, lacks_room
 from weightline.policy.scheduler.deployments.stuck import Stuck
 from weightline.policy.scheduler.further_versions import refuse_unused
+from weightline.policy.scheduler.liveness import REPLACE_WITHIN_S
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, Desired
@@ -18,6 +18,9 @@ from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import LEFTOVER_CAUSES, Start, State
 from weightline.records.versions import Version
+
+_SPARES = ""
+"""Stands for a deployment in `_warming`."""
 
 
 class Deployments:
@@ -46,6 +49,7 @@ class Deployments:
         for name in list(self._rollouts):
             self._drop(name)
         self._led_since_s = self._cache.working_s
+        self._context.spares.lead()
         deployments = self._cache.state.deployments
         self._due = dict.fromkeys(deployments)
         for name in [name for name, deployment in deployments.items() if lacks_room(deployment)]:
@@ -85,6 +89,11 @@ class Deployments:
     def sweep(self) -> None:
         now_s = self._cache.working_s
         self._due |= {name: None for name, rollout in self._rollouts.items() if rollout.next_look_s <= now_s}
+        spares = self._context.spares
+        warmed = spares.to_warm
+        spares.review()
+        for version in warmed | spares.to_warm:
+            self._warm(_SPARES, version, spares.to_warm.get(version, []))
 
     @property
     def _room_was_freed(self) -> bool:
@@ -99,7 +108,7 @@ class Deployments:
         state = self._cache.state
         due = dict.fromkeys(self._queue.waiting if self._room_was_freed else ()) | self._due
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
-        is_early = self._cache.working_s - self._led_since_s < REPLACE_AFTER_S
+        is_early = self._cache.working_s - self._led_since_s < REPLACE_WITHIN_S
         unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
         releases = self._queue.releases
         for name in self._queue.in_order(due):
@@ -121,6 +130,7 @@ class Deployments:
             deployment = restoring.check_guesses(self._context, deployment)
         before, rollout = set(replicas), self._rollout(deployment)
         warmed = rollout.to_warm
+        rollout.broken.offer(self._context.spares.take(name), rollout.unfinished)
         deployment = replace(rollout.advance(deployment), unknown_since=0.0)
         started = [each for each in replicas if each not in before]
         if deployment.restored:

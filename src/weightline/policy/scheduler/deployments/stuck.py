@@ -1,7 +1,7 @@
 """Finds the replicas whose servers have ended, or were told to, but whose processes do not go."""
 
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.scheduler.deployments.census import REPLACE_AFTER_S
+from weightline.policy.scheduler.liveness import REPLACE_WITHIN_S
 from weightline.policy.telemetry import holding_of
 from weightline.records.deployments import Deployment
 from weightline.records.reasons import Code, Reason
@@ -24,7 +24,7 @@ class Stuck:
         for start in cache.state.starts_of_deployment[deployment.name].values():
             if (reason := self._why_ending(start)) and start.name not in deployment.stuck:
                 since_s = self._ending_since.setdefault(start.name, cache.working_s)
-                patience_s = DAEMON_PATIENCE_S if start.state is State.STOPPING else REPLACE_AFTER_S
+                patience_s = DAEMON_PATIENCE_S if start.state is State.STOPPING else REPLACE_WITHIN_S
                 if reason.cause == UNKILLABLE or cache.working_s - since_s >= patience_s:
                     found.append((start, reason))
         return found

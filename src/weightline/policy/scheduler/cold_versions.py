@@ -1,0 +1,59 @@
+"""Finds the versions that compete for the origin, and tells the machines of those that must wait."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from weightline.policy.fanout.origin_turns import Cold, OriginTurns
+from weightline.policy.planner import Planner
+from weightline.policy.planner.index.entities import VersionState
+from weightline.policy.planner.settings import PlannerSettings
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.telemetry import work_on
+from weightline.records.guidance import Guidance
+from weightline.records.names import version_of
+
+
+class ColdVersions:
+    """It lasts for one term. Nothing waits in a fleet of sites, where other sites may be fed from here."""
+
+    def __init__(self, cache: SchedulerCache, planner: Planner, settings: PlannerSettings) -> None:
+        self._cache, self._planner = cache, planner
+        self._turns = OriginTurns(settings.link_bytes_per_s, settings.origin_bytes_per_s)
+        self._behind: dict[str, str] = {}
+
+    def review(self) -> list[str]:
+        """Returns the machines whose guidance has changed."""
+        copies: defaultdict[str, list[VersionState]] = defaultdict(list)
+        for copy in self._planner.unheld() if len(self._cache.state.sites) < 2 else ():
+            copies[version_of(copy.name)].append(copy)
+        cold = list(self._cold(copies)) if len(copies) > 1 else []
+        before, self._behind = self._behind, self._turns.review(cold, self._cache.working_s)
+        return self._planner.receivers_of({name for name, _ in before.items() ^ self._behind.items()})
+
+    def marked(self, guidance: dict[str, Guidance]) -> dict[str, Guidance]:
+        for machine, each in guidance.items() if self._behind else ():
+            plans = {
+                tree: replace(plan, behind=self._behind.get(version_of(tree), ""))
+                for tree, plan in each.plans.items()
+            }
+            guidance[machine] = replace(each, plans=plans)
+        return guidance
+
+    def _cold(self, by_version: dict[str, list[VersionState]]) -> Iterator[Cold]:
+        for version, copies in by_version.items():
+            starts = [s for copy in copies for fetch in copy.fetches.values() for s in fetch.waiting.values()]
+            works = [[w for h in copy.fetches if (w := work_on(h.report, copy.name))] for copy in copies]
+            is_read = any(w.detail and "origin" in w.detail.sources for each in works for w in each)
+            delta = copies[0].record and copies[0].record.delta
+            is_rebuilt = delta and self._cache.state.holding_any(delta.base)
+            if starts and (is_read or self._turns.knows(version)) and not is_rebuilt:
+                yield Cold(
+                    version,
+                    max(start.spec.priority for start in starts),
+                    all(start.deployment for start in starts),
+                    len(copies),
+                    sum(min(w.total_bytes - w.done_bytes for w in each) for each in works if each),
+                    sum(max(w.bytes_per_s for w in each) for each in works if each),
+                )

@@ -1,0 +1,97 @@
+"""Replacements for machines that vanish or lose power: when they are made, and what is fetched for them."""
+
+import pytest
+
+from tests.support.deployments import run_until
+from tests.support.scheduling import Fleet, manifest
+from weightline.controller.sessions.agents import SILENT_AFTER_S
+from weightline.policy.planner.settings import PlannerSettings
+from weightline.records import commands
+from weightline.records.deployments import RollLimits
+from weightline.records.starts import Start, StartSpec
+
+FETCH_S = 10
+
+
+def serving(machines: int, gpus: int = 1, **deployments: tuple[int, int, int]) -> Fleet:
+    """Each deployment has its replicas, GPUs and machines. Only spares are warmed."""
+    fleet = Fleet(0, gpus, planner=PlannerSettings(link_bytes_per_s=1e6, warming_share=0))
+    fleet.upgrade_agents()
+    for index in range(machines):
+        fleet.join(f"m{index}")
+    for name, (replicas, width, size) in deployments.items():
+        fleet.submit(commands.SaveVersion(manifest(f"{name}:1", size=FETCH_S * 10**6), gpus=width, warm=0))
+        fleet.submit(
+            commands.SetDeployment(name, StartSpec(f"{name}:1", machines=size), replicas, RollLimits())
+        )
+    fleet.run(60)
+    return fleet
+
+
+def well(fleet: Fleet) -> list[Start]:
+    return [start for start in fleet.running() if start.machine and start.machine not in fleet.silent]
+
+
+def copies(starts: list[Start]) -> set[tuple[str | None, str]]:
+    return {(start.machine, start.spec.version) for start in starts}
+
+
+def test_replacements_go_where_their_copies_were_fetched_from_the_first_silence():
+    fleet = serving(24, 8, a=(16, 2, 1), b=(4, 8, 1), c=(12, 1, 1), d=(6, 4, 1))
+    before = well(fleet)
+    fleet.silence(*sorted({start.machine for start in before})[::3])
+    fleet.run(1)
+    fetches = fleet.fetches()
+    assert len(fleet.catalog.starts) == len(before)
+    run_until(fleet, lambda: len(fleet.catalog.starts) > len(before), 15 - SILENT_AFTER_S - 1)
+    run_until(fleet, lambda: len(well(fleet)) == len(before), 1)
+    assert copies(well(fleet)) - copies(before) == fetches != set()
+    assert len({machine for machine, _ in fetches}) == len(fetches)
+
+
+def test_a_short_silence_calls_the_fetch_off():
+    fleet = serving(4, a=(1, 1, 1))
+    (start,) = well(fleet)
+    fleet.silence(start.machine)
+    fleet.run(3)
+    assert fleet.fetches()
+    fleet.restore(start.machine)
+    fleet.run(1)
+    assert not fleet.fetches() and list(fleet.catalog.starts) == [start.name]
+
+
+def test_machines_that_were_replaced_do_not_slow_the_next_replacement():
+    fleet = serving(20, a=(10, 1, 1))
+    for count in (6, 1):
+        fleet.silence(*(start.machine for start in well(fleet)[:count]))
+        run_until(fleet, lambda: len(well(fleet)) == 10, 15 - SILENT_AFTER_S + 1)
+        assert not fleet.scheduler.liveness.suspects_itself
+    fleet.silence(*fleet.catalog.machines.keys() - fleet.silent)
+    assert fleet.scheduler.liveness.suspects_itself
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("controllers_too", [False, True])
+def test_after_a_power_cut_replicas_return_to_their_copies(size, controllers_too):
+    fleet = serving(36, 8, a=(12, 2, size), b=(4, 8, 1), c=(12, 1, 1), d=(4, 4, size))
+    before = well(fleet)
+    fleet.silence(*fleet.catalog.machines)
+    if controllers_too:
+        fleet.fail_over()
+    fetches = set()
+    for name in sorted(fleet.silent, key=lambda name: (name != before[0].machine, name[::-1])):
+        fleet.reboot(name)
+        fleet.run(0.75, lambda: fetches.update(fleet.fetches()))
+    fleet.run(2)
+    assert len(well(fleet)) == len(before) and not fetches
+
+
+def test_a_machine_that_does_not_boot_costs_the_time_of_one_fetch():
+    fleet = serving(12, a=(2, 1, 1))
+    first, second = (start.machine for start in well(fleet))
+    fleet.silence(first, second)
+    fleet.run(1)
+    fleet.reboot(first)
+    fleet.run(10 + FETCH_S)
+    assert len(well(fleet)) == 1 and not fleet.fetches()
+    run_until(fleet, lambda: len(well(fleet)) == 2, 4)
