@@ -13,6 +13,7 @@ import time
 from itertools import product
 from pathlib import Path
 
+from bench.memory import touch_free_memory
 from tests.support.deltas import delta_file, nudged
 from weightline.agent.store.leases import Lease
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
@@ -86,6 +87,7 @@ async def rebuild(chain: Chain, transfers: Transfers, hops: int) -> tuple[float,
         path.unlink(missing_ok=True)
         path.touch()
     handles = {digest: Lease(str(path), writing=True) for digest, path in targets.items()}
+    touch_free_memory(manifest.bytes)
     began_at, used_s = time.monotonic(), time.process_time()
     fetch = transfers.fetch(manifest, targets, NO_SOURCE, True, handles, recipe)
     await fetch.wait()

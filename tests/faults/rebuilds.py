@@ -6,6 +6,7 @@ It checks the bytes under every server, old and new, and what has entered each s
 """
 
 import argparse
+import re
 import sys
 from collections.abc import Iterator
 from itertools import count
@@ -40,6 +41,8 @@ FAULTS = {
     "region": 0.1,
 }
 """With the most copies that may enter a site. A delta is about 0.015 of one."""
+Entered = dict[str, dict[str, float]]
+"""By fault and site, in copies."""
 
 
 class Stream:
@@ -48,6 +51,7 @@ class Stream:
         self._files = {name: weights("bf16", SIZE // 2, rng.getrandbits(30)) for name in ("a.bin", "b.bin")}
         self._machines = {machines_of(lab, site)[0]: site for site in NAMES}
         self._version = ""
+        self.entered: Entered = {}
         self._publish()
         self._running = self._await(self._start(self._machines))
 
@@ -79,7 +83,8 @@ class Stream:
             damage(smallest, "alter" if fault == "delta altered" else "delete")
         starts = self._start(machines)
         if fault == "kill":
-            eventually(lambda: f"of the files of {self._version}\n" in lab.layout.log(victim).read_text())
+            begun = re.compile(rf"of the files of {self._version}\b(?!~)")
+            eventually(lambda: begun.search(lab.layout.log(victim).read_text()))
             restart_agent(lab, victim)
         elif fault == "cut":
             lab.fault("cut", f"site:{machines[victim]}")
@@ -109,9 +114,9 @@ class Stream:
             site: sum(each.bytes for each in carried if each.receiver == site) / SIZE for site in NAMES
         }
         print(f"{fault}: copies that entered:", *(f"{s} {n:.3f}" for s, n in entered.items()), flush=True)
-        for site, copies in entered.items():
-            if copies > (0 if (fault, site) == ("region", "ohio") else FAULTS[fault]):
-                yield f"{fault}: {copies:.3f} copies of {self._version} entered {site}"
+        self.entered[fault] = entered
+        if fault == "region" and entered["ohio"]:
+            yield f"{self._version} entered ohio, which may not hold it"
 
     def _publish(self, only_in: list[str] | None = None) -> None:
         base, self._version = self._version, f"hot:{next(self._numbers)}"
@@ -149,12 +154,12 @@ class Stream:
                 eventually(lambda: client.get_start(start.id).state is not State.STOPPING)  # noqa: B023
 
 
-def run(seed: int, faults: tuple[str, ...]) -> list[str]:
+def run(seed: int, faults: tuple[str, ...]) -> tuple[list[str], Entered]:
     with scratch_folder(Path(gettempdir())) as folder:
         lab = LocalCluster(folder)
         lab.up(sites=MIXED, machines=2, controllers=1, round_trip_s=0.03, disk_bytes=int(3.5 * SIZE))
         stream = Stream(lab, folder / "models", Random(seed))
-        return [violation for fault in faults for violation in stream.release(fault)]
+        return [violation for fault in faults for violation in stream.release(fault)], stream.entered
 
 
 if __name__ == "__main__":
@@ -162,6 +167,11 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--only", nargs="+", choices=FAULTS, default=tuple(FAULTS))
     options = parser.parse_args()
-    violations = run(options.seed, options.only)
+    violations, entered = run(options.seed, options.only)
+    violations += [
+        f"{fault}: too much entered a site"
+        for fault in entered
+        if max(entered[fault].values()) > FAULTS[fault]
+    ]
     print(*(f"VIOLATION: {each}" for each in violations), f"violations: {len(violations)}", sep="\n")
     sys.exit(bool(violations))

@@ -106,6 +106,14 @@ def test_a_disk_with_no_room_for_the_base_or_the_delta_gets_the_release_whole(ca
     assert cluster.downloaded("m0") >= weights_of(1)
 
 
+@pytest.mark.parametrize("cap_mb", [300, 509, 550])
+def test_warming_ends_however_little_room_there_is(cap_mb):
+    cluster = with_base_on("m0", cap_bytes=cap_mb * MB)
+    cluster.submit(commands.WarmVersion("hot:1", 4, False))
+    cluster.run(30)
+    assert cluster.holders("hot:1") == list(cluster.nodes)
+
+
 @pytest.mark.parametrize("fault", ["lost", "wrong"])
 def test_a_useless_delta_costs_one_whole_copy_for_all(fault):
     cluster = with_base_on("m0", "m1", "m2")

@@ -71,8 +71,9 @@ class World(Releases):
 
     def catch_up(self) -> None:
         for name in self.nodes:
+            steps = 0
             while self.deliver(name) + self.hear(name) + self.work(name, self.rng.choice) + self.answer(name):
-                pass
+                assert (steps := steps + 1) < 10_000, f"{name} never comes to rest"
         self.commit()
 
     def step(self) -> None:

@@ -14,6 +14,7 @@ from weightline.records.deltas import Delta, Patch
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import is_delta
 from weightline.records.plans import Route
+from weightline.records.reasons import Code, Reason
 from weightline.records.versions import Terms
 from weightline.transfer.fetch import PLAN_WAIT_S
 
@@ -102,8 +103,17 @@ class Releases(Cluster):
 
     def _fed_chores(self, agent: FakeAgent) -> list[Chore]:
         copies = {copy.job: copy for copy in agent.state.store.usage.copies.values()}
+
+        def turn(job: int, chore: Chore) -> None:
+            file = agent.downloading.get(job)
+            is_gone = (
+                file and file.digest in self.lost and self._sources[agent.name, job, file.digest] == "origin"
+            )
+            agent.fetch_error = Reason(Code.ORIGIN_CHANGED, f"'{file.path}' is gone") if is_gone else None
+            chore()
+
         return [
-            chore
+            partial(turn, job, chore)
             for job, chore in zip(agent.fetches, FakeAgent.fetch_chores(agent), strict=True)
             if job in copies and (job not in agent.downloading or self._is_fed(agent, copies[job]))
         ]

@@ -1,6 +1,6 @@
 """Which copies to give up, and in which order. `LastCopies` says whether each may go just now."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from math import inf
 
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction
@@ -73,13 +73,15 @@ class Evictor:
         """Leftovers whose confirmation is late are chosen only if nothing else can go sooner."""
 
         def plan(kept: set[str]) -> Eviction | None:
-            victims = self._victims(needs, urgent, now, outranks) if needs.guided or newcomers else ()
+            victims = self._victims(needs, urgent, now, immune) if needs.guided or newcomers else ()
             candidates = (copy for copy in victims if copy.committed or not (lack and newcomers))
             return self._usage.plan_eviction(newcomers, candidates, kept, lack)
 
-        # Neither a delta nor a copy that is made for others is of any use without the base.
-        for_others = (version for version, each in needs.rebuilds.items() if each.for_others)
-        outranks = urgent and newcomers.keys().isdisjoint({*needs.spared, *for_others} - needs.awaited.keys())
+        immune: Collection[str] = ()
+        if newcomers and newcomers.keys().isdisjoint(needs.awaited):
+            # Two of these would evict each other for ever. The urgent ones are of no use without a base.
+            own = (each.base for version, each in needs.rebuilds.items() if version in newcomers)
+            immune = {*needs.spared}.difference(() if urgent else own).union(needs.ahead)
         kept, late = self.kept_leftovers(needs), {*map(copy_folder, self._last_copies.late(now))}
         if late.isdisjoint(self._usage.leftovers):
             return plan(kept)
@@ -114,8 +116,8 @@ class Evictor:
     def discard_purged(self, needs: Needs, now: float) -> None:
         if not self._leases.orders.purged:
             return
-        kept = {*self._last_copies.lost(), *needs.spared}
-        free = [v for v in self._leases.orders.purged if v not in kept and not self._must_stay(v, needs)]
+        staying = {*self._last_copies.lost(), *needs.ahead, *needs.spared}
+        free = [v for v in self._leases.orders.purged if v not in staying and not self._must_stay(v, needs)]
         copies, leftovers = self._usage.copies, self._usage.leftovers
         purged = Eviction(
             [name for name in map(copy_folder, free) if name in leftovers],
@@ -129,6 +131,8 @@ class Evictor:
     def evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
         """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
         ripe = eviction.where(lambda version: needs.guided and self._last_copies.is_ripe(version, now))
+        # One that is wanted here would take its room again at once.
+        ripe = ripe.where(lambda version: version not in needs.ahead)
         self.release(ripe, needs)
         self._stages().evict(ripe)
         return total_of(copy.own for copy in ripe.copies)
@@ -170,14 +174,15 @@ class Evictor:
     def _must_stay(self, version: str, needs: Needs) -> bool:
         return self.has_lease(version, needs) or copy_folder(version) in self.stuck
 
-    def _victims(self, needs: Needs, urgent: bool, now: float, outranks: bool = True) -> Iterator[Copy]:
+    def _victims(
+        self, needs: Needs, urgent: bool, now: float, immune: Collection[str] = ()
+    ) -> Iterator[Copy]:
         """Nothing is sorted until the first is needed.
 
-        If the need `outranks` rebuilds, what they read goes before any copy whose confirmation is late.
+        What rebuilds read goes last, but before any copy whose confirmation is late.
         """
         victims = self._last_copies.order(self._candidates(needs, urgent), now)
         if spared := needs.spared:
             late = set(self._last_copies.late(now))
-            victims = [copy for copy in victims if outranks or copy.version not in spared]
             victims.sort(key=lambda copy: (copy.version in late, copy.version in spared))
-        yield from victims
+        yield from (copy for copy in victims if copy.version not in immune)
