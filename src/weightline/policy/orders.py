@@ -4,17 +4,15 @@ from collections.abc import Iterable
 
 from weightline.policy.footprint import BLOCK_BYTES
 from weightline.policy.state import CatalogState, Transition
-from weightline.records.attachments import Stage
 from weightline.records.commands import AdoptServers
 from weightline.records.custody import Custody, CustodyOrders, Read
 from weightline.records.leases import Lease
-from weightline.records.loads import Wanted
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import delta_name, is_delta, version_of
 from weightline.records.orders import Orders
 from weightline.records.parts import copy_names, parts_of
 from weightline.records.reports import Phase, Report
-from weightline.records.starts import Start, State
+from weightline.records.starts import State
 from weightline.records.versions import Version
 
 
@@ -36,7 +34,9 @@ def orders_for(
     lacking += [start.reload.version for start in starts if start.reload]
     bases = tuple([rebuild.base for copy in lacking if (rebuild := state.rebuild_on(machine.name, copy))])
     bound = starts if machine.name in state.bound_on else ()
-    attachments = {s.name: _wanted_by(state, s) for s in bound if s.replica_id in state.bindings_on}
+    attachments = {
+        s.name: tuple(state.wanted_by[s.name].values()) for s in bound if s.name in state.wanted_by
+    }
     return Orders(
         generation,
         revision,
@@ -48,11 +48,6 @@ def orders_for(
         attachments=attachments,
         bases=bases,
     )
-
-
-def _wanted_by(state: CatalogState, start: Start) -> tuple[Wanted, ...]:
-    bindings, rank = state.bindings_on[start.replica_id].values(), start.rank
-    return tuple([each.order(rank) for each in bindings if each.stage is not Stage.FAILED])
 
 
 def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: int) -> CustodyOrders:

@@ -13,6 +13,7 @@ from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.guidance import Rebuild
 from weightline.records.leases import Lease
+from weightline.records.loads import Wanted
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.names import delta_name, is_delta, target_of, version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
@@ -148,6 +149,8 @@ class CatalogState:
         self.bindings_on: dict[str, dict[str, Binding]] = {}
         self.bound_on: dict[str, dict[str, Binding]] = {}
         """The bindings by attachment, by replica and by machine. These have no empty entries."""
+        self.wanted_by: dict[str, dict[str, Wanted]] = {}
+        """The same as orders, by the id of each server."""
         self.custody_on: defaultdict[str, dict[str, None]] = defaultdict(dict)
         """By machine: the versions of which it has custody."""
         self.remote_starts_at: defaultdict[str, dict[str, RemoteStart]] = defaultdict(dict)
@@ -298,9 +301,7 @@ class CatalogState:
         elif table is self.attachments:
             _file(self.attachments_of, lambda each: [each.target], old, new)
         elif table is self.bindings:
-            _file(self.bindings_of, lambda each: [each.attachment], old, new)
-            _file(self.bindings_on, lambda each: [each.start], old, new)
-            _file(self.bound_on, lambda each: each.machines, old, new)
+            self._index_binding(old, new)
         elif table is self.leases:
             self._index_lease(old, new)
         elif table is self.machines and new and new.dead:
@@ -359,6 +360,19 @@ class CatalogState:
             del self.custody_on[machine][version]
         for machine in new.machines if new else ():
             self.custody_on[machine][version] = None
+
+    def _index_binding(self, old: Binding | None, new: Binding | None) -> None:
+        _file(self.bindings_of, lambda each: [each.attachment], old, new)
+        _file(self.bindings_on, lambda each: [each.start], old, new)
+        _file(self.bound_on, lambda each: each.machines, old, new)
+        if new and new.leases:
+            for rank, server in enumerate(new.servers):
+                self.wanted_by.setdefault(server, {})[new.name] = new.order(rank)
+        elif old and old.leases:
+            for server in old.servers:
+                del self.wanted_by[server][old.name]
+                if not self.wanted_by[server]:
+                    del self.wanted_by[server]
 
     def _index_lease(self, old: Lease | None, new: Lease | None) -> None:
         if old:

@@ -73,7 +73,10 @@ class Holdings:
 
     def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
         return {
-            v: None for hold in self.holds.values() if hold.phase in phases for v in hold.start.spec.versions
+            version: None
+            for hold in self.holds.values()
+            if hold.phase in phases
+            for version in ((hold.key[1],) if type(hold) is LoadHold else hold.start.spec.versions)
         }
 
     def pinned(self) -> dict[str, None]:

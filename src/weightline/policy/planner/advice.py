@@ -51,7 +51,7 @@ class Advisor:
         if not values.asked.isdisjoint(host.held):
             # An agent evicts what is listed before anything else, so this puts asked-for copies last.
             evict |= dict.fromkeys([version for version in host.held if version not in values.asked])
-        arriving = host.fetches or host.load or any(v.name not in host.report.resident for v in host.live)
+        arriving = host.fetches or host.load or not {v.name for v in host.live}.issubset(host.report.resident)
         unload = values.unload_order(host, now) if arriving and values.enabled else []
         self._index.review_warm(host)
         return Wants(
