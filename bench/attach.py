@@ -1,6 +1,6 @@
 """How long an adapter takes to join a running server, and whether that grows with their number.
 
-    python -m bench.attach wait [--size 50MB] [--runs 100] [--link 500MB/s]
+    python -m bench.attach wait [--size 50MB] [--runs 60] [--link 500MB/s]
     python -m bench.attach many [--adapters 10000] [--servers 20]
 
 `wait` has full disks that are held to the link's rate. Its server reads every byte in `on_attach`, and that
@@ -68,22 +68,26 @@ def wait(cluster: LocalCluster, runtimes: str, options: argparse.Namespace) -> N
     size, link = parse_bytes(options.size), parse_rate(options.link)
     rates = {"link_bytes_per_s": link, "disk_bytes_per_s": link}
     cluster.up(machines=1, disk_bytes=HELD * size, runtimes=runtimes, **rates)
-    client, versions = cluster.client(), [f"lora:{index}" for index in range(HELD + options.runs)]
+    client, versions = cluster.client(), [f"lora:{index}" for index in range(2 * (HELD + options.runs))]
     publish(client, 1000, "m:1")
     for version in versions:
         publish(client, size, version)
     (server,) = client.wait(client.start("m:1", runtime="engine"))
     waits: dict[str, list[float]] = {"cold": [], "warm": []}
-    for version in versions:
+    fetches = []
+    for version, other in zip(versions[::2], versions[1::2], strict=True):
+        (pin,) = client.wait(client.start(other, runtime="pin"))
+        fetches.append((pin.fetched_at or 0.0) - pin.created_at)
+        client.stop(pin.id)
+        time.sleep(options.pause)
         for seconds in waits.values():
             took_s = timed_attach(client, server.id, "x", version)
             seconds.append(took_s - json.load(urlopen(f"http://{server.endpoint}/x")))
             time.sleep(options.pause)
             client.wait_for_attachment(server.id, client.detach(server.id, "x"))
     show("warm, beyond the engine's load", waits["warm"][HELD:])
-    show(
-        f"cold, beyond that and {size / link:.3g} s of fetch", [s - size / link for s in waits["cold"][HELD:]]
-    )
+    show("cold, beyond the engine's load", waits["cold"][HELD:])
+    show(f"a start's fetch, whose floor is {1000 * size / link:.0f} ms", fetches[HELD:])
 
 
 def many(cluster: LocalCluster, runtimes: str, options: argparse.Namespace) -> None:
@@ -125,7 +129,7 @@ def main() -> None:
     parser.add_argument("case", choices=["wait", "many"])
     parser.add_argument("--size", default="50MB")
     parser.add_argument("--link", default="500MB/s")
-    parser.add_argument("--runs", type=int, default=100)
+    parser.add_argument("--runs", type=int, default=60)
     parser.add_argument("--pause", type=float, default=0.3, help="seconds for which each stays attached")
     parser.add_argument("--adapters", type=int, default=10_000)
     parser.add_argument("--servers", type=int, default=20)

@@ -31,6 +31,7 @@ from weightline.records.anywhere import RECALLING_SHARES
 from weightline.records.catalog import STILL_RECOVERING, Change, Fence
 from weightline.records.commands import (
     AllowVersions,
+    Attach,
     ChangeDeployment,
     Command,
     CreateStarts,
@@ -337,7 +338,7 @@ class Term:
                 return command.manifest.version not in state.versions and not self._catalog.recovering
             case SetDeployment() | ChangeDeployment(create=True):
                 return command.name not in state.deployments
-        return isinstance(command, CreateStarts | SteerPods)
+        return isinstance(command, CreateStarts | SteerPods | Attach)
 
     async def _commit(self, changes: list[Change], decided: list[_Waiting]) -> int:
         """Sending a batch again is safe: the fence lets it through at most once."""
