@@ -35,10 +35,14 @@ def main() -> None:
     needs: deque[int] = deque(maxlen=max(1, options.calm))
     while True:
         try:
+            deployment = client.get_deployment(name)
+            if deployment.replicas and not deployment.serving:
+                # Requests that are turned away at once look like no demand at all.
+                needs.clear()
             with urlopen(options.router, timeout=5) as reply:
                 needs.append(math.ceil(json.load(reply).get(name, 0) / options.per_replica))
             # It compares with what was asked for, not with what serves. Weightline replaces losses itself.
-            asked = client.get_deployment(name).replicas
+            asked = deployment.replicas
             wanted = min(options.most, max(options.least, *needs))
             if wanted > asked or (wanted < asked and len(needs) == needs.maxlen):
                 # Only the count is sent, so a release that somebody sets meanwhile stays.

@@ -100,9 +100,9 @@ def test_they_serve_through_every_failure(up: Up, tmp_path: Path) -> None:
         traffic = Traffic(url.removeprefix("http://"))
         stack.callback(traffic.end)
         eventually(traffic.ask)
-        traffic.failures.clear()
         traffic.begin()
         traffic.flows(hosts := settled())
+        traffic.failures.clear()
 
         # No catalog, until both have found that out.
         cluster.fault("kill", *CONTROLLERS[:2])

@@ -41,6 +41,10 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
         with urlopen(f"http://{replica.endpoint}/check/{name}", timeout=5) as reply:
             return answer if (answer := json.load(reply))["id"] == replica.id else {}
 
+    def is_offered(replica: StartView, name: str) -> bool:
+        """Asked after the answer too, since an attachment may move while a request is on its way."""
+        return replica.id in [each.id for each in client.endpoints("chat", attached=name)]
+
     def insist(call):
         def attempt():
             with suppress(WeightlineError):
@@ -60,7 +64,9 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
                 for replica in client.endpoints("chat", attached=name):
                     if answer := ask(replica, name):
                         counts["answers"] += 1
-                        if [answer["loaded"].get(name), answer["now"]] != [digests[version]] * 2:
+                        if [answer["loaded"].get(name), answer["now"]] != [
+                            digests[version]
+                        ] * 2 and is_offered(replica, name):
                             breaches.append(
                                 f"{replica.id} was offered with {name}={version}, and said {answer}"
                             )
@@ -91,6 +97,7 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
                 )
                 for server in (each for each in of_machine if each.cmdline()[-1:] == [port]):
                     server.parent().kill()
+                    counts["keepers"] += 1
         elif fault in ("cut", "pause"):
             cluster.fault(fault, replica.machine)
             time.sleep(3)
@@ -110,7 +117,7 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
             over.set()
             list(users)
 
-    assert breaches == []
+    assert breaches == [] and counts["keepers"]
     eventually(lambda: len(client.endpoints("chat")) == 3)
     assert not any(each.attachments or loaded_by(each) for each in client.endpoints("chat"))
     adapters = [copy for copy in client.copies() if copy.version != "m:1"]

@@ -7,6 +7,8 @@ from collections.abc import Callable
 FREE_S = 0.0005
 """Work that is as quick as this is never put off."""
 LONGEST_REST_S = 0.25
+SAVED_S = 0.5
+"""How much idle time counts as rest for later runs, so that the steps of one request follow at once."""
 
 
 class Paced:
@@ -35,4 +37,6 @@ class Paced:
         began_s = time.thread_time()
         self._work()
         if (took_s := time.thread_time() - began_s) > FREE_S:
-            self._rested_at = time.monotonic() + min(self._rest_ratio * took_s, LONGEST_REST_S)
+            now = time.monotonic()
+            due = max(self._rested_at + took_s, now - SAVED_S) + self._rest_ratio * took_s
+            self._rested_at = min(due, now + LONGEST_REST_S)

@@ -291,3 +291,15 @@ def test_the_work_for_one_more_does_not_grow_with_those_that_there_are() -> None
         calls.append(calls_in(lambda command=command: fleet.scheduler.submit(command, fleet.now)))
         calls[-1] += calls_in(fleet.commit)
     assert calls[1] < 1.5 * calls[0]
+
+
+def test_one_that_had_nowhere_else_to_go_still_takes_a_new_version() -> None:
+    fleet, aliases = serving(1, machines=2), [f"n{index}" for index in range(200)]
+    for alias in aliases:
+        fleet.attach(alias, "a:1", 2 if alias == "n0" else 1)
+    fleet.run(2)
+    fleet.scale("m:1", 2)
+    fleet.run(15)
+    fleet.attach("n0", "a:2", 2)
+    fleet.run(20)
+    assert list(fleet.routed("n0").values()) == ["a:2"] * 2

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.attachment_views import AttachmentView
-from weightline.records.attachments import Attachment, Binding, Stage, Target
+from weightline.records.attachments import Binding, Stage, Target
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, State
 from weightline.records.views import AttachedView, AttachmentState
@@ -72,7 +72,8 @@ class Attached:
             del self._shown[id]
 
 
-def summary(state: CatalogState, target: Target, alias: str) -> AttachmentView:
+def summary(state: CatalogState, target: Target, alias: str, able: int | None = None) -> AttachmentView:
+    """A list works `able` out once, with `count_able`."""
     name = target.attachment(alias)
     wish, bindings = state.attachments.get(name), state.bindings_of.get(name, {}).values()
     live = [each for each in bindings if each.start in state.starts]
@@ -81,7 +82,8 @@ def summary(state: CatalogState, target: Target, alias: str) -> AttachmentView:
         return AttachmentView(alias, None, None, word, 0, 0, _first_reason(state, live))
     current = [each for each in live if each.version == wish.version]
     attached = sum(each.stage is Stage.ATTACHED and state.starts[each.start].is_serving for each in current)
-    wanted = _wanted(state, wish)
+    able = count_able(state, target) if able is None else able
+    wanted = min(able, wish.replicas or able)
     arriving = [each for each in current if each.is_arriving]
     failure = wish.reason or next((each.reason for each in current if each.has_failed), None)
     if attached >= max(1, wanted):
@@ -97,14 +99,13 @@ def summary(state: CatalogState, target: Target, alias: str) -> AttachmentView:
 _NO_REPLICA = Reason(Code.NO_CAPACITY, "it waits for a replica that is launched and has room", "no_replica")
 
 
-def _wanted(state: CatalogState, wish: Attachment) -> int:
-    """A replica that is in trouble is not waited for."""
-    if wish.target.is_start:
+def count_able(state: CatalogState, target: Target) -> int:
+    """How many replicas can be waited for. One that is in trouble counts only if there is no other."""
+    if target.is_start:
         return 1
-    deployment = state.deployments.get(wish.target.name)
-    under_way = (State.QUEUED, State.PLACED)
-    able = sum(each.is_serving or each.state in under_way for each in state.replicas_of(wish.target))
-    return min(max(1, able), wish.replicas or able or 1, deployment.replicas if deployment else 0)
+    deployment, under_way = state.deployments.get(target.name), (State.QUEUED, State.PLACED)
+    able = sum(each.is_serving or each.state in under_way for each in state.replicas_of(target))
+    return min(max(1, able), deployment.replicas if deployment else 0)
 
 
 def _first_reason(state: CatalogState, bindings: list[Binding]) -> Reason | None:

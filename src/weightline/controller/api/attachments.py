@@ -1,6 +1,6 @@
 """Calls that give running servers further versions, and take them away."""
 
-from weightline.controller.api.attached import summary
+from weightline.controller.api.attached import count_able, summary
 from weightline.controller.api.context import Api, check_could_exist
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
@@ -92,7 +92,8 @@ async def _list(api: Api, target: Target, query: PageQuery) -> Page[AttachmentVi
     await _require_live(api, target)
     asked = api.state.attachments_of.get(target, {}).values()
     aliases = sorted(each.alias for each in asked if each.alias > after)
-    views = (summary(api.state, target, alias) for alias in aliases)
+    able = count_able(api.state, target)
+    views = (summary(api.state, target, alias, able) for alias in aliases)
     return await api.pacer.page(views, query.limit, lambda view: view.name)
 
 

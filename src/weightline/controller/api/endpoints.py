@@ -129,10 +129,9 @@ def _refuse_if_unknowable(api: Api, only: str | None) -> None:
     While that hides most of a deployment, or may hide all, a router is better off with its old list.
     """
     state, may_be_anywhere = api.state, only is None
-
-    def is_keyless(machine: str) -> bool:
-        enrolment, record = state.enrolments.get(machine), state.machines.get(machine)
-        return bool(enrolment and record and enrolment.credential is None and not record.dead)
+    unenrolled = [each for each in state.enrolments.values() if each.credential is None]
+    records = filter(None, (state.machines.get(each.name) for each in unenrolled))
+    without_key = {record.name for record in records if not record.dead}
 
     def refuse_for(keyless: list[str], known_hosts: int) -> None:
         if 2 * len(keyless) > known_hosts:
@@ -144,15 +143,15 @@ def _refuse_if_unknowable(api: Api, only: str | None) -> None:
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "awaiting_enrolment")
 
     names = [only] if only else list(state.deployments)
-    for name in names:
+    for name in names if unenrolled else ():
         known, starts = state.deployments.get(name), state.starts_of_deployment.get(name, {}).values()
         hosts = [machine for start in starts if start.state is State.RUNNING for machine in start.machines]
-        refuse_for(list(filter(is_keyless, hosts)), len(hosts))
+        refuse_for([host for host in hosts if host in without_key], len(hosts))
         # Replicas that were started since the backup may be on any machine.
         may_be_anywhere |= not hosts and (known is None or known.restored or known.replicas > 0)
     if may_be_anywhere:
-        awaited = [each.name for each in state.enrolments.values() if each.is_awaited]
-        refuse_for([*filter(is_keyless, state.machines), *awaited], 0)
+        awaited = [each.name for each in unenrolled if each.is_awaited]
+        refuse_for([*sorted(without_key), *awaited], 0)
     if any(known.is_unknown(time.time()) for known in filter(None, map(state.deployments.get, names))):
         message = "the catalog was just restored, and machines have yet to say which replicas they run; retry"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)

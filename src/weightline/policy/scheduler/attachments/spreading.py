@@ -95,24 +95,26 @@ class Spreading:
         """Those that serve with it keep it. Then come those that hold the copy, and then the emptiest."""
         state, moves, held = self._state, self._moves, self._outdated | self._current
 
-        def may_keep(id: str) -> bool:
-            return id not in moves.replicas and not (id in held and held[id].name in moves.bindings)
-
-        keepers = [state.starts[id] for id in held if may_keep(id) and state.starts[id].is_serving]
+        shed = {id for id, binding in held.items() if binding.name in moves.bindings}
+        staying = (state.starts[id] for id in held if id not in shed and id not in moves.replicas)
+        keepers = [each for each in staying if each.is_serving]
         keepers.sort(key=lambda each: (not self._has_it(each.name), held[each.name].serial))
         if (lack := wanted - len(keepers) - max(0, len(self._failed) - SPARE_TRIES)) <= 0:
             return keepers[:wanted]
         able, holders = self._with_room(), state.holding_any(self._wish.version)
         crowded = crowded_above([self._count(each) for each in able])
 
-        def rank(replica: Start) -> tuple[bool, bool, bool, bool, int, int]:
-            count, unable = self._count(replica), inability(self._cache, replica) is not None
+        def rank(replica: Start) -> tuple[int, ...]:
+            id, count, unable = (
+                replica.name,
+                self._count(replica),
+                inability(self._cache, replica) is not None,
+            )
             fetches = sum(machine not in holders for machine in replica.machines)
-            return unable, not replica.is_serving, replica.name not in held, count > crowded, fetches, count
+            return unable, not replica.is_serving, id in shed, id not in held, count > crowded, fetches, count
 
-        others = (
-            each for each in able if may_keep(each.name) and not (each.name in held and each.is_serving)
-        )
+        kept = {each.name for each in keepers}
+        others = (each for each in able if each.name not in kept and each.name not in moves.replicas)
         return keepers + nsmallest(lack, others, key=rank)
 
     def _load(self, chosen: list[Start], may_try: bool) -> None:
