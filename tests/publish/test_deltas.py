@@ -232,7 +232,8 @@ def test_a_delta_that_fails_its_trial_or_has_no_room_is_not_saved(model, caplog,
         monkeypatch.setattr(coding, "SpooledTemporaryFile", lambda _: spool(1, dir=model.folder / "none"))
     model.publish(1, {"w.dat": FLAT_OLD})
     assert model.publish(2, {"w.dat": (new := nudged(FLAT_OLD, 0.02, len(fault)))}, base=1).base is None
-    assert model.read(model.claim(2).manifest.files[0]) == new and fault in caplog.text
+    assert model.read(model.claim(2).manifest.files[0]) == new
+    assert (fault if fault == "No such file" else "in its trial") in caplog.text
 
 
 def test_a_delta_is_no_part_of_a_versions_identity(cluster, model, caplog):

@@ -53,6 +53,7 @@ int main(int count, char **words) {
         short_ones += length < size / 2;
         for (int64_t instructions = CODEC_PORTABLE; instructions <= fastest; instructions++) {
             REQUIRE(delta_make(instructions, scratch, base, target, size, room) == length && !memcmp(room, record, length));
+            REQUIRE(delta_gives(instructions, scratch, base, record, length, target, size));
             uint8_t *from = below(2) ? memcpy(rebuilt, base, size) : (memset(rebuilt, 7, size), base);
             REQUIRE(!delta_apply(instructions, scratch, from, record, length, rebuilt, size) && !memcmp(rebuilt, target, size));
         }

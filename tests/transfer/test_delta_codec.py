@@ -26,7 +26,9 @@ def record_of(base: bytes, target: bytes) -> bytes:
     (record,) = {DeltaCodec(each).make(base, target) for each in Instructions}
     for each in Instructions:
         DeltaCodec(each).apply(base, record, memoryview(rebuilt := bytearray(len(target))))
-        assert rebuilt == target
+        assert rebuilt == target and DeltaCodec(each).gives(base, record, target)
+        rebuilt[-1] ^= 1
+        assert not DeltaCodec(each).gives(base, record, rebuilt)
     return record
 
 

@@ -361,13 +361,24 @@ int64_t delta_make(int64_t instructions, DeltaScratch *scratch, const uint8_t *b
     return length;
 }
 
-int64_t delta_apply(int64_t instructions, DeltaScratch *scratch, const uint8_t *base, const uint8_t *record, int64_t length,
-                    uint8_t *target, int64_t size) {
+// Fills `target`, or else compares with `expected`.
+static bool apply_record(int64_t instructions, DeltaScratch *s, const uint8_t *base, const uint8_t *record, int64_t length,
+                         uint8_t *target, const uint8_t *expected, int64_t size) {
     for (int64_t at = 0; at < size; at += BLOCK) {
-        if (length <= 0) return -1;
-        int64_t used = appliers[instructions](scratch, base + at, record, length, target + at, smaller(BLOCK, size - at));
-        if (used < 0) return -1;
+        int64_t block = smaller(BLOCK, size - at);
+        int64_t used = length > 0 ? appliers[instructions](s, base + at, record, length, target ? target + at : s->steps, block) : -1;
+        if (used < 0 || (!target && memcmp(s->steps, expected + at, block))) return false;
         record += used, length -= used;
     }
-    return length ? -1 : 0;
+    return !length;
+}
+
+int64_t delta_apply(int64_t instructions, DeltaScratch *scratch, const uint8_t *base, const uint8_t *record, int64_t length,
+                    uint8_t *target, int64_t size) {
+    return apply_record(instructions, scratch, base, record, length, target, NULL, size) ? 0 : -1;
+}
+
+int64_t delta_gives(int64_t instructions, DeltaScratch *scratch, const uint8_t *base, const uint8_t *record, int64_t length,
+                    const uint8_t *target, int64_t size) {
+    return apply_record(instructions, scratch, base, record, length, NULL, target, size);
 }

@@ -18,3 +18,7 @@ int64_t delta_make(int64_t instructions, DeltaScratch *scratch, const uint8_t *b
 // anything, and only the chunk's hash shows that the result is right.
 int64_t delta_apply(int64_t instructions, DeltaScratch *scratch, const uint8_t *base, const uint8_t *record, int64_t length,
                     uint8_t *target, int64_t size);
+
+// Whether applying the record gives `target`. It compares each block while that is in the processor's cache.
+int64_t delta_gives(int64_t instructions, DeltaScratch *scratch, const uint8_t *base, const uint8_t *record, int64_t length,
+                    const uint8_t *target, int64_t size);

@@ -3,7 +3,8 @@
 import logging
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import cache, lru_cache, partial
 from itertools import groupby
 from typing import TypeVar
 
@@ -54,7 +55,7 @@ class Base:
         chunks = sorted({chunk for chunk, _ in self._pieces(spans) if chunk[0] != ZEROS})
         while True:
             with suppress(_NotInFolder):
-                return await self._try(await self._fetch(chunks), work)
+                return await self._workers.run(partial(self._work_on, await self._fetch(chunks), work))
 
     async def read(self, digest: str, start: int, end: int) -> bytes:
         spans = [Span(digest, start, end - start)]
@@ -98,46 +99,40 @@ class Base:
                     raise BaseUnreadable(f"{self.name} cannot be read: {error}") from None
         return fetched
 
-    async def _try(self, fetched: Mapping[_Chunk, memoryview], work: Callable[[Bench, Join], T]) -> T:
-        def run(bench: Bench) -> T:
-            last: dict[_Chunk, memoryview] = {}
+    def _work_on(
+        self, fetched: Mapping[_Chunk, memoryview], work: Callable[[Bench, Join], T], bench: Bench
+    ) -> T:
+        @cache
+        def descriptor(digest: str) -> int:
+            # Opening a pipe would wait for its writer.
+            closing.callback(os.close, opened := os.open(self._paths[digest], os.O_RDONLY | os.O_NONBLOCK))
+            return opened
 
-            def piece(chunk: _Chunk, within: slice) -> Buffer:
-                if chunk[0] == ZEROS:
-                    return bytes(within.stop - within.start)
-                if chunk not in last:
-                    last.clear()
-                    last[chunk] = self._verified(chunk, fetched.get(chunk), bench)
-                return last[chunk][within]
-
-            def join(spans: list[Span]) -> Buffer:
-                if len(pieces := list(self._pieces(spans))) == 1:
-                    return piece(*pieces[0])
-                joined, at = bench.joined.reserve(sum(span.length for span in spans)), 0
-                for chunk, within in pieces:
-                    joined[at : (at := at + within.stop - within.start)] = piece(chunk, within)
-                return joined
-
-            return work(bench, join)
-
-        return await self._workers.run(run)
-
-    def _verified(self, chunk: _Chunk, fetched: memoryview | None, bench: Bench) -> memoryview:
-        digest, index = chunk
-        file, start = self.files[digest], index * self.files[digest].chunk_bytes
-        expected = self._chunk_lists[digest][index * HASH_BYTES : (index + 1) * HASH_BYTES]
-        if fetched is not None:
-            if blake3(fetched).digest() != expected:
-                raise BaseUnreadable(f"{shown(file.path)} of {self.name} is damaged at the origin")
-            return fetched
-        data = bench.chunk.reserve(min(file.chunk_bytes, file.bytes - start))
-        with suppress(OSError), open(self._paths[digest], "rb", 0, opener=_at_once) as opened:
-            if os.preadv(opened.fileno(), [data], start) == len(data) and blake3(data).digest() == expected:
+        @lru_cache(maxsize=1)
+        def verified(digest: str, index: int) -> memoryview:
+            file, start = self.files[digest], index * self.files[digest].chunk_bytes
+            expected = self._chunk_lists[digest][index * HASH_BYTES : (index + 1) * HASH_BYTES]
+            if (data := fetched.get((digest, index))) is not None:
+                if blake3(data).digest() != expected:
+                    raise BaseUnreadable(f"{shown(file.path)} of {self.name} is damaged at the origin")
                 return data
-        self._in_folder.discard(digest)
-        raise _NotInFolder
+            data = bench.chunk.reserve(size := min(file.chunk_bytes, file.bytes - start))
+            with suppress(OSError):
+                if os.preadv(descriptor(digest), [data], start) == size and blake3(data).digest() == expected:
+                    return data
+            self._in_folder.discard(digest)
+            raise _NotInFolder
 
+        def piece(chunk: _Chunk, within: slice) -> Buffer:
+            return bytes(within.stop - within.start) if chunk[0] == ZEROS else verified(*chunk)[within]
 
-def _at_once(path: str, flags: int) -> int:
-    """Opening a pipe would wait for its writer."""
-    return os.open(path, flags | os.O_NONBLOCK)
+        def join(spans: list[Span]) -> Buffer:
+            if len(pieces := list(self._pieces(spans))) == 1:
+                return piece(*pieces[0])
+            joined, at = bench.joined.reserve(sum(span.length for span in spans)), 0
+            for chunk, within in pieces:
+                joined[at : (at := at + within.stop - within.start)] = piece(chunk, within)
+            return joined
+
+        with ExitStack() as closing:
+            return work(bench, join)

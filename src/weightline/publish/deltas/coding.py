@@ -29,19 +29,13 @@ class Bench(threading.local):
 
     def __init__(self) -> None:
         self.chunk, self.joined = Room(), Room()
-        self._codec, self._rebuilt = DeltaCodec(), bytearray()
+        self._codec = DeltaCodec()
 
     def record(self, base: Buffer, target: Buffer) -> bytes:
         """A record that has been tried."""
         record = self._codec.make(base, target)
-        if len(self._rebuilt) != len(target):
-            self._rebuilt = bytearray(len(target))
-        try:
-            self._codec.apply(base, record, memoryview(self._rebuilt))
-        except ValueError as error:
-            raise FailedTrial(f"it failed its trial: {error}") from None
-        if self._rebuilt != target:
-            raise FailedTrial("it failed its trial: it gave other bytes")
+        if not self._codec.gives(base, record, target):
+            raise FailedTrial("in its trial, it did not give back the file's bytes")
         return record
 
 

@@ -1,7 +1,6 @@
 """A folder, or one file, on this machine."""
 
 import asyncio
-import mmap
 import os
 import posixpath
 import stat
@@ -19,12 +18,12 @@ from weightline.publish.leftovers import FOLDER_OF_PARTS
 from weightline.publish.selection import Selection
 from weightline.publish.sources import hub_downloads
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
+from weightline.publish.sources.buffers import Buffers
 from weightline.publish.sources.writers import Writers
 from weightline.records.reasons import Code, WeightlineError
 
 _BOOKKEEPING = ("/.git", "/.cache/huggingface")
 """Never part of a model. A clone's .git holds every weight again, and may hold a token."""
-_HUGE_PAGE_BYTES = 2 * 1024 * 1024
 _STAMP_STEP_S = 2.0
 """A write that follows another within this long may leave the time stamps as they are."""
 _FORK_S = 0.2
@@ -52,6 +51,7 @@ class Folder(Source):
         self._listed: list[SourceFile] = []
         self._watched: set[str] = set()
         self._noted: set[str] = set()
+        self._buffers = Buffers()
 
     async def files(self) -> list[SourceFile]:
         self.folders: list[str] = []
@@ -147,7 +147,7 @@ class Folder(Source):
         return f"samples {file.bytes} {blake3(b''.join(samples)).hexdigest()}"
 
     def _read(self, file: SourceFile, start: int, end: int) -> Buffer:
-        data = _new_buffer(end - start)
+        data = self._buffers.take(end - start)
         try:
             with open(f"{self._root}/{file.path}", "rb", buffering=0) as opened:
                 count = os.preadv(opened.fileno(), [data], start)
@@ -156,16 +156,6 @@ class Folder(Source):
         if count != end - start:
             raise changed(file.path)
         return data
-
-
-def _new_buffer(size: int) -> memoryview:
-    """A large one is in huge pages if possible, since faulting in small ones outweighs the read."""
-    if size < _HUGE_PAGE_BYTES:
-        return memoryview(bytearray(size))
-    pages = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-    with suppress(AttributeError, OSError):
-        pages.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(pages)
 
 
 def _is_hub_cache(folder: Path) -> bool:
