@@ -7,6 +7,8 @@ import pickle
 import struct
 from itertools import accumulate, count
 from pathlib import Path
+from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,18 +16,25 @@ from tests.support.api import Http
 from tests.support.clusters import weightline
 from tests.support.deltas import nudged
 from tests.support.model_files import zipped
-from tests.support.origin import noise, read_all, write_folder
+from tests.support.origin import noise, read_all, save, write_folder
 from weightline.client import ClusterFile
 from weightline.common.config import OriginAccess
 from weightline.lab.weights import weights, with_changes
 from weightline.origin import layout
+from weightline.origin.bucket import Bucket
+from weightline.origin.errors import Passing
 from weightline.origin.store import Origin
 from weightline.publish.deltas import coding
+from weightline.publish.deltas.making import Deltas
+from weightline.publish.deltas.options import BaseOption
 from weightline.publish.formats.archives import TORCH_MAGIC
+from weightline.publish.formats.tensors import tensors_in
+from weightline.publish.upload import upload
 from weightline.records.parts import part_manifests
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import VersionView
 from weightline.transfer.delta import DeltaCodec
+from weightline.transfer.delta_batch import BatchMaker, FailedTrial
 from weightline.transfer.delta_files import DeltaIndex
 
 MB = 1_000_000
@@ -221,19 +230,17 @@ def test_a_base_that_is_damaged_at_the_origin_costs_only_the_delta_unless_a_fold
     assert "is damaged at the origin" in caplog.text
 
 
-@pytest.mark.parametrize("fault", ["other bytes", "malformed", "No such file"])
+@pytest.mark.parametrize("fault", ["in its trial", "No such file"])
 def test_a_delta_that_fails_its_trial_or_has_no_room_is_not_saved(model, caplog, monkeypatch, fault):
-    make, spool = DeltaCodec.make, coding.SpooledTemporaryFile
-    if fault == "other bytes":
-        monkeypatch.setattr(DeltaCodec, "make", lambda codec, base, _: make(codec, base, base))
-    elif fault == "malformed":
-        monkeypatch.setattr(DeltaCodec, "make", lambda *given: make(*given)[:-1])
+    spool = coding.SpooledTemporaryFile
+    if fault == "in its trial":
+        monkeypatch.setattr(BatchMaker, "make", Mock(side_effect=FailedTrial(fault)))
     else:
         monkeypatch.setattr(coding, "SpooledTemporaryFile", lambda _: spool(1, dir=model.folder / "none"))
     model.publish(1, {"w.dat": FLAT_OLD})
     assert model.publish(2, {"w.dat": (new := nudged(FLAT_OLD, 0.02, len(fault)))}, base=1).base is None
     assert model.read(model.claim(2).manifest.files[0]) == new
-    assert (fault if fault == "No such file" else "in its trial") in caplog.text
+    assert fault in caplog.text
 
 
 def test_a_delta_is_no_part_of_a_versions_identity(cluster, model, caplog):
@@ -258,6 +265,47 @@ def test_a_purge_removes_a_delta_with_the_last_version_that_has_it(model, caplog
     assert asyncio.run(model.origin.copies.find([patch.file.sha256])) == {patch.file.sha256: []}
     assert model.publish(4, {"w.dat": nudged(old, 0.01)}, base=1).base is None
     assert "has been purged" in caplog.text
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+async def test_a_bucket_is_read_once_for_the_version_and_its_delta(
+    origin, s3, tmp_path, monkeypatch, in_place
+):
+    await save(origin.writer(), "m:1", write_folder(tmp_path / "old", {"w.safetensors": safetensors(OLD)}))
+    s3.make_bucket(name := f"bucket{in_place:d}", versioned=True)
+    s3.put(f"{name}/m/w.safetensors", safetensors(NEW))
+    monkeypatch.delattr(Deltas, "_read_again")
+    patches, options = [], {"base": BaseOption("m:1"), "in_place": in_place}
+    await upload(f"s3://{name}/m", origin.writer(), on_patches=patches.extend, **options)
+    assert [(patch.path, patch.bytes < SMALL) for patch in patches] == [("w.safetensors", True)]
+
+
+@pytest.mark.parametrize("write", [safetensors, gguf, torch_zip, legacy_torch])
+def test_a_damaged_header_gives_only_tensors_that_lie_within_the_file(write):
+    whole, random = write({"a": noise(64), "b": noise(32)}), Random(1)
+    found = tensors_in(len(whole), lambda start, end: whole[start:end])
+    assert {name: whole[start:end] for name, start, end in found}.items() >= {
+        ("a", noise(64)),
+        ("b", noise(32)),
+    }
+    for _ in range(3000):
+        data = bytearray(whole[: random.choice([len(whole), random.randrange(1, len(whole))])])
+        data[random.randrange(len(data))] = random.randrange(256)
+        ends = [at for each in tensors_in(len(data), lambda a, b, data=data: data[a:b]) for at in each[1:]]
+        assert [0, *ends, len(data)] == sorted([0, *ends, len(data)])
+
+
+def test_an_upload_that_begins_again_begins_its_delta_again(model, monkeypatch):
+    model.publish(1, {"w.dat": FLAT_OLD})
+
+    async def fail_once(bucket, key, parts, *_):
+        monkeypatch.undo()
+        await anext(parts)
+        raise Passing(Code.ORIGIN_UNAVAILABLE, "the connection was lost")
+
+    monkeypatch.setattr(Bucket, "put_parts", fail_once)
+    assert model.publish(2, files := {"w.dat": nudged(FLAT_OLD, 0.005)}, base=1).delta_bytes < SMALL
+    assert model.rebuilt() == files and Bucket.put_parts is not fail_once
 
 
 def test_a_repair_makes_the_delta_again(model):

@@ -7,8 +7,18 @@ import pytest
 from tests.support.model_files import MIB
 from tests.support.origin import noise, read_all, write_folder
 from tests.support.publishing import paths
+from weightline.publish.sources.buffers import Buffers
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
+
+
+def test_a_buffer_is_used_again_only_when_its_last_view_has_gone():
+    buffers, size = Buffers(), 3 << 20
+    (tail := buffers.take(size)[-4:])[:] = b"kept"
+    buffers.take(size)[-4:] = b"next"
+    assert tail == b"kept"
+    del tail
+    assert buffers.take(size)[-4:] == b"kept"
 
 
 async def test_a_snapshot_of_links_gives_the_bytes_of_their_targets(origin, tmp_path):

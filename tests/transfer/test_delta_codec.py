@@ -1,5 +1,6 @@
 """The delta codec loses nothing, is small where training has left little changed, and trusts no input."""
 
+import ctypes
 import hashlib
 import math
 import subprocess
@@ -15,6 +16,7 @@ from weightline.lab.weights import trained, weights, with_changes
 from weightline.records.manifests import FileEntry
 from weightline.transfer import native
 from weightline.transfer.delta import DeltaCodec
+from weightline.transfer.delta_batch import BatchMaker, Excerpt, FailedTrial
 from weightline.transfer.delta_files import ZEROS, DeltaIndex, Span
 from weightline.transfer.native import Instructions
 
@@ -26,9 +28,7 @@ def record_of(base: bytes, target: bytes) -> bytes:
     (record,) = {DeltaCodec(each).make(base, target) for each in Instructions}
     for each in Instructions:
         DeltaCodec(each).apply(base, record, memoryview(rebuilt := bytearray(len(target))))
-        assert rebuilt == target and DeltaCodec(each).gives(base, record, target)
-        rebuilt[-1] ^= 1
-        assert not DeltaCodec(each).gives(base, record, rebuilt)
+        assert rebuilt == target
     return record
 
 
@@ -93,6 +93,24 @@ def test_damaged_records_under_the_sanitizers(tmp_path: Path):
     subprocess.run(["gcc", *flags, "-I", folder, "-o", program, *sources], check=True)
     short, refused = map(int, subprocess.check_output([program, "1", "1000"]).split())
     assert short > 300 and refused > 5000
+
+
+def test_a_maker_that_goes_wrong_fails_its_trial(tmp_path: Path, monkeypatch):
+    """This one says that nothing has changed."""
+    folder, installed = Path(native.__file__).parent, native.library()
+    (tmp_path / "wrong.c").write_text(
+        "long wrong(long i, void *s, void *b, void *t, long n, char *r) { return *r = 0, 1; }"
+    )
+    sources = folder / "delta_batch.c", tmp_path / "wrong.c", installed._name
+    subprocess.run(
+        ["gcc", "-shared", "-fPIC", "-Ddelta_make=wrong", "-o", tmp_path / "so", *sources], check=True
+    )
+    faulty = ctypes.CDLL(tmp_path / "so").delta_make_batch
+    faulty.argtypes, faulty.restype = installed.delta_make_batch.argtypes, ctypes.c_int64
+    monkeypatch.setattr(installed, "delta_make_batch", faulty)
+    assert BatchMaker().make([[Excerpt(0, 100)]] * 2, bytes(200), 100) == (b"\0\0", [1, 1])
+    with pytest.raises(FailedTrial):
+        BatchMaker().make([[Excerpt(0, 100)]] * 2, bytes(199) + b"!", 100)
 
 
 def entry_of(data: bytes) -> FileEntry:

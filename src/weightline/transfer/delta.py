@@ -29,11 +29,6 @@ class DeltaCodec:
         ):
             raise ValueError("the delta's record is malformed")
 
-    def gives(self, base: Buffer, record: Buffer, target: Buffer) -> bool:
-        size, scratch = _common_size(base, target), self._scratch.address
-        given = pointer(base), pointer(record), len(record), pointer(target)
-        return bool(library().delta_gives(self.instructions, scratch, *given, size))
-
 
 def _common_size(base: Buffer, target: Buffer) -> int:
     if len(base) != len(target):

@@ -49,7 +49,7 @@ _SIGNATURES = {
     "delta_room": "i i",
     "delta_make": "i ipppip",
     "delta_apply": "i ipppipi",
-    "delta_gives": "i ipppipi",
+    "delta_make_batch": "i ipppiippp",
 }
 """The type of each function's result, and those of its arguments."""
 _BufferView = c_void_p * 11

@@ -1,12 +1,11 @@
 """The earlier version's bytes, from a folder where that has them right, and otherwise from the origin."""
 
+import asyncio
 import logging
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, suppress
-from functools import cache, lru_cache, partial
-from itertools import groupby
-from typing import TypeVar
+from functools import partial
 
 from blake3 import blake3
 
@@ -14,16 +13,12 @@ from weightline.common.chunks import HASH_BYTES, Buffer
 from weightline.origin.layout import Claim
 from weightline.origin.store import Origin
 from weightline.origin.tasks import SharedCalls, in_parallel
-from weightline.publish.deltas.coding import Bench, Workers
+from weightline.publish.deltas.coding import Workers
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
-from weightline.transfer.delta_files import ZEROS, Span
-
-T = TypeVar("T")
-_Chunk = tuple[str, int]
-"""A file's digest, and an index in it."""
-Join = Callable[[list[Span]], Buffer]
-"""Gives those bytes end to end, verified. They last until its next call."""
+from weightline.transfer.delta_batch import BatchMaker, Excerpt, Records, WrongChunk
+from weightline.transfer.delta_files import ZEROS, Counterpart, Span
+from weightline.transfer.native import pointer
 
 _ATTEMPTS = 3
 _RANGES_AT_ONCE = 8
@@ -35,104 +30,138 @@ class BaseUnreadable(Exception):
     """The origin does not give the base's right bytes."""
 
 
-class _NotInFolder(Exception):
-    pass
-
-
 class Base:
+    """A chunk of one of its files is named by its `Span`."""
+
     def __init__(self, origin: Origin, claim: Claim, folder: str | None, workers: Workers) -> None:
         self.name = claim.manifest.version
         self.files = claim.manifest.distinct_files()
         self._origin, self._folder, self._workers = origin, folder, workers
-        self._chunk_lists: dict[str, bytes] = {}
+        self._chunk_lists: dict[str, memoryview] = {}
         self._chunk_list = SharedCalls(origin.chunk_list)
-        is_one_file = os.path.isfile(folder or "")
-        self._paths = {d: f"{folder}" if is_one_file else f"{folder}/{f.path}" for d, f in self.files.items()}
-        self._in_folder = set(self.files if folder else ())
+        self._paths: dict[str, str] = {}
+        """By digest, the files in the folder that have not been found wrong."""
+        for digest, file in self.files.items() if folder else ():
+            self._paths[digest] = f"{folder}/{file.path}" if os.path.isdir(str(folder)) else str(folder)
 
-    async def using(self, spans: list[Span], work: Callable[[Bench, Join], T]) -> T:
-        """Runs `work` on a thread, where it may join any ranges within `spans`."""
-        chunks = sorted({chunk for chunk, _ in self._pieces(spans) if chunk[0] != ZEROS})
+    async def records(self, counterpart: Counterpart, start: int, data: Buffer, step: int) -> Records:
+        """For the chunks in `data`, which lies at `start` in its file."""
+        end = start + len(data)
+        ranges = [
+            list(self._split(counterpart.of(at, min(step, end - at)))) for at in range(start, end, step)
+        ]
+        chunks = [chunk for each in ranges for chunk, _, _ in each]
+
+        def make(fetched: Mapping[Span, memoryview], maker: BatchMaker) -> Records:
+            def excerpt(chunk: Span, first: int, length: int) -> Excerpt:
+                if chunk.digest == ZEROS:
+                    return Excerpt(0, length)
+                addresses = pointer(self._hash_of(chunk)), pointer(fetched[chunk]) if chunk in fetched else 0
+                return Excerpt(
+                    first, length, *addresses, chunk.length, opened.get(chunk.digest, -1), chunk.offset
+                )
+
+            with ExitStack() as closing:
+                opened = self._open(chunks, closing)
+                return maker.make([[excerpt(*one) for one in each] for each in ranges], data, step)
+
         while True:
-            with suppress(_NotInFolder):
-                return await self._workers.run(partial(self._work_on, await self._fetch(chunks), work))
+            fetched = await self._fetch(chunks)
+            try:
+                return await self._workers.run(partial(make, fetched))
+            except WrongChunk as wrong:
+                self._distrust(chunks[wrong.args[0]], fetched)
 
     async def read(self, digest: str, start: int, end: int) -> bytes:
-        spans = [Span(digest, start, end - start)]
-        return await self.using(spans, lambda _, join: bytes(join(spans)))
+        ranges = self._split([Span(digest, start, end - start)])
+        return b"".join([(await self._verified(chunk))[at : at + length] for chunk, at, length in ranges])
 
     def tell_of_wrong_files(self) -> None:
-        wrong = [file.path for digest, file in self.files.items() if digest not in self._in_folder]
+        wrong = [file.path for digest, file in self.files.items() if digest not in self._paths]
         if self._folder and wrong:
             named = shown(min(wrong)) + (f" and {len(wrong) - 1} more" if wrong[1:] else "")
             log.warning(
                 "--base-dir does not have %s as saved in %s, so the origin was read.", named, self.name
             )
 
-    def _pieces(self, spans: Iterable[Span]) -> Iterator[tuple[_Chunk, slice]]:
-        for digest, start, length in spans:
-            step = length if digest == ZEROS else self.files[digest].chunk_bytes
-            for at in range(start - start % step, start + length, step):
-                yield (digest, at // step), slice(max(0, start - at), min(step, start + length - at))
+    async def _verified(self, chunk: Span) -> Buffer:
+        def from_folder() -> bytes:
+            with ExitStack() as closing, suppress(OSError, KeyError):
+                return os.pread(self._open([chunk], closing)[chunk.digest], chunk.length, chunk.offset)
+            return b""
 
-    async def _fetch(self, chunks: list[_Chunk]) -> dict[_Chunk, memoryview]:
+        while True:
+            fetched = await self._fetch([chunk])
+            data: Buffer = fetched[chunk] if chunk in fetched else await asyncio.to_thread(from_folder)
+            if blake3(data).digest() == self._hash_of(chunk):
+                return data
+            self._distrust(chunk, fetched)
+
+    def _distrust(self, chunk: Span, fetched: Mapping[Span, memoryview]) -> None:
+        if chunk in fetched:
+            raise BaseUnreadable(
+                f"{shown(self.files[chunk.digest].path)} of {self.name} is damaged at the origin"
+            )
+        self._paths.pop(chunk.digest, None)
+
+    def _split(self, spans: Iterable[Span]) -> Iterator[tuple[Span, int, int]]:
+        """Each chunk that they touch, with a start and a length within it."""
+        for span in spans:
+            if span.digest == ZEROS:
+                yield span, 0, span.length
+                continue
+            file, end = self.files[span.digest], span.offset + span.length
+            for at in range(span.offset - span.offset % file.chunk_bytes, end, file.chunk_bytes):
+                chunk, first = (
+                    Span(span.digest, at, min(file.chunk_bytes, file.bytes - at)),
+                    max(at, span.offset),
+                )
+                yield chunk, first - at, min(end, at + chunk.length) - first
+
+    def _hash_of(self, chunk: Span) -> memoryview:
+        at = chunk.offset // self.files[chunk.digest].chunk_bytes * HASH_BYTES
+        return self._chunk_lists[chunk.digest][at : at + HASH_BYTES]
+
+    def _open(self, chunks: Iterable[Span], closing: ExitStack) -> dict[str, int]:
+        """The descriptors of their files in the folder, by digest."""
+        opened = {}
+        for digest in {chunk.digest for chunk in chunks}:
+            with suppress(OSError, KeyError):
+                # Opening a pipe would wait for its writer.
+                opened[digest] = os.open(self._paths[digest], os.O_RDONLY | os.O_NONBLOCK)
+                closing.callback(os.close, opened[digest])
+        return opened
+
+    async def _fetch(self, chunks: list[Span]) -> dict[Span, memoryview]:
         """Those that the folder cannot give, in as few requests as they allow. All get their chunk lists."""
-        fetched: dict[_Chunk, memoryview] = {}
+        fetched: dict[Span, memoryview] = {}
+        runs: list[list[Span]] = []
+        for chunk in sorted(
+            {each for each in chunks if each.digest != ZEROS and each.digest not in self._paths}
+        ):
+            last = runs[-1][-1] if runs else None
+            if not last or (last.digest, last.offset + last.length) != (chunk.digest, chunk.offset):
+                runs.append([])
+            runs[-1].append(chunk)
 
-        async def fetch_run(run: list[_Chunk]) -> None:
-            step = (file := self.files[run[0][0]]).chunk_bytes
-            length = min(len(run) * step, file.bytes - (start := run[0][1] * step))
+        async def fetch_run(run: list[Span]) -> None:
+            file, start, length = self.files[run[0].digest], run[0].offset, sum(each.length for each in run)
             pieces = [piece async for piece in self._origin.read(file, start, length, at_once=True)]
             data = memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
-            fetched.update((chunk, data[n * step : (n + 1) * step]) for n, chunk in enumerate(run))
+            fetched.update((chunk, data[chunk.offset - start :][: chunk.length]) for chunk in run)
 
-        absent = enumerate(chunk for chunk in chunks if chunk[0] not in self._in_folder)
-        runs = [[c for _, c in run] for _, run in groupby(absent, lambda at: (at[1][0], at[1][1] - at[0]))]
         for attempts_left in reversed(range(_ATTEMPTS)):
             try:
-                for digest in {digest for digest, _ in chunks} - self._chunk_lists.keys():
-                    self._chunk_lists[digest] = await self._chunk_list(self.files[digest])
+                for digest in {each.digest for each in chunks if each.digest not in self._chunk_lists} - {
+                    ZEROS
+                }:
+                    # A thread may be reading the one that another call has fetched meanwhile.
+                    self._chunk_lists.setdefault(
+                        digest, memoryview(await self._chunk_list(self.files[digest]))
+                    )
                 await in_parallel(fetch_run, runs, _RANGES_AT_ONCE)
                 break
             except WeightlineError as error:
                 if error.reason.code is Code.ORIGIN_CHANGED or not attempts_left:
                     raise BaseUnreadable(f"{self.name} cannot be read: {error}") from None
         return fetched
-
-    def _work_on(
-        self, fetched: Mapping[_Chunk, memoryview], work: Callable[[Bench, Join], T], bench: Bench
-    ) -> T:
-        @cache
-        def descriptor(digest: str) -> int:
-            # Opening a pipe would wait for its writer.
-            closing.callback(os.close, opened := os.open(self._paths[digest], os.O_RDONLY | os.O_NONBLOCK))
-            return opened
-
-        @lru_cache(maxsize=1)
-        def verified(digest: str, index: int) -> memoryview:
-            file, start = self.files[digest], index * self.files[digest].chunk_bytes
-            expected = self._chunk_lists[digest][index * HASH_BYTES : (index + 1) * HASH_BYTES]
-            if (data := fetched.get((digest, index))) is not None:
-                if blake3(data).digest() != expected:
-                    raise BaseUnreadable(f"{shown(file.path)} of {self.name} is damaged at the origin")
-                return data
-            data = bench.chunk.reserve(size := min(file.chunk_bytes, file.bytes - start))
-            with suppress(OSError):
-                if os.preadv(descriptor(digest), [data], start) == size and blake3(data).digest() == expected:
-                    return data
-            self._in_folder.discard(digest)
-            raise _NotInFolder
-
-        def piece(chunk: _Chunk, within: slice) -> Buffer:
-            return bytes(within.stop - within.start) if chunk[0] == ZEROS else verified(*chunk)[within]
-
-        def join(spans: list[Span]) -> Buffer:
-            if len(pieces := list(self._pieces(spans))) == 1:
-                return piece(*pieces[0])
-            joined, at = bench.joined.reserve(sum(span.length for span in spans)), 0
-            for chunk, within in pieces:
-                joined[at : (at := at + within.stop - within.start)] = piece(chunk, within)
-            return joined
-
-        with ExitStack() as closing:
-            return work(bench, join)

@@ -10,9 +10,8 @@ from typing import TypeVar
 
 from weightline.common.chunks import Buffer
 from weightline.publish.sources.base import Source, SourceFile
-from weightline.transfer.delta import DeltaCodec
+from weightline.transfer.delta_batch import BatchMaker, Records
 from weightline.transfer.delta_files import Counterpart, head_of
-from weightline.transfer.native import Room
 
 T = TypeVar("T")
 
@@ -20,32 +19,18 @@ _IN_MEMORY_BYTES = 64 * 1024 * 1024
 _MOST_THREADS = 16
 
 
-class FailedTrial(Exception):
-    """A record did not give back the bytes that it was made from."""
-
-
-class Bench(threading.local):
-    """Each thread's own codec and buffers, which stay in its core's cache."""
-
+class _OwnMaker(threading.local):
     def __init__(self) -> None:
-        self.chunk, self.joined = Room(), Room()
-        self._codec = DeltaCodec()
-
-    def record(self, base: Buffer, target: Buffer) -> bytes:
-        """A record that has been tried."""
-        record = self._codec.make(base, target)
-        if not self._codec.gives(base, record, target):
-            raise FailedTrial("in its trial, it did not give back the file's bytes")
-        return record
+        self.maker = BatchMaker()
 
 
 class Workers:
     def __init__(self) -> None:
         self.count = min(_MOST_THREADS, len(os.sched_getaffinity(0)))
-        self._threads, self._bench = ThreadPoolExecutor(self.count), Bench()
+        self._threads, self._own = ThreadPoolExecutor(self.count), _OwnMaker()
 
-    async def run(self, work: Callable[[Bench], T]) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._threads, work, self._bench)
+    async def run(self, work: Callable[[BatchMaker], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, lambda: work(self._own.maker))
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
@@ -63,11 +48,10 @@ class DeltaFile(Source):
         self._lengths: list[int] = []
         self._records = SpooledTemporaryFile(_IN_MEMORY_BYTES)  # noqa: SIM115
 
-    def add(self, records: list[bytes]) -> None:
-        self._records.writelines(records)
+    def add(self, records: Records) -> None:
+        self.bytes += self._records.write(records.joined)
         self._records.flush()
-        self._lengths += map(len, records)
-        self.bytes += sum(map(len, records))
+        self._lengths += records.lengths
 
     def finish(self, chunk_list: bytes) -> None:
         self._head = head_of(self.counterpart, self._lengths, chunk_list)

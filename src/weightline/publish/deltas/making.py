@@ -15,8 +15,8 @@ from weightline.common.threads import in_thread
 from weightline.origin.layout import Claim
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
-from weightline.publish.deltas.base import Base, BaseUnreadable, Join
-from weightline.publish.deltas.coding import Bench, DeltaFile, FailedTrial, Workers
+from weightline.publish.deltas.base import Base, BaseUnreadable
+from weightline.publish.deltas.coding import DeltaFile, Workers
 from weightline.publish.deltas.matching import Matcher
 from weightline.publish.deltas.options import BaseOption
 from weightline.publish.formats.base import Tensor
@@ -29,7 +29,8 @@ from weightline.records.manifests import FileEntry
 from weightline.records.names import shown
 from weightline.records.parts import Parts
 from weightline.records.views import PatchBody
-from weightline.transfer.delta_files import ZEROS, Counterpart
+from weightline.transfer.delta_batch import FailedTrial, Records
+from weightline.transfer.delta_files import ZEROS
 
 _SAMPLES, _SAMPLE_BYTES = 12, 32 * 1024
 _SAMPLED_FROM_BYTES = 32 * 1024 * 1024
@@ -160,8 +161,8 @@ class Deltas:
         async def sample(start: int) -> None:
             data = await self._source.read(file, start, start + _SAMPLE_BYTES)
             for guess in guesses:
-                (record,) = await _records(self._base, guess, start, data, _SAMPLE_BYTES)
-                lengths[guess] += len(record)
+                records = await self._base.records(guess, start, data, _SAMPLE_BYTES)
+                lengths[guess] += len(records.joined)
 
         await in_parallel(sample, [place * _SAMPLE_BYTES for place in places])
         if not guesses or min(lengths.values()) > LARGEST_SHARE * len(places) * _SAMPLE_BYTES:
@@ -178,7 +179,7 @@ class _Coding:
         self.problem: str | None = None
         """Why it has given up. It is empty if a delta would not pay."""
         self._file, self._begun, self._base, self._slots = file, begun, base, slots
-        self._pending: deque[asyncio.Task[list[bytes]]] = deque()
+        self._pending: deque[asyncio.Task[Records]] = deque()
         self._done = 0
         self._is_taken = False
 
@@ -203,9 +204,9 @@ class _Coding:
             with suppress(OSError):
                 await delta.close()
 
-    async def _code(self, start: int, part: Buffer) -> list[bytes]:
+    async def _code(self, start: int, part: Buffer) -> Records:
         counterpart = (await asyncio.shield(self._begun)).counterpart
-        return await _records(self._base, counterpart, start, part, chunk_bytes_for(self._file.bytes))
+        return await self._base.records(counterpart, start, part, chunk_bytes_for(self._file.bytes))
 
     async def _collect(self, wait: bool) -> None:
         try:
@@ -216,17 +217,6 @@ class _Coding:
                     raise _TooDifferent
         except _NO_DELTA as error:
             self.problem = str(error)
-
-
-async def _records(base: Base, counterpart: Counterpart, start: int, data: Buffer, step: int) -> list[bytes]:
-    """For the chunks in `data`, which lies at `start` in its file."""
-    view = memoryview(data)
-
-    def code(bench: Bench, join: Join) -> list[bytes]:
-        chunks = ((start + at, view[at : at + step]) for at in range(0, len(view), step))
-        return [bench.record(join(counterpart.of(at, len(chunk))), chunk) for at, chunk in chunks]
-
-    return await base.using(counterpart.of(start, len(view)), code)
 
 
 async def _tensors(size: int, read: Callable[[int, int], Coroutine[None, None, Buffer]]) -> list[Tensor]:

@@ -99,7 +99,7 @@ def _check_goes_past_tensors(present: set[str]) -> None:
 
 def _lacks_its_last_write(file: Reader, last: zipfile.ZipInfo, directory_at: int) -> bool:
     """Python's zipfile counts bytes before it writes them, so the directory may claim some that are lost."""
-    if start_of(file, last) + last.compress_size > directory_at:
+    if _start_of(file, last) + last.compress_size > directory_at:
         return True
     return last.compress_type == zipfile.ZIP_DEFLATED and not _inflates_whole(file, last)
 
@@ -116,7 +116,7 @@ def _inflates_whole(file: Reader, member: zipfile.ZipInfo) -> bool:
                 return False
         return True
 
-    start = start_of(file, member)
+    start = _start_of(file, member)
     try:
         if member.compress_size:
             file.scan(start, start + member.compress_size, consume)
@@ -156,14 +156,14 @@ def _beginning(file: Reader, member: zipfile.ZipInfo, size: int) -> bytes:
     return content.read(size) if (content := stored(file, member)) else b""
 
 
-def start_of(file: Reader, member: zipfile.ZipInfo) -> int:
+def _start_of(file: Reader, member: zipfile.ZipInfo) -> int:
     file.seek(member.header_offset)
     before: int = sum(_LOCAL_HEADER.unpack(file.take(_LOCAL_HEADER.size)))
     return file.tell() + before
 
 
 def _raw(file: Reader, member: zipfile.ZipInfo) -> Reader:
-    offset = start_of(file, member)
+    offset = _start_of(file, member)
 
     def fetch(start: int, end: int) -> bytes:
         file.seek(offset + start)

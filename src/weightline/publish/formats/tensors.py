@@ -11,6 +11,7 @@ from weightline.publish.formats import archives, gguf, safetensors
 from weightline.publish.formats.base import BrokenFile, Reader, Tensor
 
 _HEAD_BYTES = 4096
+_HAS_TRAILER = 8
 _NOT_NAMES = ("storage", "cpu", "cuda:", "torch")
 
 
@@ -47,17 +48,19 @@ def _legacy_storages(file: Reader) -> list[Tensor]:
 def _members(file: Reader) -> list[Tensor]:
     """PyTorch puts them in a folder that is named after the file, and numbers its storages."""
     with zipfile.ZipFile(file) as archive:
-        members = {each.filename.split("/", 1)[-1]: each for each in archive.infolist()}
-    pickled = archives.stored(file, members["data.pkl"]) if "data.pkl" in members else None
-    names = (
-        {f"data/{key}": name for key, name in _storage_names(pickled, pickled.size).items()}
-        if pickled
-        else {}
-    )
-    return [
-        Tensor(names.get(name, name), start := archives.start_of(file, member), start + member.compress_size)
-        for name, member in members.items()
-    ]
+        members = sorted(archive.infolist(), key=lambda member: member.header_offset)
+    found, names = [], dict[str, str]()
+    # Each is measured back from the next, since its own header would take another read.
+    for member, end in zip(
+        members, [*(m.header_offset for m in members[1:]), archive.start_dir], strict=False
+    ):
+        name = member.filename.split("/", 1)[-1]
+        if name == "data.pkl" and (pickled := archives.stored(file, member)):
+            names = _storage_names(pickled, pickled.size)
+        if member.flag_bits & _HAS_TRAILER:
+            end -= 24 if max(member.header_offset, member.file_size) >= 0xFFFF_FFFF else 16
+        found.append(Tensor(names.get(name.removeprefix("data/"), name), end - member.compress_size, end))
+    return found
 
 
 def _storage_names(file: Reader, size: int, pickles: int = 1) -> dict[str, str]:
