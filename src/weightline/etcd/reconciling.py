@@ -49,6 +49,9 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
                 start.name, replace(start, state=State.LOST, reason=reason, endpoint=None, ended_at=now)
             )
             yield Deletion(Start, start.name)
+        elif start.reload:
+            # Its server may have taken this release and later ones since, and be getting traffic.
+            yield replace(start, reload=None, has_turn=False)
     for name, machine in state.machines.items():
         # Another cluster's generations say nothing of which of this cluster's agents is the later.
         generation = machine.generation if lost_keys is None else 0

@@ -22,7 +22,7 @@ class Leases:
         """Those with a lease other than a start's or custody."""
         self.custody: frozenset[str] = frozenset()
         self.expects_starts = False
-        """Whether a start could come, so that room is worth having ready."""
+        """Whether a start or a further reload could come, so that room is worth having ready."""
         self._evictable: frozenset[str] = frozenset()
         self._guarded: frozenset[str] = frozenset()
         self._last: frozenset[str] = frozenset()
@@ -34,7 +34,8 @@ class Leases:
         self.versions = frozenset(lease.version for lease in orders.leases)
         machine, staying = orders.machine, (start for start in orders.starts if not start.spec.preemptible)
         busy_gpus = sum(len(start.booked_gpus) for start in staying)
-        self.expects_starts = machine.duty is Duty.ACTIVE and busy_gpus < max(1, machine.spec.gpus)
+        may_get_more = busy_gpus < max(1, machine.spec.gpus) or any(start.reloaded for start in orders.starts)
+        self.expects_starts = machine.duty is Duty.ACTIVE and may_get_more
         if (custody := orders.custody or _NONE) != self.orders:
             self.orders = custody
             self.custody = frozenset(custody.held)

@@ -41,6 +41,7 @@ class Reloads:
         """By replica. It is infinite until the turn is committed, since no router can know of it before."""
         self._drained: set[str] = set()
         self._stuck_since: dict[str, float] = {}
+        self._hindrances: dict[str, Reason] = {}
         cache.listen_unless_plain(self._changed)
 
     # The steps
@@ -90,19 +91,21 @@ class Reloads:
         return all(load and load.step is Step.STAGED for load in self._loads(replica))
 
     def hindrance(self, replica: Start) -> Reason | None:
-        return next((load.reason for load in self._loads(replica) if load and load.reason), None)
+        return self._hindrances.get(replica.name)
 
     def review(self, start: Start) -> None:
         """Call it after a report on a start that has a `reload`, or whose server has another version."""
         replica = self._state.replica_of(self._state.starts[start.name])
         bookings = self._state.bookings(replica)
         holdings = {each.name: held for each in bookings if (held := self._holding(each))}
-        is_stuck = False
+        is_stuck, loads = False, self._loads(replica)
+        self._hindrances.pop(replica.name, None)
+        if reason := next((load.reason for load in loads if load and load.reason), None):
+            self._hindrances[replica.name] = reason
         if len(holdings) == (replica.spec.machines or 1):
             versions = {held.spec.version for held in holdings.values()}
             is_loading = any(held.is_reloading for held in holdings.values())
             is_ready = all(held.phase is Phase.READY for held in holdings.values()) and not is_loading
-            loads = self._loads(replica)
             is_done = all(load and load.step is Step.LOADED for load in loads)
             # After a restore, a server may have been reloaded by orders that the catalog has lost.
             is_ahead = replica.spec.version not in versions and not replica.is_loading
@@ -189,10 +192,11 @@ class Reloads:
             self.withdraw(replica)
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
-        is_timed = old and (old.has_turn or self._stuck_since)
+        is_timed = old and (old.reload or self._stuck_since)
         if old and is_timed and not (new and (new.reload, new.has_turn) == (old.reload, old.has_turn)):
             self._draining_since.pop(old.name, None)
             self._drained.discard(old.name)
+            self._hindrances.pop(old.name, None)
             self._stuck_since.pop(old.name, None)
         if new and new.has_turn and not (new.member or new.is_loading or new.name in self._drained):
             self._draining_since.setdefault(new.name, math.inf)

@@ -100,7 +100,8 @@ class Failures:
         if start.reload and start.is_loading:
             spec = replace(start.spec, version=start.reload.version)
             start, ran_s = replace(start, spec=spec, running_at=None), 0.0
-            deployment = replace(deployment, failed_loads=deployment.failed_loads + 1)
+            is_own_fault = reason is not None and reason.code in SERVER_FAULTS
+            deployment = replace(deployment, failed_loads=deployment.failed_loads + is_own_fault)
         is_steady = ran_s >= max(STEADY_AFTER_S, deployment.limits.min_ready_s or 0.0)
         if reason is None or is_steady or self._is_fault_of_machine(start, reason):
             return deployment

@@ -44,7 +44,7 @@ class Reloading:
         if not may_dip:
             census.helpers = min(len(census.moving), deployment.most_replicas - deployment.replicas)
         for group in (census.current, census.old, census.absent):
-            group[:] = map(self._with_orders, group)
+            group[:] = [self._with_orders(s) if s.reload or s.name in census.moving else s for s in group]
 
     @property
     def _hook_is_broken(self) -> bool:
