@@ -268,6 +268,22 @@ SAFEGUARDS = {
         seconds=10,
         suite="tests.faults.pods",
     ),
+    "out-of-endpoints": Sabotage(
+        "policy/telemetry.py",
+        {"if start.has_turn or held.spec.version": "if held.spec.version"},
+        [],
+        {"reloaded_without_drain", "listed_with_another_version", "routed_between_releases"},
+        seconds=20,
+        suite="tests.faults.reloads",
+    ),
+    "reload-drain": Sabotage(
+        "policy/scheduler/reloads.py",
+        {"return replica.name in self._drained": "return True"},
+        [],
+        {"reloaded_without_drain"},
+        seconds=20,
+        suite="tests.faults.reloads",
+    ),
     "whole-groups": Sabotage(
         "policy/scheduler/groups.py",
         {"        self._stop_at_once(self._state.bookings(self._state.starts[name]))\n": ""},
