@@ -121,6 +121,9 @@ class Guide:
         machine = cache.state.machines.get(name)
         if machine is None:
             self._wants.pop(name, None)
+        asked = (*self._wants.get(name, _NO_WANTS).fetch, *self._rebuilding.for_others.get(name, ()))
+        if self._rebuilding.review(name, asked):
+            self._unsent[name] = None
         versions: dict[str, str] = {}
         self._entrances.gateways.pop(name, None)
         if machine and self._is_reachable(name):
@@ -130,9 +133,6 @@ class Guide:
             under_way = (
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
             )
-            asked = (*self._wants.get(name, _NO_WANTS).fetch, *self._rebuilding.for_others.get(name, ()))
-            if self._rebuilding.review(name, asked):
-                self._unsent[name] = None
             wanted = dict.fromkeys((*asked, *under_way))
             versions = {tree: copy for copy in wanted for tree in self._trees_for(name, copy)}
         before = self._fetching.pop(name, {})
@@ -224,6 +224,9 @@ class Guide:
             pause_s = PAUSE_S_A_PLAN * (len(self._fetching.get(name, ())) - UNPAUSED_PLANS)
             if 0 <= self._cache.now - self._sent_at.get(name, -inf) < pause_s:
                 continue
+            if name in self._rebuilding.advice:
+                # Guidance that names a delta that has been purged since would never be delivered.
+                self.review(name)
             swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}
             del self._unsent[name]
             if owing := [swarm for swarm in swarms.values() if swarm.owes_plans and name not in swarm.plans]:
