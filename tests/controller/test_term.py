@@ -64,13 +64,12 @@ async def test_a_leader_that_stays_behind_refuses_old_requests_for_starts_but_an
     term._monotonic, scheduler.liveness = lambda: host.now, SimpleNamespace(settled=True)
     commands = [*(CreateStarts(key, StartSpec("m:1"), 1) for key in "abcdefga"), StopStarts(("s-1",))]
     submits = [Submit(number, f"call-{number}", command) for number, command in enumerate(commands)]
+    outcomes, used = {}, {}
     for submit in submits:
         term.submit(submit, lambda *_: None)
-    outcomes, used = [], {}
     while taken := term._take_commands():
-        outcomes += term._decide(taken, used)[0]
-    term.submit(submits[6], lambda outcome, _: outcomes.append(outcome))
-    assert {n: each.refusal.code for n, each in enumerate(outcomes) if each.refusal} == {
-        6: Code.OVERLOADED,
-        9: Code.OVERLOADED,
-    }
+        decided = term._decide(taken, used)[0]
+        outcomes |= {waiting.submit.id: outcome for waiting, outcome in zip(taken, decided, strict=True)}
+    term.submit(submits[6], lambda outcome, _: outcomes.update(resent=outcome))
+    refused = {id: each.refusal.code for id, each in outcomes.items() if each.refusal}
+    assert (len(outcomes), refused) == (10, {6: Code.OVERLOADED, "resent": Code.OVERLOADED})

@@ -213,22 +213,18 @@ class Term:
     def _decide(self, taken: list[_Waiting], used: dict[str, Request]) -> tuple[list[Outcome], list[Change]]:
         outcomes: list[Outcome] = []
         changes: list[Change] = []
-        behind = self._monotonic() > self._level_at + BEHIND_S
+        offered, behind = len(taken), self._monotonic() > self._level_at + BEHIND_S
         until = self._clock.now() + (BATCH_WHILE_BEHIND_S if behind else BATCH_DECIDING_S)
         for waiting in taken:
-            if self._has_waited_too_long(waiting, used):
-                outcomes.append(self._refuse_for_time(waiting.replies))
-            else:
-                outcomes.append(self._apply_once(waiting.submit, used, changes))
+            outcomes.append(self._apply_once(waiting.submit, used, changes))
             if self._clock.now() > until:
-                self._waiting.extendleft(reversed(taken[len(outcomes) :]))
-                self.wake()
                 break
         if len(outcomes) == len(taken) < self._most_taken:
             self._level_at = math.inf
         else:
             self._level_at = min(self._level_at, self._monotonic())
-        room = len(outcomes) if len(outcomes) < len(taken) else self._most_taken
+            outcomes += self._shed_or_put_back(taken, len(outcomes), used)
+        room = len(outcomes) if len(outcomes) < offered else self._most_taken
         self._most_taken = min(2 * room + 32, MAX_BATCH_COMMANDS)
         step = self._scheduler.step(self._clock.now(), behind)
         self._next_step_in_s = step.next_in_s
@@ -238,6 +234,20 @@ class Term:
             self.wake()
         changes += step.changes
         return _as_committed(outcomes, step.changes), changes + self._history.upkeep(changes)
+
+    def _shed_or_put_back(
+        self, taken: list[_Waiting], served: int, used: dict[str, Request]
+    ) -> list[Outcome]:
+        """Only what a batch has no time for is refused, so that refusing never takes the place of serving.
+
+        `taken` is left with the commands that have an outcome.
+        """
+        rest, taken[served:], later = taken[served:], [], list[_Waiting]()
+        for waiting in rest:
+            (taken if self._has_waited_too_long(waiting, used) else later).append(waiting)
+        self._waiting.extendleft(reversed(later))
+        self.wake()
+        return [self._refuse_for_time(waiting.replies) for waiting in taken[served:]]
 
     def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
         if submit.saving:
