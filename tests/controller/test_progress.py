@@ -16,6 +16,7 @@ from weightline.policy.progress import CROWD
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.messages import HEARTBEAT_S, Heartbeat
+from weightline.records.crossings import Flow
 from weightline.records.plans import FetchDetail, UnreachablePeer
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Holding, Phase, Report
@@ -74,6 +75,14 @@ def test_any_other_news_passes_the_crowd(report):
     controller = Controller()
     controller.hear(fetching("m1", 2), report)
     assert controller.studied == [report]
+
+
+def test_the_bytes_from_other_sites_are_counted_all_the_same():
+    controller = Controller()
+    for beat in (2, 3):
+        counters = dict.fromkeys(("used_bytes", "fetched_bytes", "wire_bytes", "written_bytes"), beat)
+        controller.hear(replace(fetching("m0", beat), flows=(Flow("oslo", received_bytes=beat),), **counters))
+    assert (controller.studied, controller.telemetry.flows.received) == ([], {"oslo": 3})
 
 
 def test_an_overtaken_report_is_dropped():

@@ -34,4 +34,6 @@ def has_only_advanced(old: Report, new: Report) -> bool:
         used_bytes=old.used_bytes,
         fetched_bytes=old.fetched_bytes,
         wire_bytes=old.wire_bytes,
+        written_bytes=old.written_bytes,
+        flows=old.flows,
     )

@@ -190,6 +190,7 @@ class Telemetry:
         if (last := self.reports.get(report.machine)) is None or not has_only_advanced(last, report):
             return False
         self.reports[report.machine] = report
+        self.flows.hear(last, report)
         self._advanced_at[report.machine] = dict.fromkeys(self._advanced_at[report.machine], now)
         return True
 
