@@ -237,7 +237,7 @@ SAFEGUARDS = {
         seconds=30,
         suite="tests.faults.pods",
         # The orders say again, for each mount, whether it is allowed.
-        elsewhere={"policy/orders.py": {"starts, unmountable,": "starts, {},"}},
+        elsewhere={"policy/orders.py": {"        unmountable,": "        {},"}},
     ),
     "pod-events": Sabotage(
         "kubernetes/csi/progress.py",

@@ -82,7 +82,7 @@ class World:
             try:
                 outcome = await controller.core.submit(command, key)
             except WeightlineError as error:
-                if error.reason.code is Code.CATALOG_UNAVAILABLE:
+                if error.reason.code in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED):
                     return
                 outcome = None
             if outcome and isinstance(command, commands.CreateStarts):
