@@ -54,15 +54,15 @@ def _file(
     old: Filed | None,
     new: Filed | None,
 ) -> None:
-    """For records whose keys never change."""
-    if new:
-        for key in keys(new):
-            index.setdefault(key, {})[new.name] = new
-    elif old:
-        for key in keys(old):
+    """A record keeps its place. Its keys can differ if another leader's write replaces one that failed."""
+    if old:
+        for key in set(keys(old)).difference(keys(new) if new else ()):
             del index[key][old.name]
             if not index[key]:
                 del index[key]
+    if new:
+        for key in keys(new):
+            index.setdefault(key, {})[new.name] = new
 
 
 class CatalogState:

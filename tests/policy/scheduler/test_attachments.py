@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.attaching import CHAT, REFUSAL, AttachingFleet
 from weightline.records import commands
@@ -303,3 +304,12 @@ def test_one_that_had_nowhere_else_to_go_still_takes_a_new_version() -> None:
     fleet.attach("n0", "a:2", 2)
     fleet.run(20)
     assert list(fleet.routed("n0").values()) == ["a:2"] * 2
+
+
+def test_another_leaders_binding_of_the_same_name_leaves_nothing_in_the_indexes() -> None:
+    fleet = serving(1)
+    fleet.attach("sql", "a:1")
+    state, (binding,) = fleet.catalog, fleet.catalog.bindings.values()
+    state.apply(replace(binding, attachment=Target(binding.start, True).attachment("sql")))
+    state.apply(Deletion(Binding, binding.name))
+    assert not (state.bindings_of or state.bindings_on or state.bound_on or state.wanted_by)
