@@ -2,7 +2,8 @@
 
     python -m bench.rebuild [--cores 1 4 16] [--hops 1 5] [--changed 0.006] [--instructions AVX2]
 
-Each run writes new files, so it pays for fresh pages. Every byte of the last is compared afterwards.
+Each run writes new files, so it pays for fresh pages, and they are hashed again afterwards. As in a stream of
+releases, the base is itself a rebuilt copy, and so has whatever pages the agent gave it.
 """
 
 import argparse
@@ -10,6 +11,7 @@ import asyncio
 import os
 import statistics
 import time
+from functools import partial
 from itertools import product
 from pathlib import Path
 
@@ -25,6 +27,7 @@ from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.records.manifests import FileEntry, Hop, Manifest
 from weightline.records.plans import FetchPlan, Recipe, Route
+from weightline.transfer import rebuild as rebuilding
 from weightline.transfer.native import Instructions
 from weightline.transfer.service import Transfers
 
@@ -36,8 +39,9 @@ class Chain:
 
     def __init__(self, folder: Path, options: argparse.Namespace) -> None:
         self.folder = folder
-        self.held: dict[FileEntry, bytes] = {}
-        self.hops: list[list[Hop]] = [[] for _ in range(max(options.hops))]
+        self.held: list[FileEntry] = []
+        self.chunk_lists: dict[FileEntry, bytes] = {}
+        self.hops: list[list[Hop]] = [[] for _ in range(1 + max(options.hops))]
         for number in range(options.files):
             data = weights("bf16", int(options.gb * 1e9) // options.files & -2, number)
             entry = self._enter(f"{number}.bin", data, is_held=True)
@@ -48,12 +52,20 @@ class Chain:
                 delta = self._enter(base.path, delta_file(before, data, options.shift), is_held=True)
                 hops.append(Hop(entry, delta.digest, (base.digest,)))
 
+    def move_on(self) -> None:
+        """The release that has just been rebuilt becomes the base."""
+        for hop in self.hops.pop(0):
+            (self.folder / hop.bases[0]).unlink()
+            (self.folder / hop.target.path).rename(self.folder / hop.target.digest)
+            self.held.append(hop.target)
+
     def _enter(self, path: str, data: bytes, is_held: bool) -> FileEntry:
         chunk_list = hash_chunks(data, step := chunk_bytes_for(len(data)))
         entry = FileEntry(path, len(data), "", step, digest_of(chunk_list))
+        self.chunk_lists[entry] = chunk_list
         if is_held:
             (self.folder / entry.digest).write_bytes(data)
-            self.held[entry] = chunk_list
+            self.held.append(entry)
         return entry
 
 
@@ -73,8 +85,8 @@ def transfers_of(chain: Chain, cores: int) -> Transfers:
         transfer_cores=cores,
     )
     transfers = Transfers(config, HOST_NETWORK)
-    for entry, chunk_list in chain.held.items():
-        transfers.offer(entry, [str(chain.folder / entry.digest)], chunk_list.__bytes__)
+    for entry in chain.held:
+        transfers.offer(entry, [str(chain.folder / entry.digest)], partial(chain.chunk_lists.get, entry))
     return transfers
 
 
@@ -110,17 +122,24 @@ def main() -> None:
     parser.add_argument("--instructions", nargs="+", choices=Instructions.__members__, default=["AVX512"])
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))
+    parser.add_argument("--run-mib", type=int, nargs="+", default=[rebuilding.RUN_BYTES >> 20])
     options = parser.parse_args()
     with scratch_folder(options.dir) as folder:
         Authority.create(folder / "authority").issue(folder / "credentials", Role.AGENT, "m")
         chain = Chain(folder, options)
-        for name, hops, cores in product(options.instructions, options.hops, options.cores):
+        asyncio.run(rebuild(chain, transfers_of(chain, max(options.cores)), 1))
+        chain.move_on()
+        for name, hops, cores, run_mib in product(
+            options.instructions, options.hops, options.cores, options.run_mib
+        ):
+            rebuilding.RUN_BYTES = run_mib << 20
             transfers = transfers_of(chain, cores)
             used = transfers.context.instructions = min(transfers.context.instructions, Instructions[name])
             runs = [asyncio.run(rebuild(chain, transfers, hops)) for _ in range(options.runs)]
             rates, costs = map(sorted, zip(*runs, strict=True))
             print(
-                f"{used.name}, {hops} hops, {cores} cores: {statistics.median(rates):.2f} GB/s "
+                f"{used.name}, {hops} hops, {cores} cores, runs of {run_mib} MiB: "
+                f"{statistics.median(rates):.2f} GB/s "
                 f"({rates[0]:.2f} to {rates[-1]:.2f}), {statistics.median(costs):.2f} core-s/GB",
                 flush=True,
             )
