@@ -4,7 +4,7 @@
 
 Releases take turns to come as a delta and as whole copies. Each disk holds just two releases, and works
 at the link's rate. All replicas reload at once, and each hook reads and checks every byte. The cluster takes
-about 2.4 times `--bytes` of memory for each machine. The last line is the main figure.
+up to 4 times `--bytes` of memory for each machine. The last line is the main figure.
 """
 
 import argparse
@@ -105,6 +105,8 @@ def measure(folder: Path, clients: list[Client], given: argparse.Namespace) -> N
             asked = [client.scale("chat", version, given.machines, **limits) for client in clients]
             list(map(Client.wait_for_deployment, clients, asked))
             continue
+        if given.retain:
+            clients[0].retain("chat", last=2)
         rested_s = rest(clients, given.pause)
         options = {} if way == "whole" else {"base": f"chat:{number - 1}", "base_dir": base}
         options |= {"in_memory": True} if options and given.in_memory else {}
@@ -142,15 +144,17 @@ def main() -> None:
     parser.add_argument("--link", type=parse_rate, default=125e6, help="of each machine, disk and site")
     parser.add_argument("--round-trip", type=float, default=0.08, help="seconds between any two places")
     parser.add_argument("--drift", type=float, default=8e-8, help="the default changes 0.6%% of the values")
-    parser.add_argument("--pause", type=float, default=60, help="the most seconds between releases")
+    parser.add_argument("--pause", type=float, default=20, help="the most seconds between releases")
     parser.add_argument("--in-memory", action="store_true", help="publish the deltas' releases so")
+    parser.add_argument("--retain", action="store_true", help="purge all but two, on disks that hold three")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--scratch", type=Path, default=Path("/dev/shm"))
     given = parser.parse_args()
+    room_bytes = int((3.4 if given.retain else 2.4) * given.bytes)
     fleet = Fleet(
         gpus=1,
-        disk_bytes=int(2.4 * given.bytes),
-        page_cache_bytes=int(2.4 * given.bytes),
+        disk_bytes=room_bytes,
+        page_cache_bytes=room_bytes,
         link_bytes_per_s=given.link,
         disk_bytes_per_s=given.link,
         origin_bytes_per_s=given.sites * given.link,
