@@ -22,6 +22,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [custody](custody.md) | Leases, and evicting with no read in front of a start | |
 | [groups](groups.md) | What stands for a replica of several machines, and how one is replaced | |
 | [parts](parts.md) | A part as a derived version, and trees for the files that ranks share | |
+| [rebuilding](rebuilding.md) | A delta as a derived copy, and machines that rebuild as holders | |
 | [one-place-to-ask](one-place-to-ask.md) | Forwarding calls, estimates, and starts that run in any site but never twice | |
 | [one-set-of-names](one-set-of-names.md) | Importing versions, consent to retiring, and last copies among sites | |
 | [retention](retention.md) | A standing rule for older tags, their order, and last uses | |

@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.custody import MB
-from tests.support.fake_agent import manifest_of
+from tests.support.fake_agent import FakeAgent, manifest_of
 from tests.support.rebuilding import Releases, weights_of
+from weightline.policy.agent.eviction import SPENT_DELTAS_KEPT
 from weightline.policy.agent.rebuilds import PATIENCE_S
 from weightline.records import commands
 from weightline.records.guidance import Guidance
@@ -162,3 +163,29 @@ def test_a_purge_takes_the_delta_off_the_disks():
     cluster.submit(commands.PurgeVersion("hot:1"))
     cluster.run(2)
     assert cluster.deltas_on("m0") == {"hot:2~d"}
+
+
+def test_the_deltas_of_a_long_stream_do_not_gather():
+    cluster = Releases(1, count=SPENT_DELTAS_KEPT + 12)
+    for number in range(SPENT_DELTAS_KEPT + 12):
+        cluster.cache(f"hot:{number}", "m0")
+    assert len(cluster.deltas_on("m0")) <= SPENT_DELTAS_KEPT + 1 + len(cluster.nodes["m0"].held)
+
+
+def test_a_base_that_is_served_before_its_write_back_will_do():
+    cluster = Releases(1)
+    agent = cluster.nodes["m0"].agent
+    agent.memory_bytes, agent.disk_is_slow = 4000 * MB, True
+    cluster.restart("m0")
+    cluster.run(1)
+    agent.disk_chores = lambda: [each for each in FakeAgent.disk_chores(agent) if not hasattr(each, "args")]
+    run_on(cluster, "hot:0", "m0")
+    cluster.start("hot:1", "m0")
+    cluster.run(2)
+    assert not cluster.nodes["m0"].held and {*agent.rebuilt} == weights_of(1)
+
+
+def test_an_estimate_counts_the_machines_with_the_base_as_nearly_warm():
+    cluster = with_base_on("m0")
+    near, far = cluster.scheduler.anywhere.offer("", StartSpec("hot:1", 1)).tiers
+    assert (near.replicas, far.replicas) == (8, 24) and near.pinned_in_s < far.pinned_in_s / 3

@@ -13,10 +13,11 @@ from weightline.origin.read_window import ReadWindow
 
 
 async def test_a_proof_is_charged_to_the_link(rig: Rig, model: Model) -> None:
-    context = (await rig.machine(link_bytes_per_s=4_000_000)).transfers.context
-    began_at = time.monotonic()
+    transfers = (await rig.machine(link_bytes_per_s=4_000_000)).transfers
+    context, began_at = transfers.context, time.monotonic()
     assert not await context.origin_reader.lost_among(model.manifest.files, read=True)
     assert context.inbound.wire_bytes >= context.origin_reader.proof_bytes > 4_000_000
+    assert transfers.wire_bytes == transfers.fetched_bytes == 0
     assert time.monotonic() - began_at > 0.9
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from itertools import pairwise
+from random import Random
 
 import pytest
 
@@ -102,3 +103,21 @@ async def test_a_peer_with_no_base_waits_for_one_whose_delta_is_on_its_way(rig):
     await until(lambda: (reason := waiting.work().reason) and "waiting for a delta" in reason.message)
     rebuilding = rebuild(machine, models, deltas, NO_SOURCE)
     await asyncio.gather(bare.finish(waiting, models[1]), machine.finish(rebuilding, models[1]))
+
+
+async def test_no_change_to_a_delta_that_passes_its_own_hash_gives_wrong_bytes(rig):
+    models, deltas = await releases(rig, 6, 6)
+    machine, peer, random = (
+        await holder_of(rig, models[0], *deltas),
+        await holder_of(rig, models[-1]),
+        Random(1),
+    )
+    for number in range(30):
+        content = bytearray(deltas[number % 2].content[deltas[number % 2].digest("w")])
+        content[random.randrange(random.choice([250, len(content)]))] ^= 1 << random.randrange(8)
+        machine.hold(wrong := await rig.publish({"w": bytes(content)}, f"wrong:{number}"))
+        fetch = rebuild(machine, models, [deltas[0], wrong] if number % 2 else [wrong, deltas[1]], via(peer))
+        await machine.finish(fetch, models[-1])
+        await fetch.close()
+        machine.path(models[-1].digest("w")).unlink()
+    assert machine.transfers.context.unrebuilt_bytes and not machine.damaged

@@ -196,10 +196,11 @@ class CatalogState:
         return found
 
     def rebuild_on(self, machine: str, copy: str) -> Rebuild | None:
-        """From the nearest base that the machine holds."""
+        """From the nearest base that the machine holds, even if it has yet to write it all to its disk."""
         for way in self.lineage.ways(copy):
             for base in (way.base, *self.containing(way.base)):
-                if machine in self.holders.get(base, ()):
+                is_unsynced = machine in self.unsynced_on and base in self.inventories[machine].unsynced
+                if is_unsynced or machine in self.holders.get(base, ()):
                     return Rebuild(base, way.deltas)
         return None
 

@@ -196,9 +196,9 @@ class OriginReader:
 
     async def _count_proof(self, count: int) -> None:
         while part := math.ceil(min(count, self.link_bytes_per_s * PROOF_SLICE_S)):
+            self.proof_bytes, count = self.proof_bytes + part, count - part
             if self._inbound:
                 await asyncio.sleep(self._inbound.reserve(part, 0, None) - time.monotonic())
-            self.proof_bytes, count = self.proof_bytes + part, count - part
 
     def _book_processor_time(self, cores: CoreBudget, now: float) -> None:
         """Books the processor time of this thread and the client's, except that from before a long pause."""

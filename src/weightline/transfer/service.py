@@ -37,8 +37,13 @@ class Transfers:
 
     @property
     def fetched_bytes(self) -> int:
-        """The plain bytes fetched so far. `context.inbound` also has what they took on the link."""
+        """The plain bytes fetched so far."""
         return self.context.inbound.plain_bytes
+
+    @property
+    def wire_bytes(self) -> int:
+        """What they took on the link. Proofs of the origin's copies share it, but are no fetches."""
+        return self.context.inbound.wire_bytes - self.context.origin_reader.proof_bytes
 
     @property
     def sent_bytes(self) -> int:

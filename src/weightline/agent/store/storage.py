@@ -94,7 +94,7 @@ class Storage:
             self._transfers.fetched_bytes,
             self._disk_delay_s,
             self._disk.delays.shortage,
-            self._transfers.context.inbound.wire_bytes,
+            self._transfers.wire_bytes,
             self._disk.delays.disk_is_idle,
             self._memory_is_short,
         )

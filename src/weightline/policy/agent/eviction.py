@@ -17,6 +17,8 @@ LAUNCH_ROOM = Room(128 * 1024, 8)
 """What the file system should have free for a server's log."""
 CRAMPED_S = 30.0
 """If no room can be made for a launch, launches go ahead without it for this long."""
+SPENT_DELTAS_KEPT = 32
+"""Of releases that are not on this machine. Neighbours that are behind may still ask for them."""
 
 
 class Evictor:
@@ -75,7 +77,12 @@ class Evictor:
         def plan(kept: set[str]) -> Eviction | None:
             victims = self._victims(needs, urgent, now, immune) if needs.guided or newcomers else ()
             candidates = (copy for copy in victims if copy.committed or not (lack and newcomers))
-            return self._usage.plan_eviction(newcomers, candidates, kept, lack)
+            eviction = self._usage.plan_eviction(newcomers, candidates, kept, lack)
+            if eviction and eviction.copies and len(self._usage.deltas) > SPENT_DELTAS_KEPT:
+                eviction.copies.extend(
+                    each for each in self._oldest_deltas(needs) if each not in eviction.copies
+                )
+            return eviction
 
         immune: Collection[str] = ()
         if newcomers and newcomers.keys().isdisjoint(needs.awaited):
@@ -165,6 +172,15 @@ class Evictor:
             order = [v for v in wants.evict[: wants.evict_for_warming] if v not in needs.ahead]
         order[:0] = [name for name in self._usage.deltas if target_of(name) not in copies]
         return [copies[v] for v in dict.fromkeys(order) if v in copies and not self._must_stay(v, needs)]
+
+    def _oldest_deltas(self, needs: Needs) -> list[Copy]:
+        """They are too small to be chosen for their room, so hundreds would gather."""
+        usage, wanted = self._usage, {*needs.ahead, *needs.spared}
+        spent = (copy for name, copy in usage.deltas.items() if target_of(name) not in usage.copies)
+        free = (
+            copy for copy in spent if not (copy.version in wanted or self._must_stay(copy.version, needs))
+        )
+        return sorted(free, key=lambda copy: copy.used_at)[:-SPENT_DELTAS_KEPT]
 
     def _in_turn(self, *evictions: Eviction | None) -> Eviction | None:
         """The one whose questions were asked longest ago, since any of them may be refused for good."""

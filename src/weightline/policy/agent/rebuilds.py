@@ -55,9 +55,7 @@ class Rebuilds:
                 each.advice = advice
                 self._review(version, each, needs, stages, failed, now)
         self.waiting = {version for version, each in self._copies.items() if each.step is _Step.WAITING}
-        expected = {v for v, each in self._copies.items() if each.step is not _Step.GAVE_UP}.difference(
-            failed
-        )
+        expected = {v for v, each in self._copies.items() if not (each.step is _Step.GAVE_UP or v in failed)}
         if expected != self._expected:
             self._expected = expected
             self._actions_due.add(Expect(frozenset(f.digest for v in expected for f in needs.ahead[v].files)))
@@ -93,12 +91,8 @@ class Rebuilds:
             self._actions_due.add(Note(f"no longer waiting to rebuild {version} from {each.advice.base}"))
         elif not (pending or is_hopeless or (was is _Step.GAVE_UP and _is_half_done(copy))):
             each.step = _Step.BEGUN
-        if (
-            copy
-            and copy.stage is Stage.FETCHING
-            and was is not _Step.BEGUN
-            and each.step is not _Step.GAVE_UP
-        ):
+        lacks_recipe = was is not _Step.BEGUN and each.step is not _Step.GAVE_UP
+        if copy and copy.stage is Stage.FETCHING and lacks_recipe:
             stages.end_job(copy)
 
 

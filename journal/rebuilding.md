@@ -1,0 +1,51 @@
+# Rebuilding releases from deltas
+
+## Problem
+
+A release in which 1% of the values had changed cost every machine and every site a whole copy. The codec makes a delta of about 0.5% of that. It had to reach the machines with
+a base once for each site, under the version's regions, and must never bear on what a server sees.
+
+## Options
+
+None but the chosen ones was built, so the others have no numbers.
+
+| Question | Option | Outcome |
+|---|---|---|
+| How does a delta travel? | As one more encoding of a chunk | Every relay would need the base, or a second store of frames. A finished machine could not feed a latecomer |
+| | **As a derived copy**, `big:v2~d` | Trees, gateways, guests, room and recovery needed nothing new. It is listed apart in the inventory, so custody and the views never meet one |
+| Files with no delta, such as a new `config.json` | Fetch them after the rebuild | A second round of trees among sites for a few bytes |
+| | **They are files of the delta's copy** | The store links or copies them, as it does any shared file |
+| Where do rebuilders stand in the release's trees? | As receivers | The top of a tree may be a machine with no base, which reads the whole from the origin |
+| | **As holders, until they report that they lack chunks** | A wrong delta fails everywhere at once, and they then share one set of trees. Left to themselves, each would read the origin |
+| The base's lease | A committed `Lease` | A write for each placement, and a disk with room for one release would never move on |
+| | **Derived in the orders and guidance, and yielding** | The base goes last. Orders carry it since they can overtake the guidance, and the base is often the oldest copy |
+| Reading and writing | Mappings | They save one copy, but a bad block would kill the agent with SIGBUS |
+| | **`pread`, apply in place, `pwrite`** | |
+
+The rebuild begins only when the delta is whole. By arithmetic that adds a tenth to its time, for a delta of 0.3% over 1 Gbit/s and a rebuild at 4 GB/s.
+
+## Measurements
+
+The host's load was 50 to 130 on 32 Zen 5 cores, so trust the processor time. These are medians of five runs of `python -m bench.rebuild` on 1 to 1.2 GB, with 0.6% of the values changed.
+
+| Case | AVX-512, core-s/GB | AVX2 |
+|---|---|---|
+| tmpfs, the base in small pages, free memory cold | 0.90 | 1.18 |
+| The same over three hops | 1.25 | 1.38 |
+| tmpfs, the base itself rebuilt into huge pages, free memory touched first | 0.53 | 0.69 |
+| ext4's page cache, likewise | 0.52 | |
+
+The first and third rows run the same code. They differ only in the pages, as [fresh-pages.md](fresh-pages.md) explains.
+
+`python -m tests.faults.rebuilds`, with 2% changed, let 0.011 copies into each site, also with new machines, a damaged base, a kill or a cut. A site whose gateway read the origin for a guest took 0.022.
+With a delta file gone or changed at the origin, 0.69 to 1.06 copies entered. A group of two moved to a new release of 120 MB in 0.24 to 0.30 s, where its first had taken 1.6 s.
+
+## What went wrong
+
+The seeded simulation found the first three within its first few dozen seeds.
+
+- **A delta and its release evicted each other for ever** on a full disk, since each was a fetch that no start awaited. Such a fetch now evicts nothing that is wanted on the machine.
+- **A wanted copy was evicted and reserved again in one step,** if it had been purged, or was marked while a start waited for other victims.
+- **Stale advice named a purged delta,** and a controller holds back guidance that names a copy which it does not know.
+- **`wire_bytes` showed 93 to 161 MB for a delta of 0.7 MB.** The first guess was that an agent of 0.6.0 had turned deltas off. The bytes were proofs of the origin for custody, which are now left out.
+- **Deltas are too small to be chosen as victims,** because a large victim makes them needless. They would have gathered until they filled a release's room.
