@@ -18,17 +18,17 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from ctypes import c_int64, create_string_buffer
 from pathlib import Path
 
 import numpy as np
-from blake3 import blake3
 
 from bench.memory import touch_free_memory
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder
 from weightline.lab.weights import trained, weights, with_changes
 from weightline.transfer.delta import DeltaCodec
-from weightline.transfer.native import Instructions, fastest
+from weightline.transfer.native import Instructions, fastest, library, pointer
 
 CHUNK = 2 << 20
 DRIFTS = [("bf16", 8e-8), ("bf16", 3.3e-7), ("bf16", 1e-6), ("f16", 4e-8), ("fp8", 5e-6), ("bf16", 1e-3)]
@@ -50,6 +50,10 @@ def chunks_of(path: Path) -> Chunks:
         return list(iter(lambda: file.read(CHUNK), b""))
 
 
+def hash_with(instructions: Instructions, chunk: memoryview) -> None:
+    library().hash_piece(*map(c_int64, (instructions, pointer(chunk), len(chunk))), create_string_buffer(32))
+
+
 def compare(name: str, old: Chunks, new: Chunks) -> None:
     import zstandard
 
@@ -63,10 +67,10 @@ def compare(name: str, old: Chunks, new: Chunks) -> None:
             times.append(time.thread_time() - began)
         return f"{size / statistics.median(times) / 1e9:5.2f}"
 
-    def report(way: str, make: Callable, apply: Callable) -> int:
+    def report(way: str, make: Callable, apply: Callable, instructions: Instructions) -> int:
         records = list(map(make, old, new))
         assert all(bytes(apply(*pair)) == target for *pair, target in zip(old, records, new, strict=True))
-        checked = rate(lambda *pair: blake3(apply(*pair)).digest(), records)
+        checked = rate(lambda *pair: hash_with(instructions, apply(*pair)), records)
         print(f"  {way:9} make {rate(make, new)}  apply {rate(apply, records)}  checked {checked}")
         return sum(map(len, records))
 
@@ -84,10 +88,12 @@ def compare(name: str, old: Chunks, new: Chunks) -> None:
     print(f"{name}, {changed * width / size:.2%} of {8 * width}-bit values changed")
     for instructions in map(Instructions, range(fastest(), -1, -1)):
         codec = DeltaCodec(instructions)
-        ours = report(instructions.name, codec.make, apply)
+        ours = report(instructions.name, codec.make, apply, instructions)
     fast, tight = zstandard.ZstdCompressor(1), zstandard.ZstdCompressor(3)
     unpack = zstandard.ZstdDecompressor().decompress
-    theirs = report("XOR+zstd", lambda *pair: fast.compress(xor(*pair)), lambda base, x: xor(base, unpack(x)))
+    theirs = report(
+        "XOR+zstd", lambda *pair: fast.compress(xor(*pair)), lambda base, x: xor(base, unpack(x)), fastest()
+    )
     theirs = min(theirs, sum(len(tight.compress(x)) for x in map(xor, old, new)))
     print(f"  delta {ours / size:.3%}, XOR+zstd {theirs / size:.3%}, ratio {ours / theirs:.3f}", flush=True)
 

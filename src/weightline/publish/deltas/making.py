@@ -128,7 +128,9 @@ class Deltas:
     def _lacks(self, entry: FileEntry) -> bool:
         """Whether it needs a delta file, and has none yet."""
         is_known = entry.digest in self._base.files or entry.digest in self._stored
-        return entry.bytes >= MIN_CHUNK_BYTES and not is_known
+        # An earlier release may have stored these bytes in chunks of another size.
+        is_codable = entry.bytes >= MIN_CHUNK_BYTES and entry.chunk_bytes == chunk_bytes_for(entry.bytes)
+        return is_codable and not is_known
 
     async def _read_again(self, file: SourceFile, entry: FileEntry) -> None:
         chunk_list = bytearray()
