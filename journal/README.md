@@ -48,6 +48,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [origin-reader](origin-reader.md) | Reading distant object storage | |
 | [slow-sources](slow-sources.md) | Leaving a source that trickles or cannot be reached | |
 | [codec](codec.md) | Packing floating-point weights | |
+| [delta-codec](delta-codec.md) | Coding a release against the one before, and what that adds to publishing | |
 | [peer-frames](peer-frames.md) | Encrypted frames in place of TLS records | |
 | [native-runs](native-runs.md) | Moving a run of chunks in one native call, and the cipher that allows it | By native-threads, but for the cipher and the hash |
 | [native-threads](native-threads.md) | Native threads for a whole fetch, forwarding frames, more connections, and the budget for each GB | |
