@@ -17,7 +17,7 @@ from weightline.records.attachments import Binding, Stage, Target
 from weightline.records.catalog import Change, Deletion
 from weightline.records.loads import Goal, LoadKey, Step, Wanted
 from weightline.records.reports import Report
-from weightline.records.starts import StartSpec
+from weightline.records.starts import StartSpec, State
 
 ADAPTERS = [manifest_of(f"lora:{index}", **{f"lora{index}": 2 * MB}) for index in range(4)]
 NAMES = "xyz"
@@ -109,10 +109,20 @@ class AttachmentWorld(World):
         await super()._strike(kind, node)
 
     async def _converge(self) -> None:
-        await self._until("every server has what is attached to it, and nothing else", self._is_as_asked)
+        goal = "every server has what is attached to it, and nothing else"
+        await self._until(goal, lambda: self._is_as_asked() or self._damaged())
+        while damaged := self._damaged():
+            await self._insist(commands.StopStarts(damaged))
+            await self._until(goal, lambda: self._is_as_asked() or self._damaged())
         await super()._converge()
         assert not (self.referee.state.attachments or self.referee.state.bindings), "a record was left behind"
         self.counts += self.referee.counts
+
+    def _damaged(self) -> tuple[str, ...]:
+        """The plain starts that never serve again, and whose reason tells their owner to stop them."""
+        plain = (each for each in self.referee.state.starts.values() if not (each.deployment or each.member))
+        running = (each for each in plain if each.state is State.RUNNING)
+        return tuple(each.name for each in running if each.reason and each.reason.cause == "copy_damaged")
 
     def _is_as_asked(self) -> bool:
         state = self.referee.state

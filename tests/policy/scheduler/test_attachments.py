@@ -182,6 +182,18 @@ def test_it_moves_off_a_silent_machine_and_the_surplus_goes_when_that_returns() 
     assert len(fleet.routed("sql")) == len(fleet.catalog.bindings) == 1
 
 
+def test_it_gives_the_reason_of_a_replica_that_has_it_and_does_not_serve() -> None:
+    fleet = serving(1)
+    fleet.attach("sql", "a:1")
+    fleet.run(2)
+    fleet.unhealthy.update(fleet.routed("sql"))
+    fleet.run(1)
+    assert fleet.view("sql").reason.cause == "unhealthy"
+    fleet.silence(fleet.running()[0].machine)
+    fleet.run(1)
+    assert fleet.view("sql").reason.cause == "was_not_serving"
+
+
 def test_the_first_replica_does_not_keep_them_all() -> None:
     fleet, aliases = serving(1, machines=4), [f"n{index}" for index in range(60)]
     for alias in aliases:

@@ -92,7 +92,7 @@ def summary(state: CatalogState, target: Target, alias: str, able: int | None = 
         word, reason = AttachmentState.FAILED, failure
     else:
         word = AttachmentState.ATTACHING
-        reason = failure or (_first_reason(state, arriving) if arriving else _NO_REPLICA)
+        reason = failure or _first_reason(state, arriving or current) or (None if arriving else _NO_REPLICA)
     return AttachmentView(alias, wish.version, wish.replicas, word, attached, wanted, reason)
 
 
