@@ -212,10 +212,14 @@ def test_a_group_reloads_as_one_with_its_parts():
     assert sorted(copy for _, copy, _ in fleet.hooks_run) == ["g:2~0", "g:2~0", "g:2~1", "g:2~1"]
 
 
-def test_a_group_whose_members_have_different_releases_is_replaced():
+@pytest.mark.parametrize("adopted_so", [False, True])
+def test_a_group_whose_members_have_different_releases_is_replaced(adopted_so):
     fleet = groups()
     member = fleet.catalog.members[ids(fleet)[0]][1]
     fleet.served[member.name] = replace(member.spec, version="g:2")
+    if adopted_so:
+        fleet.catalog.apply(replace(member, spec=fleet.served[member.name]))
+        fleet.fail_over()
     finish(fleet)
     assert offered(fleet) == ["g:1"] * 2 and member.replica_id in fleet.ended
 

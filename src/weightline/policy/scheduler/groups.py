@@ -27,6 +27,7 @@ from weightline.records.starts import DAEMON_NOT_STOPPED, LEFTOVER_CAUSES, UNKIL
 
 SILENT_S = 15.0
 """A member that is silent for so long before its group runs ends it, since the others wait on their GPUs."""
+_HALF_RELOADED = Reason(Code.MACHINE_SILENT, "it was adopted after only some of the members had reloaded")
 _AWAITED = {State.QUEUED: Phase.PINNED, State.PLACED: Phase.READY}
 
 
@@ -81,6 +82,9 @@ class Groups:
         if state is State.STOPPING:
             if members[0].stop_at is None and self._is_out_of_reach(members[0]):
                 self._stop_at_once(members)
+            return
+        if odd := next((each for each in members if each.spec.version != replica.spec.version), None):
+            roster.doom(self._cache, odd, State.FAILED, _HALF_RELOADED)
             return
         arrived = []
         for member in members:
