@@ -25,6 +25,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [rebuilding](rebuilding.md) | A delta as a derived copy, and machines that rebuild as holders | |
 | [one-place-to-ask](one-place-to-ask.md) | Forwarding calls, estimates, and starts that run in any site but never twice | |
 | [one-set-of-names](one-set-of-names.md) | Importing versions, consent to retiring, and last copies among sites | |
+| [releases-in-memory](releases-in-memory.md) | Sparing the drives: where such copies lie, and what they lease | |
 | [retention](retention.md) | A standing rule for older tags, their order, and last uses | |
 | [bytes-between-sites](bytes-between-sites.md) | Gateways, many connections under one stream, and trees among uneven sites | |
 | [holding-back](holding-back.md) | Letting a machine empty for a large replica | Its whole machines, by one-queue |

@@ -93,12 +93,29 @@ def test_a_full_tmpfs_or_a_lost_delta_sends_it_to_the_disk():
     assert roll(cluster, "hot:3")
 
 
+def test_a_wrong_delta_ends_the_chain():
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    cluster.wrong.add("to-a1")
+    assert [roll(cluster, f"hot:{number}") for number in range(4)] == [False, True, False, True]
+
+
 def test_a_start_that_has_no_other_room_takes_the_base():
     cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
     cluster.cache("hot:0", "m0")
     cluster.cache("hot:1", "m0")
     cluster.cache("cold:0", "m0")
     assert cluster.nodes["m0"].held == {"hot:1", "cold:0"}
+
+
+@pytest.mark.parametrize("releases", [1, 2])
+def test_an_earlier_release_that_is_warmed_again_stays(releases):
+    cluster = Releases(1, memory_bytes=releases * SIZE)
+    for number in range(3):
+        cluster.cache(f"hot:{number}", "m0")
+    for version in ("hot:1", "hot:2"):
+        cluster.submit(commands.WarmVersion(version, 2, False))
+    cluster.run(5)
+    assert {"hot:1", "hot:2"} <= cluster.nodes["m0"].held
 
 
 def test_an_idle_release_gives_its_memory_back():

@@ -27,6 +27,7 @@ class VolatileWorld(World):
             self.submit(commands.PurgeVersion(f"hot:{number}"))
         self.run(5)
         self.origin_is_away = True
+        # A delta that has once given the right bytes does so again.
         self.wrong.clear()
         for name in holders:
             self.nodes[name].agent.lose_power(self.rng)

@@ -607,6 +607,7 @@ class FakeAgent:
     def _fetch(self, order: actions.BeginFetch) -> Iterator[None]:
         paths = {f"{order.folder}/{entry.path}": entry for entry in order.files}
         at_hand = [self.disk.find(path) for source in order.local for path in source.paths]
+        downloaded = False
         for path, entry in paths.items():
             file, right = self.disk.find(path), Weights(entry.bytes, entry.digest)
             if file is None:
@@ -633,6 +634,7 @@ class FakeAgent:
                     if self.fetch_error:
                         return self.tell(events.Failed(order.job, self.fetch_error))
                     self.fetched.append(entry.digest)
+                    downloaded = True
                 self.disk.write(path, right)
                 self._rotted_at.pop(file, None)
             at_hand.append(file)
@@ -648,7 +650,8 @@ class FakeAgent:
                 self._proven.add(file)
                 resident.append(number)
         spare_bytes = self.disk_is_slow * 2 * self.memory_bytes
-        return self.tell(events.Fetched(order.job, self.disk.stamps(untouched), spare_bytes, tuple(resident)))
+        stamps = self.disk.stamps(untouched)
+        return self.tell(events.Fetched(order.job, stamps, spare_bytes, tuple(resident), downloaded))
 
     def _can_make(self, digest: str, recipe: Recipe) -> bool:
         def is_right(digest: str) -> bool:

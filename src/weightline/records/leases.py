@@ -8,8 +8,6 @@ class Purpose(OpenEnum):
     """An operator asked for it with `warm --keep`, or it is among the last of what the origin has lost."""
     CUSTODY = "custody"
     """The fleet relies on this copy, so that others may go without a question. It is stored in `Custody`."""
-    BASE = "base"
-    """Another version is rebuilt from it."""
 
 
 class Lease(Data, tag="lease"):

@@ -61,6 +61,8 @@ class Fetch:
         targets: Mapping[str, Path],
         rebuild: Rebuild | None = None,
     ) -> None:
+        self.needs_source = False
+        """Whether anything was left for a peer or the origin to send."""
         self._rebuild = rebuild
         """Until it has ended, no source is asked for anything."""
         self._context = context
@@ -177,6 +179,7 @@ class Fetch:
             # Their patience with a missing plan counts from now.
             self._rebuild = None
             self._halt_fetchers()
+        self.needs_source = not self._copy.complete
         while not (self._stop.is_set() or self._copy.complete):
             if self._stop_fetchers.is_set():
                 self._make_fetchers()

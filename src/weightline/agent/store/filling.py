@@ -107,7 +107,7 @@ class Filling:
             self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
             await self._in_thread(self._copy_repeats)
         early_bytes = await self._in_thread(self._prepare_early_pin) if behind else 0
-        return Fetched(self.order.job, stamps, early_bytes, resident)
+        return Fetched(self.order.job, stamps, early_bytes, resident, fetch.needs_source)
 
     def cancel(self) -> None:
         self._cancelled = True

@@ -151,6 +151,8 @@ class Copy:
     """It has taken over a leftover that may have good files."""
     in_memory: bool = False
     """Its folder is a link into a tmpfs. It shares no file, and nothing relies on it."""
+    has_failed: bool = False
+    """It is a delta whose release needed whole chunks all the same, as for a damaged base."""
 
     is_delta: bool = field(init=False)
 

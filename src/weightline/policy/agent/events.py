@@ -177,6 +177,8 @@ class Fetched(Data):
     """The machine's available memory, if so much is still to be written back that a pin should not wait."""
     resident: tuple[int, ...] = ()
     """The numbers of the files whose pages are proven. The others are read before a pin."""
+    downloaded: bool = False
+    """Not all of it could be made from this machine's own files."""
 
 
 class Flushed(Data):

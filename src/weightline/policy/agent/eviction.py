@@ -89,6 +89,7 @@ class Evictor:
             # Two of these would evict each other for ever. The urgent ones are of no use without a base.
             own = (each.base for version, each in needs.rebuilds.items() if version in newcomers)
             immune = {*needs.spared}.difference(() if urgent else own).union(needs.ahead)
+            immune = immune if urgent else {*immune, *needs.sources}
         kept, late = self.kept_leftovers(needs), {*map(copy_folder, self._last_copies.late(now))}
         if late.isdisjoint(self._usage.leftovers):
             return plan(kept)
@@ -123,7 +124,7 @@ class Evictor:
     def discard_purged(self, needs: Needs, now: float) -> None:
         if not self._leases.orders.purged:
             return
-        staying = {*self._last_copies.lost(), *needs.ahead, *needs.spared}
+        staying = {*self._last_copies.lost(), *needs.ahead, *needs.spared, *needs.sources}
         free = [v for v in self._leases.orders.purged if v not in staying and not self._must_stay(v, needs)]
         copies, leftovers = self._usage.copies, self._usage.leftovers
         purged = Eviction(
@@ -158,7 +159,7 @@ class Evictor:
         return {*self.stuck, *leased, *lost}
 
     def unleased(self, needs: Needs) -> list[Copy]:
-        spared = needs.spared
+        spared = {*needs.spared, *needs.sources}
         return [copy for copy in self._candidates(needs, True) if copy.version not in spared]
 
     def _candidates(self, needs: Needs, urgent: bool) -> list[Copy]:
@@ -175,7 +176,7 @@ class Evictor:
 
     def _oldest_deltas(self, needs: Needs) -> list[Copy]:
         """They are too small to be chosen for their room, so hundreds would gather."""
-        usage, wanted = self._usage, {*needs.ahead, *needs.spared}
+        usage, wanted = self._usage, {*needs.ahead, *needs.spared, *needs.sources}
         spent = (copy for name, copy in usage.deltas.items() if target_of(name) not in usage.copies)
         free = (
             copy for copy in spent if not (copy.version in wanted or self._must_stay(copy.version, needs))
@@ -198,7 +199,7 @@ class Evictor:
         What rebuilds read goes last, but before any copy whose confirmation is late.
         """
         victims = self._last_copies.order(self._candidates(needs, urgent), now)
-        if spared := needs.spared:
+        if (spared := needs.spared) or needs.sources:
             late = set(self._last_copies.late(now))
-            victims.sort(key=lambda copy: (copy.version in late, copy.version in spared))
+            victims.sort(key=lambda c: (c.version in late, c.version in spared, c.version in needs.sources))
         yield from (copy for copy in victims if copy.version not in immune)

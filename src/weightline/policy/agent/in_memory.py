@@ -11,8 +11,8 @@ from weightline.policy.agent.recipes import ingredients
 from weightline.policy.agent.stages import Stages
 from weightline.policy.footprint import footprint_in_memory
 from weightline.records.machines import copy_folder
-from weightline.records.manifests import Manifest
-from weightline.records.names import delta_name
+from weightline.records.manifests import Hop, Manifest
+from weightline.records.names import delta_name, target_of
 
 MOST_DELTAS = 16
 """Each makes a rebuild from the disk slower. The next release is written whole, and becomes the base."""
@@ -29,16 +29,18 @@ class InMemory:
         self.locked_bytes: Callable[[], int] = int
         self._evictor = evictor
         self._capacity_bytes = capacity_bytes
+        self._recalled: set[str] = set()
+        """Releases that were asked for beside a later one. Dropped early, they would be asked for again."""
         self._sources: dict[str, list[Copy]] = {}
 
-    def sources(self, usage: DiskUsage) -> list[str]:
+    def sources(self, usage: DiskUsage) -> set[str]:
         """The bases and deltas that the releases in memory lease."""
         before, self._sources = self._sources, {}
         for version, copy in usage.in_memory.items():
             known = before.get(version, [])
             is_current = known and all(usage.copies.get(each.version) is each for each in known)
             self._sources[version] = known if is_current else _sources_of(usage, copy.manifest)
-        return [copy.version for copy in chain(*self._sources.values())]
+        return {copy.version for copy in chain(*self._sources.values())}
 
     def place(self, manifest: Manifest, stages: Stages, needs: Needs, now: float) -> bool:
         """Reserves it in memory, in place of any room on the disk to which nothing has been written yet."""
@@ -54,6 +56,10 @@ class InMemory:
             if version not in needs.rebuilds:
                 return False
             idle = [copy for copy in idle if copy.version not in needs.spared]
+        if version not in needs.awaited:
+            # Or two that are being warmed would displace each other for ever.
+            earlier = _made_into_others(usage, [manifest], delta.hops)
+            idle = [copy for copy in idle if _has_any(copy.manifest, earlier)]
         room_bytes = self._capacity_bytes - self.locked_bytes() - usage.memory_bytes
         while room_bytes + _bytes(victims) < manifest.bytes:
             if not idle:
@@ -63,6 +69,9 @@ class InMemory:
         eviction = Eviction([name] * (name in usage.leftovers), [*victims, *filter(None, [reserved])])
         copy = Copy(manifest, now, advanced_at=now, in_memory=True)
         stages.reserve({copy: footprint_in_memory(manifest)}, eviction)
+        self._recalled &= usage.in_memory.keys() - {version}
+        if _has_any(manifest, _superseded(usage)):
+            self._recalled.add(version)
         return True
 
     def confirm(self, stages: Stages, waiting: Collection[str]) -> None:
@@ -78,10 +87,8 @@ class InMemory:
         usage, spared = stages.usage, needs.spared
         if not (idle := [copy for copy in self._idle(usage, needs) if copy.version not in spared]):
             return
-        earlier = _made_into_others(
-            usage, (c.manifest for c in usage.copies.values() if c.stage is Stage.LISTED)
-        )
-        going = [copy for copy in idle if not earlier.isdisjoint(copy.manifest.distinct_files())]
+        superseded = _superseded(usage)
+        going = [c for c in idle if c.version not in self._recalled and _has_any(c.manifest, superseded)]
         if going and usage.memory_bytes - _bytes(going[1:]) + _bytes(going[:1]) <= self._capacity_bytes:
             del going[0]
         idle_s = IDLE_S if usage.memory_bytes <= self._capacity_bytes else 0.0
@@ -98,15 +105,24 @@ class InMemory:
 
 def latest_among(usage: DiskUsage, releases: list[Manifest]) -> list[Manifest]:
     earlier = _made_into_others(usage, releases)
-    return [each for each in releases if earlier.isdisjoint(each.distinct_files())]
+    return [each for each in releases if not _has_any(each, earlier)]
 
 
-def _made_into_others(usage: DiskUsage, releases: Iterable[Manifest]) -> set[str]:
+def _has_any(manifest: Manifest, digests: set[str]) -> bool:
+    return any(file.digest in digests for file in manifest.files)
+
+
+def _superseded(usage: DiskUsage) -> set[str]:
+    rebuilt = filter(None, map(usage.copies.get, map(target_of, usage.deltas)))
+    return _made_into_others(usage, (copy.manifest for copy in rebuilt if copy.stage is Stage.LISTED))
+
+
+def _made_into_others(usage: DiskUsage, releases: Iterable[Manifest], coming: Iterable[Hop] = ()) -> set[str]:
     """The digests of the files from which those of these releases descend."""
-    bases = {hop.target.digest: hop.bases for delta in usage.deltas.values() for hop in delta.manifest.hops}
-    rebuilt = (each for each in releases if delta_name(each.version) in usage.deltas)
+    hops = chain(coming, *(delta.manifest.hops for delta in usage.deltas.values()))
+    bases = {hop.target.digest: hop.bases for hop in hops}
     earlier: set[str] = set()
-    for files in map(Manifest.distinct_files, rebuilt):
+    for files in map(Manifest.distinct_files, releases):
         due = list(files)
         for digest in due:
             found = [base for base in bases.get(digest, ()) if base not in earlier and base not in files]
@@ -116,7 +132,8 @@ def _made_into_others(usage: DiskUsage, releases: Iterable[Manifest]) -> set[str
 
 
 def _can_be_made_again(usage: DiskUsage, manifest: Manifest) -> bool:
-    return 0 < sum(copy.is_delta for copy in _sources_of(usage, manifest)) <= MOST_DELTAS
+    deltas = [copy for copy in _sources_of(usage, manifest) if copy.is_delta]
+    return 0 < len(deltas) <= MOST_DELTAS and not any(delta.has_failed for delta in deltas)
 
 
 def _sources_of(usage: DiskUsage, manifest: Manifest) -> list[Copy]:

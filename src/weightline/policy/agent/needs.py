@@ -31,6 +31,8 @@ class Needs(NamedTuple):
     """For some of `ahead`."""
     bases: Collection[str] = ()
     """As in `Orders`."""
+    sources: Collection[str] = ()
+    """The bases and deltas of the releases in memory. They yield just before those that are `spared`."""
 
     @property
     def spared(self) -> dict[str, None]:

@@ -25,6 +25,7 @@ from weightline.policy.agent.recipes import ingredients
 from weightline.policy.footprint import SMALL_FILE_BYTES, Footprint, stored_list_bytes
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Share
+from weightline.records.names import delta_name
 from weightline.records.plans import FetchPlan
 from weightline.records.reports import CopyWork, Phase
 
@@ -183,6 +184,8 @@ class Stages:
                 file.whole, file.resident, file.on_disk_at = True, file.mapping in event.resident, now
                 file.mark_read(now, event.stamps.get(f"{copy.folder}/{entry.path}"))
             self.offer(entry.digest for entry in copy.targets)
+            if delta := self.usage.deltas.get(delta_name(copy.version)):
+                delta.has_failed |= event.downloaded
             copy.checked_at, copy.spare_memory_bytes = now, event.spare_memory_bytes
             self.end_job(copy)
 

@@ -324,7 +324,7 @@ class Store:
             if memory.place(manifest, self._stages, needs, now):
                 self._repairs[manifest.version] = manifest
         memory.tidy(self._stages, needs, now)
-        return needs._replace(bases=(*needs.bases, *memory.sources(self.usage)))
+        return needs._replace(sources=memory.sources(self.usage))
 
     def obey(self, orders: Orders, now: float) -> None:
         before = self.leases.orders

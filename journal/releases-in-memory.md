@@ -1,0 +1,39 @@
+# Releases in memory
+
+## The problem
+
+Nearly every page of a release changes, so a delta saves the link but not the drive. 1.6 TB every five minutes uses up a 7.68 TB drive's rated writes in 30 days.
+The target is to write at most a tenth of the releases' size.
+
+## Where the files lie
+
+| Option | Why not |
+|---|---|
+| Leave them dirty in the page cache | The kernel writes them within 30 s |
+| A `memfd` that a helper process holds | Servers and Pods need a folder, and the copy would die with the helper |
+| A tmpfs that the agent mounts | It needs root |
+| A second store in `/dev/shm`, with paths of its own | Launches, mounts, peers, checks and the API's `path` would each need a second case |
+| **A link from the copy's usual place into `/dev/shm`** | Chosen. The disk gains two steps, the survey follows such links, and the rest is unchanged |
+
+A reboot leaves a dangling link beside the manifest's record, which is exactly the note of what to rebuild.
+
+## Who decides
+
+The agent does, from what its disk holds. A committed lease for the base and each delta would be up to 17 records a machine, and would add nothing: the leader never evicts, and after a reboot only the agent knows what it had.
+These leases yield to a start that has no other room, since the origin has every release whole.
+
+Placement still books the release's room on the disk. Any release may have to be written, as every seventeenth is.
+
+## What the simulation found
+
+| First rule | What went wrong | Now |
+|---|---|---|
+| Spare these bases like the base of a rebuild that is under way | An idle old release's base displaced the one in use, so the next release was fetched whole. With the next fault, 10 of 80 seeds failed | They yield just before it |
+| A chain is sound if its files are there | After a wrong delta, later releases stayed in memory although the disk could not make them | A release that needed whole chunks ends the chain |
+| Drop a release once a later one is there | Warming an earlier one made and dropped it for ever | One that is asked for beside a later one stays |
+
+## What it gains
+
+`python -m bench.drive_wear` has the method, and [the manual](../docs/reference/performance.md#the-agent-and-its-servers) the share that is written.
+Of that, one whole release in 32 is 3.1 points, and the deltas and records are the rest. A long stream tends to one in 17, plus its deltas.
+With disks of 250 MB/s, the median wait for a pin of 256 MB fell from 1.28 s to 0.28 s, because no write-back comes before it.
