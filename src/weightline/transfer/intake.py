@@ -8,7 +8,7 @@ from enum import IntEnum
 from weightline.transfer.context import TransferContext
 from weightline.transfer.descriptors import SPARE, is_shortage
 from weightline.transfer.files import Place
-from weightline.transfer.native import Shared, check, fields, library, pointer
+from weightline.transfer.native import Shared, check, fastest, fields, library, pointer
 from weightline.transfer.pump import Flow
 from weightline.transfer.stripes import Piece
 
@@ -70,7 +70,7 @@ class Crew(Shared):
     def __init__(self, context: TransferContext, rack: str | None) -> None:
         inbound = context.inbound
         shared = context.served.exchange.address, inbound.address, context.cores.cap.address
-        super().__init__(*shared, inbound.other_end(rack), context.instructions, time.thread_time())
+        super().__init__(*shared, inbound.other_end(rack), fastest(), time.thread_time())
         self._context = context
         library(keep_gil=True).crew_init(self.address)
 
