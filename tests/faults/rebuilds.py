@@ -6,7 +6,6 @@ It checks the bytes under every server, old and new, and what has entered each s
 """
 
 import argparse
-import re
 import sys
 from collections.abc import Iterator
 from itertools import count
@@ -81,11 +80,11 @@ class Stream:
             smallest = min(uploads, key=lambda path: path.stat().st_size)
             assert smallest.stat().st_size < SIZE / 20
             damage(smallest, "alter" if fault == "delta altered" else "delete")
+        elif fault == "kill":
+            self._slow_down(victim)
         starts = self._start(machines)
         if fault == "kill":
-            begun = re.compile(rf"of the files of {self._version}\b(?!~)")
-            eventually(lambda: begun.search(lab.layout.log(victim).read_text()))
-            restart_agent(lab, victim)
+            self._kill_in_rebuild(victim)
         elif fault == "cut":
             lab.fault("cut", f"site:{machines[victim]}")
             self._await({name: each for name, each in starts.items() if machines[name] != machines[victim]})
@@ -101,6 +100,20 @@ class Stream:
         self._running = running
         if fault == "region":
             self._version = base
+
+    def _slow_down(self, name: str) -> None:
+        """Until its next restart, a rebuild takes long enough to be interrupted."""
+        config = self._lab.layout.config(name)
+        config.write_text("transfer_cores = 0.1\n" + (usual := config.read_text()))
+        restart_agent(self._lab, name, self._machines[name])
+        config.write_text(usual)
+
+    def _kill_in_rebuild(self, name: str) -> None:
+        log = self._lab.layout.log(name)
+        eventually(lambda: f'of the files of {self._version}"' in log.read_text())
+        self._lab.fault("crash", name)
+        print(f"killed {name}; it had finished:", f'fetched {self._version}"' in log.read_text(), flush=True)
+        restart_agent(self._lab, name, self._machines[name])
 
     def _check_traffic(self, fault: str, uploads: list[Path]) -> Iterator[str]:
         def is_of_release(subject: str) -> bool:

@@ -65,7 +65,7 @@ def publish(cluster: LocalCluster, version: str, size: int = 1_000_000, **option
     return source
 
 
-def restart_agent(cluster: LocalCluster, name: str = "m0") -> None:
+def restart_agent(cluster: LocalCluster, name: str = "m0", site: str | None = None) -> None:
     """Returns once the new process takes work. Until it has registered, `ready` speaks of the one before."""
 
     def greetings() -> int:
@@ -74,7 +74,7 @@ def restart_agent(cluster: LocalCluster, name: str = "m0") -> None:
     before = greetings()
     cluster.fault("restart", name)
     eventually(lambda: greetings() > before)
-    with cluster.client() as client:
+    with cluster.client(site) as client:
         eventually(lambda: client.get_machine(name).state == "ready")
 
 
