@@ -101,6 +101,22 @@ SAFEGUARDS = {
         ("--stubborn", "--hosts"),
         seconds=120,
     ),
+    "restart": Sabotage(
+        "policy/agent/restarts.py",
+        {"MOST_RESTARTS = 5": "MOST_RESTARTS = 0"},
+        ["no_catalog"],
+        {"not_restarted"},
+        ("--storms",),
+        seconds=10,
+    ),
+    "reprieve": Sabotage(
+        "policy/agent/holdings.py",
+        {" - orders.machine.reprieves.keys()": ""},
+        ["long_partition"],
+        {"not_adopted", "lost_undrained"},
+        ("--storms",),
+        seconds=10,
+    ),
     "awaited-briefly": Sabotage(
         "policy/scheduler/liveness.py",
         {"REPORT_WITHIN_S = 4.0": "REPORT_WITHIN_S = math.inf"},

@@ -95,3 +95,12 @@ def test_a_machine_that_does_not_boot_costs_the_time_of_one_fetch():
     fleet.run(10 + FETCH_S)
     assert len(well(fleet)) == 1 and not fleet.fetches()
     run_until(fleet, lambda: len(well(fleet)) == 2, 4)
+
+
+def test_other_starts_keep_off_a_spare_while_they_have_a_choice():
+    fleet = serving(8, a=(1, 1, 1))
+    fleet.publish("other:1")
+    fleet.silence(well(fleet)[0].machine)
+    fleet.run(1)
+    ((spare, _),) = fleet.fetches()
+    assert [start.machine == spare for start in fleet.start("other:1", 7)] == [False] * 6 + [True]

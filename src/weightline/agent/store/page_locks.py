@@ -33,13 +33,14 @@ class PageLock:
                 mapper.unlock(self._job)
 
     def _take(self, file: MappedFile) -> bool:
-        if not file.lock.acquire(timeout=LOCK_WAIT_S):
-            return False
-        try:
-            with self._mutex:
-                return not self._released and file.lock_pages(self._job, self._mappers)
-        finally:
-            file.lock.release()
+        with file.locking:
+            if not file.lock.acquire(timeout=LOCK_WAIT_S):
+                return False
+            try:
+                with self._mutex:
+                    return not self._released and file.lock_pages(self._job, self._mappers)
+            finally:
+                file.lock.release()
 
 
 def is_memory_short(locked_bytes: int) -> bool:

@@ -186,6 +186,8 @@ class MappedFile:
 
     def __init__(self, residency: "Residency", entry: FileEntry) -> None:
         self.lock = threading.Lock()
+        self.locking = threading.Lock()
+        """Starts queue here to lock its pages, so that none takes another's turn for a long read."""
         self.proven = BlockHashes(entry)
         """Only `refresh` brings it up to date."""
         self.lost_bytes = 0

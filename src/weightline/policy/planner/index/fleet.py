@@ -59,6 +59,8 @@ class Fleet:
         self.slow_disks: Mask = 0
         self.awaited: Mask = 0
         """Machines on which a start waits for a fetch."""
+        self.spares: Mask = 0
+        """Machines that are getting ready for the replicas of silent ones."""
         self.crowded: Mask = 0
         """Machines with as many starts as one message of orders can carry."""
         self.by_free_gpus: list[Mask] = [0]

@@ -73,6 +73,7 @@ class SoonestReady:
     def _best_fits(self, version: VersionState, gpus: int, machines: Mask) -> Iterator[MachineEntry]:
         """A few machines, the tightest fit first, from the racks with the fewest starts of the version."""
         fleet, busy_links = self._fleet, without(self._index.fetching, version.incoming)
+        machines = shun(machines, fleet.spares) if fleet.spares else machines
         aligned = fleet.with_free_block(gpus) if gpus > 1 else machines
         machines = prefer(without(machines, fleet.idle), aligned) | machines & fleet.idle
         for level in fleet.by_free_gpus[gpus:]:

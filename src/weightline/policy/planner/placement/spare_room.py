@@ -45,6 +45,7 @@ class SpareRoom:
     def find(self, wishes: Sequence[Wish], before: Mapping[str, str], now: float) -> dict[str, str]:
         """A machine for each replica that there is room for. Those of `before` stay while they have room."""
         found: dict[str, str] = {}
+        self._fleet.spares = 0
         for replica, may_fetch in wishes:
             host = self._fleet.by_name.get(before.get(replica.name, ""))
             able = self._fleet.usable if may_fetch else self._fleet.usable & self._holders(replica.spec)
@@ -56,6 +57,7 @@ class SpareRoom:
             version, host = self._index.version(start.spec.copy), self._fleet.host(start.machine or "")
             unread = without(version.holders & host.bit, version.warm | self._index.reading)
             self._warmer.load(version, unread, now)
+        self._fleet.spares = self._fleet.mask(found.values())
         return found
 
     def _choose_for(self, wishes: list[Wish], now: float) -> Iterator[tuple[str, str]]:

@@ -70,7 +70,7 @@ class Spares:
                     spec = deployment.target if is_settled or deployment.halted else start.spec
                     wishes.append(Wish(replace(start, spec=spec), may_fetch))
         self._replaced, self.to_warm = replaced, {}
-        self._spares = self._planner.find_spares(wishes, self._spares, self._cache.now) if wishes else {}
+        self._spares = self._planner.find_spares(wishes, self._spares, self._cache.now)
         for replica, _ in wishes:
             for copy in replica.spec.versions if replica.name in self._spares else ():
                 self.to_warm.setdefault(copy, []).append(self._spares[replica.name])
