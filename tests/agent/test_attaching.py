@@ -158,7 +158,7 @@ async def test_what_cannot_be_attached_says_why(home):
 def test_an_early_server_gets_its_private_folder_then_the_disks_files_and_can_give_both_up(home, user):
     program = """
 import os, sys, time
-from weightline.agent.launcher import confinement, private_copy, view
+from weightline.agent.launcher import confinement, mounting, private_copy, view
 from weightline.agent.launcher.keeper_record import MODELS, Exposure
 from weightline.common.chunks import digest_of, hash_chunks
 store, user = sys.argv[1], int(sys.argv[2])
@@ -170,6 +170,7 @@ if child := os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
 paths, file = (f"{store}/mine", f"{store}/committed"), f"{MODELS}/m/w"
 private = private_copy.PrivateCopy(*paths, [("w", 5, 8, digest_of(hash_chunks(b"open\\n", 8)))])
+mounting.begin_mounts()
 private.make()
 begun, go = os.pipe(), os.pipe()
 def show():
@@ -190,10 +191,11 @@ if not (server := os.fork()):
 os.read(begun[0], 1)
 private.give_up_once_committed()
 os.read(begun[0], 1)
-while private._covered is None:
+while not private._covered:
     time.sleep(0.01)
 private.withdraw()
 view.detach("m", "copies/m", None)
+private.close()
 view.attach("m", paths[1])
 os.write(go[1], b".")
 os.waitpid(server, 0)

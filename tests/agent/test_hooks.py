@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -14,11 +15,12 @@ from weightline.agent.launcher.direct_reads import can_hold
 from weightline.agent.launcher.keeper_record import MODELS
 from weightline.agent.launcher.processes import RECORD_VARIABLE
 from weightline.agent.launcher.runtimes import load_runtimes
+from weightline.common.chunks import digest_of, hash_chunks
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import MoveLoad
 from weightline.records.loads import MAIN, Goal, Load, Step, Wanted
-from weightline.records.manifests import Manifest
-from weightline.records.reasons import WeightlineError
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Member, Start, StartSpec, State
 
 __all__ = ["home"]
@@ -142,6 +144,37 @@ async def test_a_copy_stays_while_any_name_or_the_server_itself_has_it(home):
         for serial, version in enumerate(("m:1", "m:2", "m:1")):
             assert (await agent.move(start, Wanted(MAIN, version, serial))).step is Step.LOADED
             assert mounted(agent, start) == ["a@1", version.replace(":", "@")]
+
+
+@pytest.mark.parametrize("ending", ["committed", "taken first", "lost by the disk"])
+async def test_a_copy_that_the_disk_lacks_so_far_is_given_as_a_private_one(home, ending):
+    entry = FileEntry("w", 7, "", 8, digest_of(hash_chunks(b"weights", 8)))
+    async with launcher(home, {"r": engine.runtime(home / "engine")}) as agent:
+        start = await ready_for(agent, "detach")
+        keeper, seen = (
+            agent.server(start).parent(),
+            Path(f"/proc/{agent.server(start).pid}/root{MODELS}/b@1/w"),
+        )
+        mounts = Path(f"/proc/{keeper.pid}/mountinfo")
+        for serial in range(2):
+            (staged := agent.root / "staging/b@1").mkdir(parents=True)
+            (staged / "w").write_text("\0" * 7 if ending == "lost by the disk" else "weights")
+            wanted = Wanted("b", "b:1", serial)
+            agent.servers.move_load(MoveLoad(start, wanted, is_unwritten=True), Manifest(1, "b:1", (entry,)))
+            load = await agent.moved(start, wanted)
+            if ending == "lost by the disk":
+                assert (
+                    load.reason.code is Code.DISK_ERROR and len(engine.notes(home / "engine", "attach")) == 1
+                )
+            else:
+                assert seen.read_text() == "weights" and not seen.samefile(staged / "w")
+                if ending == "committed":
+                    staged = staged.rename(agent.root / "copies/b@1")
+                    await until(lambda on_disk=staged / "w": seen.samefile(on_disk))
+                assert not os.access(seen, os.W_OK)
+                await agent.move(start, replace(wanted, goal=Goal.GONE))
+            assert "b@1" not in mounts.read_text()
+            shutil.rmtree(staged)
 
 
 async def test_a_keepers_notes_stay_small_however_many_loads_have_come_and_gone(home):

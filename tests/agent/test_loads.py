@@ -133,6 +133,17 @@ def test_a_reload_names_the_old_version_and_gets_no_traffic_until_it_has_ended()
         scene.crash()
 
 
+@pytest.mark.parametrize(("runtime", "step"), [("cached", Step.LOADED), ("direct", Step.WAITING)])
+def test_a_load_waits_for_the_write_back_only_if_a_launch_would(runtime, step):
+    start = serving(scene := Scene(memory_bytes=900 * MB), runtime)
+    agent, wanted = scene.agent, order(scene, start, MAIN, NEW)
+    agent.disk_is_slow = True
+    scene.settle(
+        lambda: [each for each in agent.chores() if getattr(each, "args", [0])[0] is not agent.flushes]
+    )
+    assert agent.flushes and load_of(scene, start, wanted).step is step
+
+
 def test_a_copy_that_goes_wrong_while_it_is_staged_never_reaches_the_hook():
     start = serving(scene := Scene())
     order(scene, start, MAIN, NEW, Goal.STAGED)
@@ -206,6 +217,7 @@ def test_random_lives_keep_every_rule_and_come_to_rest(seed):
     """The fake agent checks the rules at each step."""
     rng, scene = Random(seed), Scene(1200 * MB, memory_bytes=600 * MB)
     versions = [manifest_of(f"v:{i}", **{f"f{i}": rng.choice([1, 150]) * MB}) for i in range(10)]
+    scene.agent.disk_is_slow = bool(seed % 2)
     scene.agent.hook_fails = lambda _: rng.random() < 0.05
 
     def follow() -> None:

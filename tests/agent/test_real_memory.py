@@ -12,6 +12,7 @@ import psutil
 import pytest
 import tomli_w
 
+from tests.support import engine
 from tests.support.clusters import (
     PATIENCE_S,
     eventually,
@@ -64,6 +65,7 @@ class Machine:
             "reader": reader,
             "direct": reader | {"direct_io": True},
             "cached": reader | {"direct_io": False},
+            "engine": engine.runtime(folder / "engine", prestart=True),
         }
         (folder / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
         (folder / "sitecustomize.py").write_text(SLOW_WRITE_BACK)
@@ -226,6 +228,31 @@ def test_a_server_runs_before_the_write_back_and_its_copy_is_listed_after(machin
     assert [copy.pins for copy in machine.client.copies()] == [(start.id,)]
     assert machine.client.get_start(start.id).state is State.RUNNING
     assert sha256_of_files(machine.copy) == sha256_of_files(machine.source)
+
+
+@pytest.mark.parametrize("runtime", ["engine", "checksum-prestart"])
+def test_a_prestart_an_attachment_and_a_reload_all_come_before_the_write_back(machine, tmp_path, runtime):
+    client, source = machine.client, write_model(tmp_path / "next", SIZES, seed=1)
+    client.publish("m:2", str(source), warm=0)
+    machine.slow.touch()
+    client.wait_for_deployment(
+        client.scale("d", "m:1", 1, runtime=runtime, drain_s=0, max_unavailable=1), PATIENCE_S
+    )
+    (start,) = client.endpoints("d")
+    client.wait_for_deployment(client.update_deployment("d", version="m:2", reload=True), PATIENCE_S)
+    client.wait_for_attachment("d", client.attach("d", "a", "m:1"), PATIENCE_S)
+    machine.cluster.fault("crash", "m0")
+    machine.restart()
+    assert not machine.is_listed()
+    machine.slow.unlink()
+    eventually(lambda: [(copy.synced, bool(copy.pins)) for copy in client.copies()] == [(True, True)] * 2)
+    for name, folder in (("", source), ("a", machine.source)) if start.endpoint else ():
+        with urlopen(f"http://{start.endpoint}/ask/{name}") as reply:
+            assert engine.digest([path.read_bytes() for path in folder.iterdir()]) in reply.read().decode()
+    client.wait_for_attachment("d", client.detach("d", "a"), PATIENCE_S)
+    assert [(each.id, each.version) for each in eventually(lambda: client.endpoints("d"))] == [
+        (start.id, "m:2")
+    ]
 
 
 def test_an_early_server_reads_none_of_the_file_systems_pages_until_the_commit(machine):

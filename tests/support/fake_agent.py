@@ -340,8 +340,9 @@ class FakeAgent:
 
     def _move(self, order: actions.MoveLoad, event: events.Event) -> None:
         loads, wanted = self.servers[order.start_id].loads, order.wanted
-        files = self.disk.files(layout.copy_path(wanted.version))
+        files = self._copy_files(wanted.version)
         if wanted.goal is not Goal.GONE:
+            assert order.is_unwritten or self.disk.find(layout.copy_path(wanted.version)), "given unwritten"
             assert isinstance(event, events.Inspected)
             assert files and {*files.values()} <= {*map(self.disk.find, event.sound)}, "given unchecked"
         load = loads[wanted.key] = loads.pop(wanted.key, None) or ServerLoad(wanted, files, False)
@@ -507,11 +508,14 @@ class FakeAgent:
             jobs.pop(job, None)
         self._check()
 
+    def _copy_files(self, version: str) -> dict[str, File]:
+        return self.disk.files(layout.copy_path(version)) or self.disk.files(layout.staged_path(version))
+
     def _files_of(self, start: Start) -> dict[str, File]:
         """By the paths that they have once committed. A server's view follows that rename."""
         found = {}
         for version in start.spec.versions:
-            files = self.disk.files(layout.copy_path(version)) or self.disk.files(layout.staged_path(version))
+            files = self._copy_files(version)
             found |= {f"{layout.copy_path(version)}/{path}": file for path, file in files.items()}
         return found
 
@@ -536,9 +540,7 @@ class FakeAgent:
             assert self._files_of(server.start) == server.files, "pin broken"
             for load in (each for each in server.loads.values() if each.step is not Step.GONE):
                 is_past = load.asked.name == MAIN and load.step is Step.LOADED
-                assert is_past or self.disk.files(layout.copy_path(load.asked.version)) == load.files, (
-                    "pin broken"
-                )
+                assert is_past or self._copy_files(load.asked.version) == load.files, "pin broken"
         for version, files in self.mounts.values():
             assert self.disk.files(layout.copy_path(version)) == files, "mounted copy changed"
 

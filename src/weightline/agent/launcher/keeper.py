@@ -148,6 +148,7 @@ class _Parent:
 
             try:
                 self._private = PrivateCopy(*self._launch_spec.private_copy)
+                mounting.begin_mounts()
                 self._private.make()
             except OSError as error:
                 output = f"cannot copy its files to memory: {error.strerror}\n".encode(errors="replace")

@@ -47,6 +47,8 @@ class Stage:
     STAGED, LOADING, LOADED, UNLOADING, GONE = "staged", "loading", "loaded", "unloading", "gone"
     SWAPPING, FREEING = "swapping", "freeing"
     """It waits for the server to let go: of the weights that this load replaces, or of its own copy."""
+    UNGIVEN = "ungiven"
+    """It is gone, because its copy could not be mounted."""
     BROKEN = "broken"
     """Nobody knows what the server has, so it gets no further hook."""
 
@@ -57,6 +59,8 @@ class Request(SimpleNamespace):
     turn: int
     goal: str
     copy: Mount
+    unwritten: "tuple[str, list[Entry]] | None" = None
+    """Where the copy lies and its files, if its write-back has not ended. The server gets a private one."""
     load: "Call | None" = None
     unload: "Call | None" = None
     failure: bytes = b"null"

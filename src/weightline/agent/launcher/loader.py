@@ -17,6 +17,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
 
+    from weightline.agent.launcher.checksum import Entry
     from weightline.agent.launcher.hook_calls import HookCaller
     from weightline.agent.launcher.keeper_record import Key, LaunchSpec, Mount, Notes
     from weightline.agent.launcher.private_copy import PrivateCopy
@@ -30,19 +31,38 @@ class Mounts:
     """The copies in a server's root. A server that is not confined reads them where they lie."""
 
     def __init__(self, twins: dict[str, str] | None, private: "PrivateCopy | None") -> None:
-        self._twins, self._private = twins, private
+        self._twins = twins
+        self._private = {private.committed: private} if private else {}
 
-    def add(self, copy: "Mount") -> None:
-        if self._twins is not None:
+    def add(self, copy: "Mount", unwritten: "tuple[str, list[Entry]] | None" = None) -> None:
+        """Raises OSError."""
+        if self._twins is None:
+            return
+        if copy[1] in self._private and self._private[copy[1]].is_withdrawn:
+            raise OSError(errno.EBUSY, "it has yet to let go of an earlier mount of that copy")
+        if not unwritten or view.has(copy[0]):
             view.attach(*copy)
+            return
+        from weightline.agent.launcher.private_copy import PrivateCopy
+
+        private = PrivateCopy(unwritten[0], copy[1], unwritten[1])
+        try:
+            private.make()
+            view.attach(copy[0], private.folder)
+        except OSError:
+            private.close()
+            raise
+        self._private[copy[1]] = private
+        private.give_up_once_committed()
 
     def remove(self, copy: "Mount") -> None:
         """Raises EBUSY while the server has any of its files."""
-        if self._private and self._private.committed == copy[1]:
-            self._private.withdraw()
-            self._private = None
+        if private := self._private.get(copy[1]):
+            private.withdraw()
         if self._twins is not None:
             view.detach(*copy, self._twins.get(copy[1]))
+        if private:
+            self._private.pop(copy[1]).close()
 
 
 class Loader:
@@ -92,7 +112,8 @@ class Loader:
         is_open = (
             (request["turn"], key)
             for key, request in notes.requests.items()
-            if notes.stage_of(key) not in (request["goal"], Stage.GONE) and key not in self._leaving
+            if notes.stage_of(key) not in (request["goal"], Stage.GONE, Stage.UNGIVEN)
+            and key not in self._leaving
         )
         return None if self._is_broken else min(is_open, default=(0, None))[1]
 
@@ -113,10 +134,11 @@ class Loader:
 
     def _mount(self, key: "Key", request: Request) -> None:
         try:
-            for copy in (*(() if self._main else self._launch_spec.further_copies), request.copy):
+            for copy in () if self._main else self._launch_spec.further_copies:
                 self._mounts.add(copy)
+            self._mounts.add(request.copy, request.unwritten)
         except OSError as error:
-            self._note(key, Stage.GONE, f"cannot mount its copy for the server: {error.strerror}")
+            self._note(key, Stage.UNGIVEN, f"cannot give the server its copy of {key[1]}: {error.strerror}")
         else:
             self._mounted[key] = request.copy
             self._note(key, Stage.STAGED)

@@ -28,18 +28,23 @@ _FREE_EVERY_S = 2.0
 
 
 class PrivateCopy:
-    """Mounted in a new mount namespace of this process, from which the server's root is made."""
+    """Mounted among the mounts of the server's parent, from which the server's root is made."""
 
     def __init__(self, staged: str, committed: str, files: "list[Entry]") -> None:
         self._staged, self.committed, self._files = staged, committed, files
-        self._covered: list[Entry] | None = None
-        """The private files that the disk's are mounted on, once they all are."""
+        self._covered: list[Entry] = []
+        """The private files that the disk's are mounted on."""
+        self._covering = _thread.allocate_lock()
+        self.is_withdrawn = False
         self._folder = self._memory = -1
         """The staged folder, read-only, and the tmpfs on top of it. Both follow the folder's rename."""
 
+    @property
+    def folder(self) -> str:
+        return f"/proc/self/fd/{self._memory}" if self._memory >= 0 else self.committed
+
     def make(self) -> None:
         """Raises OSError, with EIO if the bytes were wrong. A copy that is already committed needs none."""
-        mounting.begin_mounts()
         if os.path.isdir(self.committed) and not os.path.islink(self.committed):
             return
         place = f"/proc/self/fd/{self._open()}"
@@ -67,25 +72,31 @@ class PrivateCopy:
                 return  # The memory is freed when the server ends.
 
     def withdraw(self) -> None:
-        """Leaves the folder as the disk has it, for whoever mounts it next. Raises EBUSY until it can."""
-        if self._folder < 0:
-            return
-        if self._covered is None:
-            raise OSError(errno.EBUSY, "its write-back has not ended")
+        """Allows the server's mounts of it to be taken away. Raises EBUSY until it can."""
+        with self._covering:
+            self.is_withdrawn = self._folder >= 0
         while self._covered:
             mounting.unmount(path := self._in_memory(self._covered[-1]))
             os.unlink(path)
             self._covered.pop()
-        mounting.detach(self.committed)
+
+    def close(self) -> None:
+        """Once those have gone, leaves the folder as the disk has it, for whoever mounts it next."""
+        for descriptor in (each for each in (self._memory, self._folder) if each >= 0):
+            mounting.detach(f"/proc/self/fd/{descriptor}")
+            os.close(descriptor)
 
     def _give_up(self) -> None:
         """The folder stays, since the server may have it open."""
-        while not self._is_committed():
+        while not (self.is_withdrawn or self._is_committed()):
             time.sleep(_POLL_S)
-        private = [os.open(self._in_memory(entry), os.O_RDWR) for entry in self._files]
-        for entry in self._files:
-            mounting.mount(self._on_disk(entry), self._in_memory(entry), None, mounting.BIND)
-        self._covered = self._files.copy()
+        with self._covering:
+            if self.is_withdrawn:
+                return
+            private = [os.open(self._in_memory(entry), os.O_RDWR) for entry in self._files]
+            for entry in self._files:
+                mounting.mount(self._on_disk(entry), self._in_memory(entry), None, mounting.BIND)
+                self._covered.append(entry)
         while private:
             time.sleep(_FREE_EVERY_S)
             private = [descriptor for descriptor in private if not _free(descriptor)]

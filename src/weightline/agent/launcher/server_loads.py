@@ -14,7 +14,7 @@ from weightline.agent.launcher.keeper_record import MODELS, Progress, Request, S
 from weightline.agent.launcher.launch_specs import Launched, entries_of, mount_of
 from weightline.agent.launcher.placeholders import PLAIN_WORD
 from weightline.agent.launcher.probes import Failure
-from weightline.policy.agent import events
+from weightline.policy.agent import events, layout
 from weightline.policy.agent.actions import MoveLoad
 from weightline.records.loads import (
     HOOK_FAILED,
@@ -42,6 +42,7 @@ _STEPS = {
     Stage.SWAPPING: Step.LOADING,
     Stage.LOADED: Step.LOADED,
     Stage.GONE: Step.GONE,
+    Stage.UNGIVEN: Step.GONE,
 }
 
 
@@ -98,9 +99,15 @@ class ServerLoads:
         main = self._keeper.notes.serves or self.launched.start.spec.copy if wanted.name else wanted.version
         values = {"name": wanted.name or hooks.values["deployment"], "version": version_of(wanted.version)}
         values |= {"dir": self._seen_at(wanted.version), "model_dir": self._seen_at(main)}
+        files, stdin = entries_of(manifest) if manifest else [], b""
+        staged = f"{self._root}/{layout.staged_path(wanted.version)}"
+        if not self.launched.is_confined:  # Its hook hashes what it reads, and tries both places.
+            values["model_dir"], stdin = values["dir"], marshal.dumps(files)
+            values["dir"] = staged if order.is_unwritten else values["dir"]
+        elif order.is_unwritten:
+            request.unwritten = staged, files
         if wanted.goal is Goal.LOADED:
-            files = marshal.dumps(entries_of(manifest)) if manifest and not self.launched.is_confined else b""
-            request.load = hooks.call(title, values, files)
+            request.load = hooks.call(title, values, stdin)
         elif wanted.goal is Goal.GONE:
             request.failure = json.encode(order.failure)
             request.unload = hooks.call(ON_DETACH, values, b"")
@@ -177,10 +184,8 @@ class ServerLoads:
 
     def _load(self, key: LoadKey) -> Load:
         notes = self._keeper.notes
-        step, reason = (
-            _STEPS.get(notes.stage_of(key), Step.UNLOADING),
-            json.decode(Request(**notes.requests[key]).failure, type=Reason | None),
-        )
+        step = _STEPS.get(notes.stage_of(key), Step.UNLOADING)
+        reason = json.decode(Request(**notes.requests[key]).failure, type=Reason | None)
         if self._awaits_probe(key) or notes.stage_of(key) == Stage.BROKEN:
             return Load(*key, Step.LOADING)
         if key in notes.progress:
@@ -188,6 +193,8 @@ class ServerLoads:
             if progress.is_overdue:
                 message = f"the server still has files of {key[1]} open or mapped after {self._grace}"
                 reason = Reason(Code.STALLED, message, STILL_IN_USE)
+            elif progress.stage == Stage.UNGIVEN:
+                reason = Reason(Code.DISK_ERROR, str(progress.failure))
             elif progress.failure:
                 reason = Reason(Code.NOT_READY, progress.failure, HOOK_REFUSED)
         return Load(*key, step, reason)
@@ -203,7 +210,7 @@ class ServerLoads:
         if load.serial != FIRST_LOAD:
             self._emit(events.LoadMoved(self._id, load))
         elif load.reason:
-            self._fail(load.key, load.reason.message)
+            self._emit(events.ServerTrouble(self._id, load.reason, fatal=True))
 
     def _seen_at(self, copy: str) -> str:
         name, folder = mount_of(self._root, copy)

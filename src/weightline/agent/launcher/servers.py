@@ -219,7 +219,7 @@ class Servers:
         """
         try:
             if start.name in self._prestarted:
-                launched = self._launch_prestarted(start, manifest, unconfirmed)
+                launched = self._launch_prestarted(start, manifest, is_staged, unconfirmed)
             else:
                 launched = self._launch(start, manifest, is_staged, unconfirmed)
         except (WeightlineError, OSError) as error:
@@ -426,14 +426,16 @@ class Servers:
             return _cannot_launch(error)
         return None
 
-    def _launch_prestarted(self, start: Start, manifest: Manifest, unconfirmed: bool) -> Launched:
+    def _launch_prestarted(
+        self, start: Start, manifest: Manifest, is_staged: bool, unconfirmed: bool
+    ) -> Launched:
         launched, held = self._prestarted[start.name]
         if not (supervisor := self._supervisors.get(start.name)):
             raise WeightlineError(Code.SERVER_EXITED, "its prestarted process has just ended")
         launched = self._builder.placed(launched, start, self._hold_head_port(start, held))
         del self._prestarted[start.name]
         self.discard(start.name)  # The pin's record never outlasts the launch.
-        supervisor.launch(launched, manifest, unconfirmed)
+        supervisor.launch(launched, manifest, is_staged, unconfirmed)
         log.info("launched %s: %s in its prestarted process", start.name, manifest.version)
         return launched
 

@@ -121,10 +121,10 @@ class Supervisor:
                 log.warning("killing %s, which has no more time to exit", self._id)
             self._keeper.kill()
 
-    def launch(self, launched: Launched, manifest: Manifest, unconfirmed: bool) -> None:
+    def launch(self, launched: Launched, manifest: Manifest, is_staged: bool, unconfirmed: bool) -> None:
         """Gives a prestarted process its weights."""
         self._launched = self.loads.launched = launched
-        first = MoveLoad(self._id, Wanted(MAIN, launched.start.spec.copy, FIRST_LOAD))
+        first = MoveLoad(self._id, Wanted(MAIN, launched.start.spec.copy, FIRST_LOAD), is_unwritten=is_staged)
         self.loads.move(first, manifest, launched=json.encode(launched), unconfirmed=unconfirmed)
 
     async def run(self) -> Reason:

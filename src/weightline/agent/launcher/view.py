@@ -137,10 +137,15 @@ class Builder:
             mounting.make_read_only(STAGE + target)
 
 
+def has(name: str) -> bool:
+    return os.path.ismount(f"{STAGE}{MODELS}/{name}")
+
+
 def attach(name: str, folder: str) -> None:
     """Shows a copy to the running server under MODELS, read-only from its first instant. Raises OSError."""
-    if os.path.ismount(target := f"{STAGE}{MODELS}/{name}"):
+    if has(name):
         return
+    target = f"{STAGE}{MODELS}/{name}"
     mount(folder, _ASIDE, None, BIND)
     try:
         mounting.make_read_only(_ASIDE)

@@ -329,6 +329,8 @@ class MoveLoad(Data):
     """As for a Launch."""
     failure: Reason | None = None
     """Why it is to go, although it is wanted."""
+    is_unwritten: bool = False
+    """Its copy's write-back has not ended."""
 
 
 class ForgetLoad(Data):

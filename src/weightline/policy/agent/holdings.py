@@ -53,12 +53,11 @@ GPU_WAIT_S = 60.0
 class Holdings:
     """Follows the orders for each start, and grants pins and launches once the copies have been checked."""
 
-    def __init__(self, actions_due: ActionQueue, is_unsynced: Callable[[str], bool]) -> None:
+    def __init__(self, actions_due: ActionQueue) -> None:
         self.holds: dict[str, Hold] = {}
         self.pods = Pods(self.holds, actions_due)
         self.loads = Loads(self.holds, actions_due, self.give_up)
         self.prestarts = Prestarts(self.holds, actions_due)
-        self._is_unsynced = is_unsynced
         self.orders_age_s = 0.0
         self._orders: Orders | None = None
         self._actions_due = actions_due
@@ -192,7 +191,7 @@ class Holdings:
         """
         for hold in holds:
             if isinstance(hold, LoadHold):
-                self.loads.checked(hold, unread(hold))
+                self.loads.checked(hold, unread(hold), private_bytes)
             elif hold.phase is Phase.WAITING:
                 hold.phase = Phase.PINNED
                 if not hold.start.owner:
@@ -312,7 +311,7 @@ class Holdings:
             sound = all(map(may_be_sound, hold.pin.versions))
             wrong = next((version for version in hold.pin.versions if version in damaged), None)
             if isinstance(hold, LoadHold):
-                self.loads.advance(hold, sound, damaged, self._is_unsynced)
+                self.loads.advance(hold, sound, damaged)
             elif hold.phase in ALIVE and hold.start.owner:
                 self.pods.watch(hold, sound or (blind and not wrong and not self.pods.awaits(hold)))
             elif hold.phase in ALIVE:

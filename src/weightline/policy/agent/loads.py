@@ -84,12 +84,12 @@ class Loads:
             elif server.phase in ALIVE:
                 self._holds[hold.start.name] = hold
 
-    def checked(self, hold: LoadHold, unread: list[str]) -> None:
+    def checked(self, hold: LoadHold, unread: list[str], private_bytes: int) -> None:
         """Its copy has just been verified. This is the only way to a mount, or to a hook that loads."""
+        hold.private_bytes = private_bytes
         if hold.phase is Phase.WAITING and hold.server.holds_reads is not None:
             hold.phase, hold.unconfirmed, hold.holds_reads = Phase.STARTING, unread, hold.server.holds_reads
-            # A reload needs a look at the old copy first.
-            self._ask(hold, Goal.LOADED if hold.key[0] and _may_load(hold) else Goal.STAGED)
+            self._ask(hold, Goal.LOADED if _may_load(hold) else Goal.STAGED)
         elif hold.due and _may_load(hold):
             self._ask(hold, Goal.LOADED)
 
@@ -115,9 +115,7 @@ class Loads:
             if load.name == MAIN:
                 self._swap(server, hold)
 
-    def advance(
-        self, hold: LoadHold, sound: bool, damaged: Collection[str], is_unsynced: Callable[[str], bool]
-    ) -> None:
+    def advance(self, hold: LoadHold, sound: bool, damaged: Collection[str]) -> None:
         server, is_main = hold.server, hold.key[0] == MAIN
         if hold.phase is Phase.WAITING and server.phase is Phase.STOPPING:
             self._end(hold)
@@ -134,8 +132,7 @@ class Loads:
         elif is_main and hold.phase is Phase.READY and not hold.unconfirmed:
             self._end(hold, Step.LOADED)  # The server's own pin has it now.
         else:
-            # A server's private copy cannot be taken from it before the write-back has ended.
-            hold.due = _may_load(hold) and not (is_main and is_unsynced(server.version))
+            hold.due = _may_load(hold)
 
     def take_back(self, hold: LoadHold, failure: Reason | None) -> None:
         """A reload that has begun cannot be called off."""
@@ -158,13 +155,13 @@ class Loads:
 
     def _ask(self, hold: LoadHold, goal: Goal) -> None:
         hold.asked, hold.step, hold.due = goal, _ONCE_ASKED[goal], False
-        wanted = Wanted(*hold.key, goal)
-        self._actions_due.add(MoveLoad(hold.server.start.name, wanted, bool(hold.unconfirmed), hold.failure))
+        facts = bool(hold.unconfirmed), hold.failure, bool(hold.private_bytes)
+        self._actions_due.add(MoveLoad(hold.server.start.name, Wanted(*hold.key, goal), *facts))
 
     def _swap(self, server: Hold, hold: LoadHold) -> None:
         """The old copy is unpinned from here on, so nothing of it may stay locked."""
         server.start = replace(server.start, spec=server.start.spec.of_copy(hold.version))
-        server.private_bytes = server.page_lock = 0
+        server.private_bytes, hold.private_bytes, server.page_lock = hold.private_bytes, 0, 0
         for other in list(server.loads.values()):
             if other is not hold and other.key[0] == MAIN and other.step is Step.LOADED:
                 self._end(other, Step.LOADED)

@@ -18,7 +18,7 @@ from weightline.policy.agent.holdings import Holdings
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.needs import Needs
-from weightline.policy.agent.pins import UNLAUNCHED, Hold, LoadHold, Pin
+from weightline.policy.agent.pins import UNLAUNCHED, Hold, Pin
 from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Store
 from weightline.policy.agent.verifier import Verifier
 from weightline.records.base import Data
@@ -83,7 +83,7 @@ class AgentState:
             self.verifier.disk_bytes_per_s = settings.disk_bytes_per_s
         self._beneath = Beneath(self.store, self.memory, self.verifier, self._actions_due)
         self.custodian = Custodian(self.store, self.verifier, self._actions_due)
-        self.holdings = Holdings(self._actions_due, self.store.is_unsynced)
+        self.holdings = Holdings(self._actions_due)
         self.deadlines = Deadlines(self.holdings, self._actions_due, settings.default_runtime)
         self._container_checks = self.holdings.pods.container_checks
         self._aliases = Aliases()
@@ -471,10 +471,8 @@ class AgentState:
     def _loading(self, pin: Pin) -> Loading:
         if pin.owner:
             return Loading.DIRECT if pin.direct_io else Loading.CACHED
-        spec = (hold := self.holdings.holds[pin.id]).start.spec
+        spec = self.holdings.holds[pin.id].start.spec
         loading = self._loadings.get(spec.runtime, Loading.CACHED)
-        if isinstance(hold, LoadHold) or self.holdings.prestarts.applies_to(hold.start):
-            return max(loading, Loading.CACHED)  # A private copy is made only as a process begins.
         # The agent itself reads a version that fills a cache folder.
         if spec.copy in spec.with_versions.values() or not self._has_room_for_private_copies(spec.copy):
             return max(loading, Loading.CACHED)
