@@ -105,3 +105,14 @@ def test_trees_in_disorder_are_mended_in_steps_of_bounded_work() -> None:
         sys.setprofile(None)
     assert max(calls) < 400_000
     world.check()
+
+
+def test_trees_in_ruins_are_built_anew_without_a_search_for_each_feed(monkeypatch) -> None:
+    world, rng = fleet_of(2_000), Random(2)
+    world.add(2_000)
+    world.step()
+    world.remove(rng.sample(list(world.lacking), 700))
+    world.fanout = Fanout(LINK)
+    monkeypatch.delattr("weightline.policy.fanout.repair.Repair._choose")
+    world.plan()
+    assert world.check() <= COLD_DEPTH[1_000] + 1

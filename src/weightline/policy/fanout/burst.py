@@ -3,7 +3,7 @@
 Receivers are grouped in tiers. A tier's machines are at about the same point of the transfer. They have
 striped trees of their own, fed by the slots that holders and earlier tiers have to spare. Late joiners make a
 new tier, and slow machines come last, so nobody waits for a machine that will finish later. Trees that carry
-data are repaired in place, and are built again only if they overload a rack's uplink.
+data are repaired in place, and are built again only if they overload a rack's uplink or are in ruins.
 """
 
 import math
@@ -32,6 +32,8 @@ MERGED_SHARE = 1 / 48
 """Machines that join within this share of a fetch are merged, so a larger version is no deeper."""
 PAUSED = 1_000
 """The demotion of a machine whose link a more pressing fetch has taken, or that has yet to make room."""
+ALWAYS_MENDED, MENDED_SHARE = 1_000, 1 / 8
+"""With more feeds to mend than both, new trees come seconds sooner, and most machines move anyway."""
 USUAL_UPLINK_LINKS = 4.0
 TURN_S = 5.0
 """A receiver with no source has this long to reach its stand-ins. By the clock, a retry meets others."""
@@ -123,6 +125,8 @@ class Burst:
         newcomers = yield from self._adopt([member for member in self._receivers if not member.is_placed])
         is_due = now >= self._reviewed_at + REVIEW_EVERY_S
         regrouped = (yield from self._review(link_bytes_per_s, now)) if is_due else []
+        if self._repair.loose > max(ALWAYS_MENDED, MENDED_SHARE * len(self._receivers) * self.stripes):
+            regrouped = [member for member in self._receivers if member.is_placed]
         if newcomers or regrouped:
             yield from self._build([*newcomers, *(regrouped or self._tiers_to_merge(len(newcomers)))])
         if self._repair.touched or self.unrouted:

@@ -58,8 +58,13 @@ class Repair:
         self._placed: set[Edge] = set()
         """An edge is placed only once a round, so the round ends."""
         self._free: dict[Member, None] = {}
+        self._looked_at = 0
         self._deepest: dict[int, int] = {}
         """By stripe, for those that have loose edges."""
+
+    @property
+    def loose(self) -> int:
+        return len(self._loose)
 
     def take_out(self, member: Member) -> None:
         """Moves its children to where they have gone by themselves, or would go."""
@@ -124,7 +129,7 @@ class Repair:
         while self._loose:
             for edge in sorted(self._loose, key=lambda edge: (edge[0].tier, -edge[0].subtree_size(edge[1]))):
                 child, stripe = edge
-                free, some = islice(self._free, SEARCHED_MEMBERS), list(islice(in_turn, searched))
+                free, some = [*islice(self._free, SEARCHED_MEMBERS)], [*islice(in_turn, searched)]
                 parent = self._choose(edge, (racks.get(child.peer.rack, ()), free, some), slack_bytes)
                 if parent is None and readers[stripe]:
                     # Every free slot is in this child's own subtree, so it displaces another child, which may
@@ -140,7 +145,8 @@ class Repair:
                     self._shed(parent)
                 else:
                     readers[stripe] = [child]
-                yield searched
+                yield 1 + self._looked_at // 2
+                self._looked_at = 0
 
     def _opened(self, reader: Member, stripe: int) -> Member:
         """Returns a reader of the origin, ready to feed this stripe.
@@ -186,11 +192,12 @@ class Repair:
         if len(member.children) >= self._stripes:
             self._free.pop(member, None)
 
-    def _choose(self, edge: Edge, pools: Iterable[Iterable[Member]], slack_bytes: float) -> Member | None:
+    def _choose(self, edge: Edge, pools: Iterable[Collection[Member]], slack_bytes: float) -> Member | None:
         """A free slot, or one held by an edge that matters less, from the first pool with a good one."""
         child, stripe = edge
         rank, room, parent = _rank(edge), self._room(edge), None
         for pool in pools:
+            self._looked_at += len(pool)
             hosts = (
                 member
                 for member in pool
@@ -203,6 +210,7 @@ class Repair:
                 break
         if parent and parent.depth(stripe) > room + 1:
             # No slot of a leaf is high enough for so tall a subtree, so it takes that of a lower subtree.
+            self._looked_at += len(self._members) // 8
             high = (m for m in self._members.values() if m.heights[stripe] and m.depth(stripe) == room)
             hosts = (
                 each
@@ -238,6 +246,7 @@ class Repair:
             return behind, tier, depth > room, parent.peer.rack != child.peer.rack, depth
 
         ranked = sorted(hosts, key=cost)
+        self._looked_at += len(ranked)
         return next((each for each in ranked if (each.top(stripe), stripe) not in self._loose), None)
 
 
