@@ -21,6 +21,7 @@ CASES: dict[str, Callable[[Fleet], Figures]] = {
     "steady": calm.steady,
     "lists": calm.lists,
     "cold": calm.cold,
+    "largest": calm.largest,
     "throughput": calm.throughput,
     "peak": partial(calm.throughput, asked_per_s=calm.PEAK_PER_S),
     "overload": calm.overload,

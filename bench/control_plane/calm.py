@@ -1,6 +1,7 @@
 """Cases without a fault."""
 
 import sys
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from itertools import islice
 from bench.control_plane.fleet import Fleet
 from bench.control_plane.measuring import STARTS_PER_S, Figures, hold_s, time_ms, watch_silence, watch_usage
 from bench.control_plane.traffic import send
+from weightline.records.limits import MAX_REPLICAS
 
 PEAK_PER_S = 10_000
 
@@ -116,6 +118,14 @@ def cold(fleet: Fleet) -> Figures:
         "burst_answer_ms": slowest_ms,
         "same_leader": fleet.client.cluster().leader == leader,
     }
+
+
+def largest(fleet: Fleet) -> Figures:
+    """The steady load, and in the middle of it the largest request that is allowed, for a cold version."""
+    version = fleet.rng.choice([name for name, size in fleet.sizes.items() if size > 100 * 10**9])
+    replicas = min(MAX_REPLICAS, fleet.machines // 2)
+    threading.Timer(5, fleet.client.start, (version, replicas), {"gpus": 8}).start()
+    return steady(fleet)
 
 
 def overload(fleet: Fleet) -> Figures:

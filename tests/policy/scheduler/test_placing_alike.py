@@ -4,6 +4,8 @@ import pytest
 
 from tests.support.scheduling import Fleet
 from weightline.policy.planner import Planner
+from weightline.policy.planner.index.entities import Fetch
+from weightline.policy.planner.placement import soonest
 from weightline.records.commands import CreateStarts, StopStarts
 from weightline.records.starts import StartSpec
 
@@ -30,3 +32,14 @@ def test_they_take_the_same_gpus_of_as_few_machines(gpus, monkeypatch):
     quick = layout()
     monkeypatch.setattr(Planner, "place_alike", lambda *_: None)
     assert any(spared) and quick == layout()
+
+
+def test_they_do_not_each_compare_every_fetch_that_is_under_way(monkeypatch):
+    monkeypatch.setattr(soonest, "_MANY_ARRIVING", 50)
+    fleet = Fleet(600, gpus=3)
+    fleet.publish("a:1")
+    fleet.submit(CreateStarts("key", StartSpec("a:1", 2), 600))
+    compared = []
+    monkeypatch.setattr(Fetch, "remaining_s", lambda *_: compared.append(1) or 1.0)
+    starts = fleet.scheduler.submit(CreateStarts("key", StartSpec("a:1", 1), 600), fleet.now).starts
+    assert all(start.machine for start in starts) and len(compared) < 50 * 600

@@ -240,9 +240,10 @@ class CopyIndex:
         self.fleet.freed[host] = None
 
     def _warm_changed(self, host: MachineEntry) -> None:
-        """A machine with very many copies is reviewed only with its advice, which follows in a moment."""
+        """A machine with very many copies, or one of very many, is reviewed with its advice in a moment."""
         self.dirty_machines[host] = None
-        if len(host.held) + len(host.fetches) <= MANY_COPIES:
+        is_one_of_many = self.leading and len(self.dirty_machines) > EFFORT_PER_CALL
+        if len(host.held) + len(host.fetches) <= MANY_COPIES and not is_one_of_many:
             self.review_warm(host)
 
     def set_slow(self, version: VersionState, slow: Mask) -> None:

@@ -2,10 +2,11 @@
 
 import math
 from collections.abc import Callable, Iterator
+from itertools import islice
 from typing import NamedTuple, Protocol
 
 from weightline.policy.planner.caching.value import Values
-from weightline.policy.planner.index.copies import CopyIndex
+from weightline.policy.planner.index.copies import COMPARED_MACHINES, CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry, VersionState
 from weightline.policy.planner.index.fleet import SCARCE_IDLE_SHARE
 from weightline.policy.planner.index.masks import Mask, members, prefer, shun, without
@@ -13,6 +14,8 @@ from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 
 _LAST_IDLE_MACHINES = 5
 """With this many idle, or half of the scarce share, breaking one up costs a fetch."""
+_MANY_ARRIVING = 400
+"""A large request does not compare more fetches than this for each of its replicas."""
 FETCH_TOLL = 0.4
 """A fetch costs this share more than its time, since it also moves bytes and evicts a copy."""
 
@@ -95,7 +98,10 @@ class SoonestReady:
             yield read_s, without(unread, index.pinning), "holds a copy"
             yield 2 * read_s, unread, "holds a copy, although its disk is busy"
         if arriving := without(candidates & version.incoming, version.slow | version.roomless):
-            fetches = [version.fetches[fleet.hosts[i]] for i in members(arriving)]
+            if (most := arriving.bit_count()) > _MANY_ARRIVING:
+                index.effort -= most // 50
+                most = most if index.effort > 0 else COMPARED_MACHINES
+            fetches = [version.fetches[fleet.hosts[i]] for i in islice(members(arriving), most)]
             first = min(fetches, key=lambda fetch: fetch.remaining_s(now))
             yield min(first.remaining_s(now), fetch_s), first.host.bit, "is already fetching it"
         clear = without(candidates, fleet.awaited | fleet.slow | version.slow | holders | version.incoming)
