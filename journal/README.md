@@ -98,6 +98,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [catalog-sizes](catalog-sizes.md) | Very large commits, and a full catalog | |
 | [slow-and-returning-members](slow-and-returning-members.md) | Moving the lead off a slow member | |
 | [adoption-after-restore](adoption-after-restore.md) | Servers that ran on through a restore | |
+| [many-failures](many-failures.md) | Long cuts, an absent catalog, vanishing machines and power cuts | |
 | [drills-and-takeovers](drills-and-takeovers.md) | Restoring another cluster's backup, and clusters that share an origin | |
 | [control-plane-scale](control-plane-scale.md) | 10,000 machines | |
 | [free-leader](free-leader.md) | Spreading agents over the standbys | |
@@ -606,6 +607,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [verify_misses_rot_under_mapping_server](bugs/verify_misses_rot_under_mapping_server.md) | `verify` called a copy sound without reading its disk |
 | [verify_never_ends_on_a_hung_disk](bugs/verify_never_ends_on_a_hung_disk.md) | One machine's hung disk kept `verify` from ending |
 | [verify_omits_a_bucket_that_failed](bugs/verify_omits_a_bucket_that_failed.md) | `verify` did not mention a bucket that failed, if it found damage elsewhere |
+| [unrepeated_report_after_a_silence](bugs/unrepeated_report_after_a_silence.md) | A controller that started during a machine's silence never got its report |
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
 | [wait_fails_on_a_past_crash_loop](bugs/wait_fails_on_a_past_crash_loop.md) | `scale --wait` failed with a crash loop that was over |

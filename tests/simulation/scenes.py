@@ -155,6 +155,22 @@ async def a_forget_that_was_never_committed_holds_up_no_start(stage: Stage) -> N
     assert await stage.ask(standbys[0], standbys[0].core.submit(commands.CreateStarts("k", SPEC, 1))) is None
 
 
+@scene
+async def a_controller_that_starts_during_a_silence_gets_the_machines_report(stage: Stage) -> None:
+    await stage._insist(commands.StopStarts(tuple(stage.state.starts)))
+    await asyncio.sleep(10)
+    machine, (leader, *standbys) = stage.machines[0], stage.cast()
+    other = next(each for each in standbys if each.name not in leader.core.telemetry.homes(machine.name))
+    stage.network.kill(other.process, with_goodbye=True)
+    machine.process.paused = True
+    await asyncio.sleep(3)
+    other.boot()
+    await asyncio.sleep(1)
+    machine.process.resume()
+    await asyncio.sleep(1)
+    assert machine.name in other.core.telemetry.reports
+
+
 async def _play(stage: Stage, name: str) -> None:
     await stage.set_up()
     await SCENES[name](stage)

@@ -348,7 +348,8 @@ class AgentSessions:
 
     def _mark_heard(self, name: str) -> None:
         if name not in self._heard_s:
-            self._silent_s.pop(name, None)
+            if self._silent_s.pop(name, None) is not None:
+                self._relay.repeat(name)
             self._relay.pass_presence(name, Presence.HEARD)
         self._heard_s[name] = self._clock.listening_s
         self._heard_s.move_to_end(name)

@@ -71,6 +71,13 @@ class Relay:
             self._inventories[news.name] = news
         self._flush_soon()
 
+    def repeat(self, machine: str) -> None:
+        """For a silent machine that is heard on the same connection: `introduce` has left it out."""
+        if inventory := self._telemetry.inventories.get(machine):
+            self._inventories.setdefault(machine, inventory)
+        if report := self._telemetry.reports.get(machine):
+            self._reports.setdefault(machine, report)
+
     def introduce(self, controller: str) -> None:
         telemetry = self._telemetry
         machines = telemetry.claimed_by(self._mesh.name)
