@@ -151,7 +151,7 @@ from weightline.agent.launcher import mounting, view
 from weightline.agent.launcher.keeper_record import Exposure
 nothing = dict.fromkeys(("own", "secrets", "named", "binds", "has_daemon"), [])
 exposure = Exposure(store="{home}/disk/store", expose=["{home}"], scratch_bytes=10**6, **nothing)
-covers, _, _ = view.Builder(exposure, {{}}).build()
+covers, *_ = view.Builder(exposure, {{}}).build()
 mounting.mount("later", "{home}/disk", "tmpfs", 0)
 os.makedirs("{home}/disk/store/other")
 mounting.mount("{home}/disk", view.STAGE + "{home}/disk", None, mounting.BIND)  # As it would propagate.

@@ -5,7 +5,7 @@ from tests.simulation.running import run
 SEEDS = 240
 DISASTER_SEEDS = 40
 LOSS_SEEDS = 24
-GROUP_SEEDS = 60
+GROUP_SEEDS = 100
 
 BREAKAGES = {
     "the fence is not compared": """
