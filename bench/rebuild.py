@@ -11,6 +11,7 @@ import asyncio
 import os
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import product
 from pathlib import Path
@@ -31,6 +32,7 @@ from weightline.transfer import rebuild as rebuilding
 from weightline.transfer.native import Instructions
 from weightline.transfer.service import Transfers
 
+CORES = len(os.sched_getaffinity(0))
 NO_SOURCE = FetchPlan((Route(origin_after_s=float("inf")),))
 
 
@@ -41,16 +43,20 @@ class Chain:
         self.folder = folder
         self.held: list[FileEntry] = []
         self.chunk_lists: dict[FileEntry, bytes] = {}
-        self.hops: list[list[Hop]] = [[] for _ in range(1 + max(options.hops))]
-        for number in range(options.files):
-            data = weights("bf16", int(options.gb * 1e9) // options.files & -2, number)
-            entry = self._enter(f"{number}.bin", data, is_held=True)
-            for step, hops in enumerate(self.hops):
-                base, before = entry, data
-                data = bytes(options.shift) + nudged(before, options.changed, 1000 * number + step)
-                entry = self._enter(base.path, data, is_held=False)
-                delta = self._enter(base.path, delta_file(before, data, options.shift), is_held=True)
-                hops.append(Hop(entry, delta.digest, (base.digest,)))
+        with ThreadPoolExecutor(CORES) as pool:
+            by_file = pool.map(partial(self._hops_of, options), range(options.files))
+            self.hops: list[tuple[Hop, ...]] = list(zip(*by_file, strict=True))
+
+    def _hops_of(self, options: argparse.Namespace, number: int) -> list[Hop]:
+        data, hops = weights("bf16", int(options.gb * 1e9) // options.files & -2, number), []
+        entry = self._enter(f"{number}.bin", data, is_held=True)
+        for step in range(1 + max(options.hops)):
+            base, before = entry, data
+            data = bytes(options.shift) + nudged(before, options.changed, 1000 * number + step)
+            entry = self._enter(base.path, data, is_held=False)
+            delta = self._enter(base.path, delta_file(before, data, options.shift), is_held=True)
+            hops.append(Hop(entry, delta.digest, (base.digest,)))
+        return hops
 
     def move_on(self) -> None:
         """The release that has just been rebuilt becomes the base."""
@@ -105,9 +111,15 @@ async def rebuild(chain: Chain, transfers: Transfers, hops: int) -> tuple[float,
     await fetch.wait()
     took_s, used_s, size_gb = time.monotonic() - began_at, time.process_time() - used_s, manifest.bytes / 1e9
     await fetch.close()
-    for file in manifest.files:
+
+    def is_right(file: FileEntry) -> bool:
         handles.pop(file.digest).release()
-        assert digest_of(hash_chunks(targets[file.digest].read_bytes(), file.chunk_bytes)) == file.digest
+        with targets[file.digest].open("rb") as opened:
+            chunks = iter(partial(opened.read, file.chunk_bytes), b"")
+            return digest_of(b"".join(hash_chunks(each, file.chunk_bytes) for each in chunks)) == file.digest
+
+    with ThreadPoolExecutor(CORES) as pool:
+        assert all(pool.map(is_right, manifest.files))
     return size_gb / took_s, used_s / size_gb
 
 
@@ -118,7 +130,7 @@ def main() -> None:
     parser.add_argument("--changed", type=float, default=0.006, help="the share of values that a hop changes")
     parser.add_argument("--shift", type=int, default=0, help="how many bytes each hop adds to the headers")
     parser.add_argument("--hops", type=int, nargs="+", default=[1])
-    parser.add_argument("--cores", type=int, nargs="+", default=[1, len(os.sched_getaffinity(0))])
+    parser.add_argument("--cores", type=int, nargs="+", default=[1, CORES])
     parser.add_argument("--instructions", nargs="+", choices=Instructions.__members__, default=["AVX512"])
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))

@@ -91,6 +91,11 @@ def test_a_reader_keeps_up_with_peers_that_take_packed_chunks() -> None:
     assert min(share.from_origin(stripes, 0.5) for _ in range(100)) == 2000
 
 
+def test_a_reader_bears_a_peer_whose_chunks_were_counted_after_their_bytes_on_the_link() -> None:
+    stripes = [StripeState(10**9, "a", 1000, 0.0, 0.8)] * 2
+    assert LinkShare(0).from_origin(stripes, 0.0) == LinkShare(0).from_origin(stripes, 1.0)
+
+
 def test_a_reader_begins_above_its_share_and_a_fast_one_is_left_alone() -> None:
     assert Link(ORIGIN).run(1000, 1000, waited_for=True) > 1200
     assert Link(ORIGIN).run(10**9, 10**9) == math.inf

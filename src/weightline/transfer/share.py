@@ -96,7 +96,8 @@ class LinkShare:
     def from_origin(self, stripes: Sequence[StripeState], packed_share: float) -> float:
         """The rate for requests to the origin. It rises while peers wait, and falls back once it is ahead.
 
-        The origin sends plain bytes, which must keep up with peers that take `packed_share` of them.
+        The origin sends plain bytes, which must keep up with peers that take `packed_share` of them. That can
+        be 0 for a moment, since a chunk's bytes on the link may be counted a sample before the chunk.
         """
         even = self._even(stripes)
         # Until some peer has waited for it, nothing shows that it is ahead, so it counts as late.
@@ -105,7 +106,7 @@ class LinkShare:
             even = self._link_bytes_per_s / max(sum(each.lacking_bytes > 0 for each in stripes), 1)
         gain = self._origin_gain * (ORIGIN_STEP if is_late else 1 / ORIGIN_STEP)
         self._origin_gain = min(max(gain, LEAST_FROM_ORIGIN), MOST_FROM_ORIGIN)
-        return even * self._origin_gain / packed_share if even < FAST_BYTES_PER_S else math.inf
+        return even * self._origin_gain / (packed_share or 1) if even < FAST_BYTES_PER_S else math.inf
 
     def allowance(self, lacking: Sequence[int], around: Observed, now: float) -> float:
         """How many bytes the stripe may have asked for. It is limited only on a spare that reads the origin.
