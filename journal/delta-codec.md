@@ -55,6 +55,8 @@ would misjudge a file that starts with a retrained embedding.
 
 ## Left open
 
+- Publishing with a base took 1.7 times as long on 32 busy cores, where four files' SHA-256 should have set the pace. That run was not profiled.
+  Elsewhere the sample ended only 0.1 to 0.2 s into the publish, and the upload can run only a few parts ahead of it, so look there first.
 - Each small file costs about 5 ms more, for its own requests and its own delta file. Publishing 1,500 files of 100 kB took 2.6 times as long with a base.
 - A rank's delta uses only that rank's part of the base, so a tensor that moves between ranks travels packed.
 - There is no NEON path, and `pdep` is slow on AMD's processors before Zen 3. Neither was timed.
