@@ -123,3 +123,14 @@ def test_an_operators_stop_is_not_undone(how):
     assert reprieved(fleet) == 1 and not fleet.catalog.starts
     fleet.run(5)
     assert not adopted(fleet) and len(fleet.running()) == 1
+
+
+@pytest.mark.parametrize("is_heard", [False, True])
+def test_a_member_whose_peers_were_stopped_gets_no_drain(is_heard):
+    fleet, (group,) = cut_off(size=2, replicas=1)
+    heal(fleet)
+    fleet.silence(*group.machines[: not is_heard])
+    fleet.submit(commands.DeclareDead(group.machines[:1]))
+    heal(fleet)
+    fleet.run(0.5)
+    assert not reprieved(fleet)

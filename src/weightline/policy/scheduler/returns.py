@@ -15,9 +15,9 @@ from weightline.policy.scheduler.starts import Starts
 from weightline.records.machines import Reprieve
 from weightline.records.names import version_of
 from weightline.records.reports import Holding, Phase
-from weightline.records.starts import State, member_id
+from weightline.records.starts import Member, State, member_id
 
-AWAIT_MEMBERS_S = 15.0
+AWAIT_MEMBERS_S = 8.0
 """How long a group's server waits for the group's other machines to come back too."""
 _SERVING = (Phase.STARTING, Phase.READY)
 
@@ -69,15 +69,20 @@ class Returns:
         return {h.start_id: h for h in report.holdings if h.start_id in lost and h.phase is not Phase.EXITED}
 
     def _length_s(self, held: Holding, reprieve: Reprieve) -> float:
+        if held.member and not self._may_be_whole(held.member):
+            return 0.0
         deployment = self._cache.state.deployments.get(held.deployment or "")
         drain_s = (deployment.limits.drain_s if deployment else DRAIN_S) if held.phase is Phase.READY else 0.0
         return max(drain_s, AWAIT_MEMBERS_S) if held.member and reprieve is Reprieve.ADOPT else drain_s
 
+    def _may_be_whole(self, member: Member) -> bool:
+        """Part of a group serves nobody, so it has nothing to drain."""
+        servers = _servers_of(member).items()
+        return all(name in self._machines and id in self._machines[name].reprieves for name, id in servers)
+
     def _adoptable(self, machine: str, held: Holding) -> dict[str, Holding]:
         """All servers of its replica, by machine and in order of rank. It is adopted whole or not at all."""
-        ids, replica = {machine: held.start_id}, {}
-        if member := held.member:
-            ids = {name: member_id(member.group, rank) for rank, name in enumerate(member.machines)}
+        ids, replica = _servers_of(held.member) if held.member else {machine: held.start_id}, {}
         for name, server in ids.items() if self._is_of_use(held) else ():
             found = (self._lost_servers(name) or {}).get(server)
             if found is None or found.phase not in _SERVING:
@@ -135,3 +140,8 @@ class Returns:
                 self._lifecycle.run(replace(start, reason=held.reason), held)
         if head.member:
             roster.form(cache, replica)
+
+
+def _servers_of(member: Member) -> dict[str, str]:
+    """Those of its whole group, by machine."""
+    return {name: member_id(member.group, rank) for rank, name in enumerate(member.machines)}
