@@ -28,7 +28,6 @@ from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.records.manifests import FileEntry, Hop, Manifest
 from weightline.records.plans import FetchPlan, Recipe, Route
-from weightline.transfer import rebuild as rebuilding
 from weightline.transfer.native import Instructions
 from weightline.transfer.service import Transfers
 
@@ -134,23 +133,19 @@ def main() -> None:
     parser.add_argument("--instructions", nargs="+", choices=Instructions.__members__, default=["AVX512"])
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"))
-    parser.add_argument("--run-mib", type=int, nargs="+", default=[rebuilding.RUN_BYTES >> 20])
     options = parser.parse_args()
     with scratch_folder(options.dir) as folder:
         Authority.create(folder / "authority").issue(folder / "credentials", Role.AGENT, "m")
         chain = Chain(folder, options)
         asyncio.run(rebuild(chain, transfers_of(chain, max(options.cores)), 1))
         chain.move_on()
-        for name, hops, cores, run_mib in product(
-            options.instructions, options.hops, options.cores, options.run_mib
-        ):
-            rebuilding.RUN_BYTES = run_mib << 20
+        for name, hops, cores in product(options.instructions, options.hops, options.cores):
             transfers = transfers_of(chain, cores)
             used = transfers.context.instructions = min(transfers.context.instructions, Instructions[name])
             runs = [asyncio.run(rebuild(chain, transfers, hops)) for _ in range(options.runs)]
             rates, costs = map(sorted, zip(*runs, strict=True))
             print(
-                f"{used.name}, {hops} hops, {cores} cores, runs of {run_mib} MiB: "
+                f"{used.name}, {hops} hops, {cores} cores: "
                 f"{statistics.median(rates):.2f} GB/s "
                 f"({rates[0]:.2f} to {rates[-1]:.2f}), {statistics.median(costs):.2f} core-s/GB",
                 flush=True,

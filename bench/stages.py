@@ -52,7 +52,7 @@ def store(folder: str, readied: bool, plain: int, room: int) -> None:
     def write(index: int) -> None:
         nonlocal ready_until
         if readied and index >= ready_until:
-            ready_until = call("pages_take", ctypes.addressof(pages), *where, index, CHUNKS)
+            ready_until = call("pages_take", ctypes.addressof(pages), *where, index, CHUNKS, 16 << 20)
         call("chunk_write", *where, index, plain)
 
     with tempfile.TemporaryFile(dir=folder) as opened:

@@ -37,6 +37,16 @@ The host's load was 50 to 130 on 32 Zen 5 cores, so trust the processor time. Th
 
 The first and third rows run the same code. They differ only in the pages, as [fresh-pages.md](fresh-pages.md) explains.
 
+Those rows used runs of 8 MiB. Each run takes its huge pages in one call, which interrupts every core, so longer runs scale better. Only their length differs here, on 2 GB with AVX-512:
+
+| Run | 1 core, GB/s | 4 cores |
+|---|---|---|
+| 8 MiB | 1.46 (1.41 to 1.70) | 4.06 (3.77 to 4.64) |
+| 16 MiB | 1.80 (1.73 to 1.93) | 5.45 (4.78 to 5.77) |
+| **64 MiB**, or less for a small copy or a cold base | 1.83 (1.81 to 1.95) | 7.50 (6.70 to 7.71) |
+
+With that, 1.2 GB with AVX2 gave 1.09 GB/s on one core and 4.9 on four. Five hops cost 0.99 core-s/GB against 0.45 for one. Sixteen cores have not been timed. A file takes one write at a time, which will limit a release of one file.
+
 `python -m tests.faults.rebuilds`, with 2% changed, let 0.011 copies into each site, also with new machines, a damaged base, a kill or a cut. A site whose gateway read the origin for a guest took 0.022.
 With a delta file gone or changed at the origin, 0.69 to 1.06 copies entered. A group of two moved to a new release of 120 MB in 0.24 to 0.30 s, where its first had taken 1.6 s.
 
@@ -48,4 +58,5 @@ The seeded simulation found the first three within its first few dozen seeds.
 - **A wanted copy was evicted and reserved again in one step,** if it had been purged, or was marked while a start waited for other victims.
 - **Stale advice named a purged delta,** and a controller holds back guidance that names a copy which it does not know.
 - **`wire_bytes` showed 93 to 161 MB for a delta of 0.7 MB.** The first guess was that an agent of 0.6.0 had turned deltas off. The bytes were proofs of the origin for custody, which are now left out.
+- **One run of the fault suite failed a plain fetch with a division by zero.** Its log was gone. By reading, the only divisor that can be zero is the packed share, if a chunk's bytes on the link are counted a sample before the chunk.
 - **Deltas are too small to be chosen as victims,** because a large victim makes them needless. They would have gathered until they filled a release's room.

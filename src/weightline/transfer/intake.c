@@ -8,7 +8,7 @@
 #include <stdio.h>
 #include <string.h>
 
-enum { RECEIVE_MS = 1000 };
+enum { RECEIVE_MS = 1000, READIED_BYTES = 16 << 20 };
 static const double SAMPLE_DELAY_S = 0.01;  // A thread looks up its waits for a core after so much time on one.
 
 static void lock(Crew *crew) { pthread_mutex_lock(&crew->mutex); }
@@ -177,7 +177,7 @@ static void do_job(Intake *intake) {
         Body body;
         if (index >= taken_until && job->count > 1) {
             mark_at_work(intake->crew, +1);
-            taken_until = pages_take(&intake->pages, job->file, &job->place, index, job->first + job->count);
+            taken_until = pages_take(&intake->pages, job->file, &job->place, index, job->first + job->count, READIED_BYTES);
             mark_at_work(intake->crew, -1);
         }
         if (!intake->flow) body = (Body){job->arrived + used_bytes, least(size, job->arrived_bytes - used_bytes), PLAIN};

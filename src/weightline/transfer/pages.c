@@ -13,7 +13,6 @@
 
 enum {
     LEAST_BYTES = 4 << 20,  // Each collapse interrupts every core, so a slow link's short runs make none.
-    MOST_BYTES = 16 << 20,
     MOST_REFUSALS = 4,
     COLLAPSE = 25,  // MADV_COLLAPSE, from Linux 6.1.
 };
@@ -70,9 +69,9 @@ static bool make_ready(Pages *pages, const File *file, int descriptor, int64_t s
     return map(pages, file, descriptor) && take_cheaper(pages, descriptor, start, length);
 }
 
-int64_t pages_take(Pages *pages, File *file, const Place *place, int64_t first, int64_t end) {
+int64_t pages_take(Pages *pages, File *file, const Place *place, int64_t first, int64_t end, int64_t most_bytes) {
     if (file->refusals >= MOST_REFUSALS || place->path) return end;
-    if ((end - first) * file->chunk_bytes >= MOST_BYTES + LEAST_BYTES) end = first + (MOST_BYTES - 1) / file->chunk_bytes + 1;
+    if ((end - first) * file->chunk_bytes >= most_bytes + LEAST_BYTES) end = first + (most_bytes - 1) / file->chunk_bytes + 1;
     if (offset_of(file, end) - offset_of(file, first) < LEAST_BYTES) return end;
     int64_t start = (offset_of(file, first) + HUGE_BYTES - 1) & -HUGE_BYTES;
     int64_t length = (least(offset_of(file, end) + HUGE_BYTES - 1, file->bytes) & -HUGE_BYTES) - start;

@@ -12,8 +12,8 @@ typedef struct {
     uint8_t *room, *mapped;
 } Pages;
 
-// Readies the first of these chunks, which are about to be written, and returns where it stopped. It changes no byte.
-int64_t pages_take(Pages *pages, File *file, const Place *place, int64_t first, int64_t end);
+// Readies about `most_bytes` of these chunks, which are about to be written, and returns where it stopped. It changes no byte.
+int64_t pages_take(Pages *pages, File *file, const Place *place, int64_t first, int64_t end, int64_t most_bytes);
 
 // Lets go of the file.
 void pages_close(Pages *pages);

@@ -77,7 +77,7 @@ int64_t rebuilder_run(Rebuilder *rebuilder, File *file, const Place *place, cons
         rebuilder->effort = EFFORT;
         if (!make_chunk(rebuilder, input, index, rebuilder->room, 0)) continue;
         if (!piece_matches(rebuilder->instructions, file, index, rebuilder->room)) continue;
-        if (index >= taken_until) taken_until = pages_take(&rebuilder->pages, file, place, index, end);
+        if (index >= taken_until) taken_until = pages_take(&rebuilder->pages, file, place, index, end, file->bytes);
         int64_t error = pages_write(&rebuilder->pages, file, place, index, rebuilder->room);
         if (error) return error;
         file->held[index] = true;

@@ -23,7 +23,10 @@ log = logging.getLogger(__name__)
 
 MOST_HOPS = 32
 """As in rebuild.h."""
-RUN_BYTES = 8 * 1024 * 1024
+RUN_BYTES = 64 * 1024 * 1024
+"""A run takes its huge pages at once, which interrupts every core."""
+SHORT_RUN_BYTES = 8 * 1024 * 1024
+"""So that threads share a small copy evenly, and one that waits for the disk still shows progress."""
 MAX_THREADS = 64
 EXAMINED_CHUNKS = 16
 """For so many of a file's chunks that came out wrong, the bytes that they were made from are hashed."""
@@ -81,18 +84,20 @@ class Rebuild:
 
         self.began_at = time.monotonic()
         threads = min(math.ceil(self._context.cores.cores), usable_cores(), MAX_THREADS)
-        _HELPERS.share(work, self._runs(manifest, copy.stripes.count), threads)
+        even_bytes = 0 if self._cold else sum(file.entry.bytes for file in self._made) // (4 * threads)
+        run_bytes = min(max(even_bytes, SHORT_RUN_BYTES), RUN_BYTES)
+        _HELPERS.share(work, self._runs(manifest, copy.stripes.count, run_bytes), threads)
         if not stop.is_set():
             self._account_for(copy.version, [file for file in targets if not all(file.held)])
 
-    def _runs(self, manifest: Manifest, stripes: int) -> Iterator[Run]:
+    def _runs(self, manifest: Manifest, stripes: int, run_bytes: int) -> Iterator[Run]:
         """In the order in which peers with no base ask for them."""
         bounds, files = cut(manifest, stripes), {file.entry.digest: file for file in self._made}
 
         def runs_of(stripe: int) -> Iterator[Run]:
             for file in filter(None, map(files.get, file_order(manifest, stripe, stripes))):
                 first, end = bounds[file.entry.digest][stripe : stripe + 2]
-                step = max(RUN_BYTES // file.entry.chunk_bytes, 1)
+                step = max(run_bytes // file.entry.chunk_bytes, 1)
                 for is_held, alike in groupby(file.held[first:end]):
                     chunks = range(first, first := first + len(bytes(alike)))
                     if not is_held:
