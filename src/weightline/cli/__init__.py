@@ -34,6 +34,7 @@ _COMMANDS = {
         "trust": "join-token authorities",
         "catalog": "catalog",
     },
+    "Teams": {"teams": "team teams"},
     "Several sites": {"sites": "sites site"},
     "Kubernetes": {"csi": "node-agent csi", "gate": "gate pod-controller"},
 }

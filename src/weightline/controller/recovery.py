@@ -387,8 +387,9 @@ def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Itera
     rulings = [r for name, r in facts.rulings.items() if r.merged(own := state.rulings.get(name)) != own]
     for first in range(0, len(rulings), MOST_RULINGS):
         yield commands.HearRulings(tuple(rulings[first : first + MOST_RULINGS]))
-    if rules := tuple(filter(state.news_in, facts.retention.values())):
-        yield commands.HearRulings((), facts=rules)
+    standing = tuple(filter(state.news_in, facts.standing))
+    for first in range(0, len(standing), MOST_RULINGS):
+        yield commands.HearRulings((), facts=standing[first : first + MOST_RULINGS])
     if membership.changes_for(state.sites, facts.sites):
         yield commands.MergeSites(tuple(facts.sites.values()))
     for name in sorted(facts.retired & state.versions.keys()):

@@ -23,8 +23,9 @@ from weightline.records.base import Data
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
 from weightline.records.retention import Retention
-from weightline.records.rulings import Ruling
+from weightline.records.rulings import Fact, Ruling
 from weightline.records.sites import Site
+from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Damage, Version
 
 _DRILL = "drill-"
@@ -99,6 +100,7 @@ def release_digest(deployment: Deployment | None) -> str:
 
 
 _Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Retention)
+_Merging = TypeVar("_Merging", Ruling, Team, NamedToken)
 
 
 class Lasting(Data):
@@ -126,11 +128,20 @@ class Lasting(Data):
     """If there are any, its own is among them."""
     rulings: dict[str, Ruling] = {}
     retention: dict[str, Retention] = {}
+    teams: dict[str, Team] = {}
+    revoked_tokens: dict[str, NamedToken] = {}
+    """No valid one is kept, or whoever can write to the origin could give itself a token."""
 
     @property
     def keys(self) -> set[tuple[str, str]]:
         """The keys that are not revoked, in pairs as those that are."""
         return {(each.name, key) for key, each in self.enrolled.items()}
+
+    @property
+    def standing(self) -> list[Fact]:
+        """Those that are records of the catalog, as they are."""
+        revoked = (replace(token, revoked=True) for token in self.revoked_tokens.values())
+        return [*self.retention.values(), *self.teams.values(), *revoked]
 
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
@@ -157,8 +168,10 @@ class Lasting(Data):
             predecessors=self.predecessors | newer.predecessors,
             claimants=self.claimants | newer.claimants,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
-            rulings=self.rulings | {n: each.merged(self.rulings.get(n)) for n, each in newer.rulings.items()},
+            rulings=_joined(self.rulings, newer.rulings),
             retention=_latest(self.retention, newer.retention),
+            teams=_joined(self.teams, newer.teams),
+            revoked_tokens=_joined(self.revoked_tokens, newer.revoked_tokens),
         )
 
     def without_keys(self) -> "Lasting":
@@ -170,11 +183,17 @@ def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Da
     return some | {name: max(each, some.get(name, each)) for name, each in others.items()}
 
 
+def _joined(some: dict[str, _Merging], others: dict[str, _Merging]) -> dict[str, _Merging]:
+    return some | {name: each.merged(some.get(name)) for name, each in others.items()}
+
+
 def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     enrolled: dict[str, Enrolled] = {}
     kept: dict[str, Kept] = {}
     rulings: dict[str, Ruling] = {}
     retention: dict[str, Retention] = {}
+    teams: dict[str, Team] = {}
+    tokens: dict[str, NamedToken] = {}
     retired, purged = set[str](), set[str]()
     revoked, released = set[tuple[str, str]](), set[tuple[str, str]]()
     for record in records:
@@ -188,6 +207,10 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
             rulings[record.name] = record
         elif type(record) is Retention:
             retention[record.name] = record
+        elif type(record) is Team:
+            teams[record.name] = record
+        elif type(record) is NamedToken and record.revoked:
+            tokens[record.name] = record
         elif type(record) is Enrolment:
             revoked.update((record.name, credential) for credential in record.revoked)
             if record.credential:
@@ -204,6 +227,8 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
         released=frozenset(released),
         rulings=rulings,
         retention=retention,
+        teams=teams,
+        revoked_tokens=tokens,
     )
 
 

@@ -37,6 +37,7 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
     enrolments, forgotten = _enrolments(state, facts, lost_keys)
     yield from (each for each in enrolments if each != state.enrolments.get(each.name))
     yield from membership.changes_for(state.sites, facts.sites)
+    yield from filter(None, map(state.news_in, facts.standing))
     # A lost write may have used one up.
     yield from (Deletion(Invitation, name) for name in state.invitations)
     for start in state.starts.values():

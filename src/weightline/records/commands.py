@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from weightline.records.anywhere import Dealings, Offer, Split
 from weightline.records.attachments import Target
 from weightline.records.base import Data
@@ -17,6 +19,7 @@ from weightline.records.retention import Retention
 from weightline.records.rulings import Fact, Ruling
 from weightline.records.sites import Invitation, Site
 from weightline.records.starts import Start, StartSpec
+from weightline.records.teams import NamedToken
 from weightline.records.versions import Claimant, Damage, Terms
 from weightline.records.views import StartView
 
@@ -103,6 +106,23 @@ class SetRetention(Data, tag=True):
     name: str
     last: int
     used_within_s: float = 0.0
+
+
+class SetTeam(Data, tag=True):
+    """This and the next two need format 3."""
+
+    name: str
+    gpus: int | UnsetType | None = UNSET
+
+
+class MakeToken(Data, tag=True):
+    token: NamedToken
+    """Without its times."""
+    valid_s: float | None = None
+
+
+class RevokeToken(Data, tag=True):
+    principal: str
 
 
 class NoteCleared(Data, tag=True):
@@ -387,6 +407,9 @@ Command = (
     | GiveConsent
     | HearRulings
     | SetRetention
+    | SetTeam
+    | MakeToken
+    | RevokeToken
     | NoteCleared
     | RecordDamage
     | SetDeployment

@@ -76,6 +76,13 @@ def check_name(kind: str, name: str) -> None:
         )
 
 
+def check_deployment(name: str) -> None:
+    """It may begin with a team's name and a slash."""
+    if not all(len(part) <= MAX_NAME_LENGTH and _NAME.fullmatch(part) for part in name.split("/", 1)):
+        rule = f"use 1 to {MAX_NAME_LENGTH} {_WORD_RULE}, after TEAM/ if a team is to own it"
+        raise WeightlineError(Code.BAD_REQUEST, f"{shown(name)} is not a deployment name: {rule}")
+
+
 def check_attachment(name: str) -> None:
     if len(name) > MAX_VERSION_LENGTH or not all(map(_NAME.fullmatch, name.split("/"))):
         rule = f"use 1 to {MAX_VERSION_LENGTH} {_WORD_RULE}, with '/' between parts"

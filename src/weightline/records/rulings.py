@@ -7,6 +7,7 @@ from msgspec.structs import astuple
 
 from weightline.records.base import Data
 from weightline.records.retention import Retention
+from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Archived, Terms
 
 MOST_RULINGS = 500
@@ -67,7 +68,7 @@ class Taken(Data, tag="taken"):
         return {*self.contents} <= {*known.contents}
 
 
-Fact = Taken | Retention
+Fact = Taken | Retention | Team | NamedToken
 """What trusted sites tell each other beside rulings. It too may be heard twice and in any order."""
 
 

@@ -79,6 +79,8 @@ class StartSpec(Data):
     """It gives way to a start of a higher priority."""
     part: int | None = None
     """The rank whose part of `version` it pins. None is the whole version."""
+    team: str = ""
+    """That of the token that asked. A deployment's is in its name instead, so ask `teams.team_of`."""
 
     @property
     def copy(self) -> str:
@@ -265,7 +267,6 @@ class Start(Data, tag="start"):
     reloaded: Reloaded | None = None
     cache_from: str | None = None
     """The version whose `{cache_dir}` its own begins as a copy of, if its machine has yet to make that."""
-    team: str = ""
     site: str = ""
     """The site that runs it, if this one was only asked."""
     shown: bytes = b""

@@ -1,22 +1,112 @@
 """Who may do what in a fleet that several teams share."""
 
+import secrets
+from collections.abc import Container
+from hashlib import sha256
+from typing import Annotated, Literal
+
+from msgspec import UNSET, Meta, UnsetType
+
 from weightline.records.base import Data
+from weightline.records.starts import Start
+from weightline.records.views import Body, Count, ItsSite, Name, View
+
+Role = Literal["metrics", "read", "publish", "start", "gate", "admin"]
+TOKEN_PREFIX = "wl_"
+MAX_TEAMS = 1_000
+MAX_LIVE_TOKENS = 10_000
 
 
 class Team(Data, tag="team"):
-    """It owns the versions and deployments whose names begin with its own and a slash."""
+    """It owns the versions and deployments whose names begin with its own and a slash.
+
+    All trusted sites keep it, for good. The quota that was set last counts.
+    """
 
     name: str
     gpus: int | None = None
-    """Its quota in this site. None is no limit."""
+    """Its quota in each site. None is no limit."""
+    set_at: float = 0.0
+
+    def merged(self, other: "Team | None") -> "Team":
+        return max(self, other or self, key=lambda team: (team.set_at, team.gpus is None, team.gpus or 0))
 
 
 class NamedToken(Data, tag="token"):
-    """A token that was made through the API. Its name is the principal of each call that carries it."""
+    """A token that was made through the API. All trusted sites keep it, and no revocation is taken back."""
 
     name: str
-    sha256: str
-    role: str
+    """The SHA-256 of its secret."""
+    principal: str
+    """What its maker called it. The name is free again once the token is revoked or has expired."""
+    role: Role
     team: str = ""
+    made_at: float = 0.0
     expires_at: float | None = None
     revoked: bool = False
+
+    def merged(self, other: "NamedToken | None") -> "NamedToken":
+        return max(self, other or self, key=lambda token: (token.revoked, -token.made_at))
+
+    def state(self, now: float) -> Literal["valid", "expired", "revoked"]:
+        if self.revoked:
+            return "revoked"
+        return "valid" if self.expires_at is None or now < self.expires_at else "expired"
+
+
+def new_secret() -> str:
+    return TOKEN_PREFIX + secrets.token_hex(32)
+
+
+def hash_of(secret: str) -> str:
+    return sha256(secret.encode(errors="replace")).hexdigest()
+
+
+def owner_of(name: str, teams: Container[str]) -> str:
+    """The team that owns a version, a copy, a model or a deployment. It is empty if none does."""
+    prefix, slash, _ = name.partition("/")
+    return prefix if slash and prefix in teams else ""
+
+
+def team_of(start: Start, teams: Container[str]) -> str:
+    """A replica is its deployment's team's. Any other start is that of its token, or else of its version."""
+    if start.deployment:
+        return owner_of(start.deployment, teams)
+    return start.spec.team or owner_of(start.spec.version, teams)
+
+
+class TeamBody(Body):
+    """Without `gpus`, the quota stays as it is. Null is no limit."""
+
+    gpus: Count | UnsetType | None = UNSET
+
+
+class TeamView(View):
+    name: str
+    gpus: int | None
+    site: ItsSite = UNSET
+
+
+class TokenBody(Body):
+    """A caller that makes the secret itself, and sends its `sha256`, can repeat the call safely."""
+
+    name: Name
+    role: Role
+    team: Name | None = None
+    days: Annotated[float, Meta(gt=0, le=36_500)] | None = None
+    sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)] | None = None
+
+
+class TokenView(View):
+    name: str
+    role: str
+    team: str | None
+    state: str
+    """`valid`, `expired` or `revoked`."""
+    made_at: float
+    expires_at: float | None
+    token: str | UnsetType = UNSET
+    """The secret. Only the call that makes it gives it."""
+    unheard: tuple[str, ...] | UnsetType = UNSET
+    """In a write's reply: the trusted sites that have yet to hear of it."""
+    site: ItsSite = UNSET

@@ -135,6 +135,7 @@ class StartView(View):
     """What its server is to reload. It becomes `version` once the server serves it."""
     reloaded_at: float | None = None
     attachments: dict[str, AttachedView] = {}
+    team: str | None = None
 
 
 class StartsBody(Body):

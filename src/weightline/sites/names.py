@@ -106,11 +106,13 @@ class SharedNames:
         known = self._catalog.state.taken.get(claim.manifest.version)
         return known is not None and not claim.taken.agrees_with(known)
 
-    async def announce(self, fact: Fact) -> None:
-        """Call it before that is acknowledged. Sites that are away hear of it from any other, later."""
-        if self.are_shared:
-            peers = filter(self._sites.is_reachable, nearest_trusted(self._sites))
-            await ask_each(self._sites, peers, TELL, (fact,), TELL_S)
+    async def announce(self, fact: Fact) -> set[str]:
+        """Call it before that is acknowledged. Returns the sites that will hear of it only later."""
+        if not self.are_shared:
+            return set()
+        peers = nearest_trusted(self._sites)
+        told, _ = await ask_each(self._sites, filter(self._sites.is_reachable, peers), TELL, (fact,), TELL_S)
+        return set(peers).difference(told)
 
     async def _record(self, fact: Fact) -> bool:
         if self._catalog.state.news_in(fact):

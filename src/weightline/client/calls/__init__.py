@@ -6,11 +6,19 @@ from weightline.client.calls.endpoints import EndpointCalls
 from weightline.client.calls.fleet import FleetCalls
 from weightline.client.calls.sites import SiteCalls
 from weightline.client.calls.starts import StartCalls
+from weightline.client.calls.teams import TeamCalls
 from weightline.client.calls.versions import VersionCalls
 
 
 class Client(
-    DeploymentCalls, StartCalls, VersionCalls, AttachmentCalls, EndpointCalls, FleetCalls, SiteCalls
+    DeploymentCalls,
+    StartCalls,
+    VersionCalls,
+    AttachmentCalls,
+    EndpointCalls,
+    FleetCalls,
+    SiteCalls,
+    TeamCalls,
 ):
     """Talks to any controller that answers. Safe to share between threads.
 

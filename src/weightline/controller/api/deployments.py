@@ -11,7 +11,7 @@ from weightline.controller.api.specs import spec_of
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
-from weightline.records.names import check_name
+from weightline.records.names import check_deployment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import (
     Body,
@@ -62,7 +62,7 @@ async def set_deployment(
 
     With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
     """
-    check_name("deployment", name)
+    await _check_name(api, name)
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s, body.min_ready_s or None)
     limits.check()
     await _check_upgraded(api, body)
@@ -81,7 +81,7 @@ async def change_deployment(
     With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
     """
     if query.create:
-        check_name("deployment", name)
+        await _check_name(api, name)
     await _check_upgraded(api, body)
     fields = asdict(body)
     del fields["key"]
@@ -152,3 +152,9 @@ def _if_match(request: web.Request) -> tuple[str, ...] | None:
         return None
     tags = ",".join(request.headers.getall("If-Match")).split(",")
     return tuple(tag.strip().removeprefix("W/").strip('"') for tag in tags if tag.isascii())
+
+
+async def _check_name(api: Api, name: str) -> None:
+    check_deployment(name)
+    if "/" in name:
+        await api.require_upgrade("a `/` in a deployment's name")

@@ -23,6 +23,7 @@ from weightline.records.parts import part_names
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Presence
 from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
+from weightline.records.teams import team_of
 from weightline.records.versions import Version
 from weightline.records.views import MachineState
 
@@ -98,6 +99,7 @@ class Renderer:
             launched_as=start.launched_as,
             next_version=start.next_version if start.reload else None,
             reloaded_at=start.reloaded.at if start.reloaded else None,
+            team=(team_of(start, self._state.teams) if self._state.teams else start.spec.team) or None,
         )
 
     def _remote_start(self, start: Start) -> views.StartView:
@@ -113,6 +115,7 @@ class Renderer:
             site=start.site,
             deployment=None,
             owner=None,
+            team=team_of(start, self._state.teams) or None,
             **({"endpoint": None, "progress": None, "ended_at": start.ended_at} if start.ended_at else {}),
         )
 

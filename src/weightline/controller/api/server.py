@@ -31,6 +31,7 @@ from weightline.controller.api import (
     snapshot,
     starts,
     stops,
+    teams,
     versions,
     waits,
 )
@@ -104,6 +105,7 @@ ROUTES = Routes(
         waits,
         catalog,
         joining,
+        teams,
         sites,
         kubernetes,
     )

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
-from weightline.policy.scheduler import machines, membership, retention, versions
+from weightline.policy.scheduler import machines, membership, retention, teams, versions
 from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -303,6 +303,12 @@ class Scheduler:
                 self._rulings.hear(command)
             case commands.SetRetention():
                 retention.set_rule(cache, command)
+            case commands.SetTeam():
+                teams.set_team(cache, command)
+            case commands.MakeToken():
+                teams.make_token(cache, command)
+            case commands.RevokeToken():
+                teams.revoke_token(cache, command)
             case commands.NoteCleared():
                 retention.note_cleared(cache, command)
             case commands.SetDeployment():

@@ -22,7 +22,7 @@ class RulingIndex:
 
     def __init__(self) -> None:
         self._shelves: list[dict[str, Ruling]] = [{} for _ in range(SHELVES)]
-        self._facts: list[dict[str, Fact]] = [{} for _ in range(SHELVES)]
+        self._facts: list[dict[tuple[type, str], Fact]] = [{} for _ in range(SHELVES)]
         self._sums = defaultdict[str, list[int]](lambda: [0] * SHELVES)
 
     def follow(self, state: CatalogState, transitions: Iterable[Transition]) -> None:
@@ -39,10 +39,10 @@ class RulingIndex:
                     self._shelves[number][name] = ruling
             elif isinstance(record, Fact):
                 number, fact = _shelf_of(record.name), state.tables[type(record)].get(record.name)
-                for one in filter(None, (self._facts[number].pop(record.name, None), fact)):
+                for one in filter(None, (self._facts[number].pop((type(record), record.name), None), fact)):
                     self._sums[TRUSTED][number] ^= _checksum(one)
                 if fact:
-                    self._facts[number][fact.name] = fact
+                    self._facts[number][type(fact), fact.name] = fact
 
     def sums(self, hearer: str = TRUSTED) -> tuple[int, ...]:
         return tuple(self._sums[hearer])

@@ -1,0 +1,41 @@
+"""The commands that make and list teams."""
+
+from msgspec import UNSET
+
+from weightline.cli.options import ClusterOption, Flag, JsonOption
+from weightline.cli.output import print_json, print_table
+from weightline.client import Client
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.teams import TeamView
+from weightline.records.views import Page
+
+
+def team(
+    name: str,
+    /,
+    *,
+    gpus: int | None = None,
+    unlimited: Flag = False,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Make a team, which owns the versions and deployments named NAME/..., or change its quota.
+
+    Args:
+        gpus: Its quota, in each site.
+        unlimited: Withdraw its quota.
+    """
+    if unlimited and gpus is not None:
+        raise WeightlineError(Code.BAD_REQUEST, "give --gpus or --unlimited, not both")
+    view = Client.from_file(cluster).set_team(name, UNSET if gpus is None and not unlimited else gpus)
+    return print_json(view) if json else _show([view])
+
+
+def teams(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """List the teams."""
+    views = list(Client.from_file(cluster).teams())
+    return print_json(Page(views)) if json else _show(views)
+
+
+def _show(views: list[TeamView]) -> None:
+    print_table(("TEAM", "QUOTA"), ((each.name, each.gpus) for each in views), views)

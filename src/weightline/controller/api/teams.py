@@ -1,0 +1,37 @@
+"""Calls about teams."""
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.paging import PageQuery, cursor_after
+from weightline.controller.api.routes import Lane, Routes
+from weightline.records.commands import SetTeam
+from weightline.records.names import check_name
+from weightline.records.teams import Team, TeamBody, TeamView
+from weightline.records.views import Page
+
+routes = Routes()
+
+
+@routes("GET /v1/teams", "read", Lane.LIST)
+async def list_teams(api: Api, query: PageQuery) -> Page[TeamView]:
+    """List the teams."""
+    after = query.after
+    await api.catch_up()
+    names = sorted(name for name in api.state.teams if name > after)
+    items = [_view(api, api.state.teams[name]) for name in names[: query.limit]]
+    return Page(items, cursor_after(items[-1].name) if len(names) > len(items) else None)
+
+
+@routes("PUT /v1/teams/{name}", "admin", Lane.WRITE)
+async def set_team(api: Api, name: str, body: TeamBody, key: str | None) -> TeamView:
+    """Make a team, or change its quota. It owns the versions and deployments named `NAME/...`."""
+    check_name("team", name)
+    await api.require_upgrade("teams")
+    await api.core.submit(SetTeam(name, body.gpus), key)
+    team = api.state.teams[name]
+    await api.core.recovery.secure()
+    await api.core.names.announce(team)
+    return _view(api, team)
+
+
+def _view(api: Api, team: Team) -> TeamView:
+    return TeamView(team.name, team.gpus)
