@@ -17,6 +17,9 @@ The rule is among the facts that outlast a restore, or an old backup would bring
 
 The first look at all sites is only advice. Each site checks deployments, starts and last uses again in the commit of its consent.
 A purged version is marked `uncleared` until its files have gone, since no caller is there to repeat the purge after a crash.
+A restore can lose that mark, which left two releases at the origin in 1 of 40 simulated runs. So the origin's own marks are compared after a restore or a change of rule, and hourly.
+
+On four sites 50 ms apart, on a busy host, a first rule purged 197 tags in 20 s. The next release displaced one in 2.8 s. The machine that held one of 3 MB deleted it without reading it.
 
 ## Which tags are the last
 

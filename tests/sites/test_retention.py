@@ -6,7 +6,7 @@ import time
 import pytest
 
 from tests.support.clusters import eventually, write_model
-from tests.support.sites import await_state, machines_of, refusal_of, run_in
+from tests.support.sites import await_state, refusal_of, run_in
 from weightline.cli.retention import retain
 from weightline.client import State
 from weightline.lab.bench.origin_disk import OriginDisk
@@ -27,6 +27,9 @@ def test_a_stream_of_releases_leaves_only_the_latest_and_those_that_some_site_ne
     def release(client, tag: str) -> None:
         client.publish(f"team/m:{tag}", write_model(tmp_path / tag, {"w.bin": SIZE}, tag), warm=0)
 
+    def read_at_origin() -> int:
+        return sum(c.bytes for c in lab.crossed() if c.sender == "origin" and "/data/" in (c.subject or ""))
+
     def left() -> str:
         return "".join(v.version[-1] for v in here.versions() if "team/m:" in v.version and not v.retired)
 
@@ -45,7 +48,7 @@ def test_a_stream_of_releases_leaves_only_the_latest_and_those_that_some_site_ne
         assert here.retain("team/m", 1, dry_run=True).due == ("team/m:w", "team/m:v")
         assert not list(here.retention())
         assert not here.retain("team/m", 1, used_within_s=3600).purged
-        rule = here.retain("team/m", 1)
+        before, rule = read_at_origin(), here.retain("team/m", 1)
         assert rule.purged == ("team/m:v", "team/m:w") and left() == "uxyz"
         assert rule.spared == {
             "team/m:z": "in site s1, the deployment d would go back to it",
@@ -53,7 +56,7 @@ def test_a_stream_of_releases_leaves_only_the_latest_and_those_that_some_site_ne
             "team/m:x": "in site s1, a start has it",
         }
         eventually(lambda: not list(here.copies(version="team/m:w")))
-        assert "keeping the copy" not in lab.layout.log(*machines_of(lab, "s0")).read_text()
+        assert read_at_origin() - before < SIZE / 10
 
         lab.fault("cut", "site:s1")
         await_state(lab, "s0", "s1", "unreachable")

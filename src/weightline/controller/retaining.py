@@ -2,13 +2,15 @@
 
 import asyncio
 import logging
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from weightline.controller import purging
+from weightline.origin import layout
+from weightline.origin.listing import whole_sizes
 from weightline.policy.retention import Tag, judge, reason_to_keep, tags_in
 from weightline.policy.sites.places import is_guest
 from weightline.records.catalog import STILL_RECOVERING
@@ -24,6 +26,7 @@ if TYPE_CHECKING:
 LOOK_EVERY_S = 2.0
 REST = (9.0, 600.0)
 """A purge lists the whole origin. So a rest of so many times its length follows, up to so many seconds."""
+RECHECK_S = 3600.0
 MOST_AT_ONCE = 64
 ANSWER_S = 3.0
 
@@ -39,17 +42,22 @@ class Retainer:
         self._core = core
         self._state = core.catalog.state
         self._turn = asyncio.Lock()
+        self._rechecked: object = None
         core.sites.serve(TAGS, lambda _, names: self._own_tags(names))
 
     async def run(self, leads: Callable[[], bool]) -> None:
         core, (times, longest_s), rest_s = self._core, REST, 0.0
+        took_s = deque([0.0], maxlen=2)
         while True:
             await asyncio.sleep(LOOK_EVERY_S + rest_s)
             began, rest_s = core.monotonic(), 0.0
             if self._state.retention and leads() and not core.recovery.is_drill:
                 try:
                     if any(view.purged for view in await self.apply(self._own_rules())):
-                        rest_s = min(times * (core.monotonic() - began), longest_s)
+                        # One slow turn may have met an outage or a backlog.
+                        took_s.append(core.monotonic() - began)
+                        rest_s = min(times * min(took_s), longest_s)
+                    await self._recheck(self._own_rules())
                 except Exception as error:  # Nothing that the origin answers may stop the controller.
                     log.warning("cannot apply the rules of `retain` yet: %s", error)
                     rest_s = times * LOOK_EVERY_S
@@ -89,11 +97,31 @@ class Retainer:
         silent = {*peers} - answers.keys()
         return await asyncio.gather(*(self._view(rule, by_rule[rule.name], silent) for rule in rules))
 
+    async def _recheck(self, rules: list[Retention]) -> None:
+        """Finds the purges that never ended at the origin, and whose mark a restore of some site has lost."""
+        core, state = self._core, self._state
+        if not rules or self._rechecked == (
+            occasion := (core.catalog.generation, rules, core.monotonic() // RECHECK_S)
+        ):
+            return
+        if not core.catalog.recovering and all(map(core.sites.is_reachable, nearest_trusted(core.sites))):
+            purged = [
+                name for rule in rules for name in state.tags.get(rule.name, ()) if self._is_purged(name)
+            ]
+            keys = await whole_sizes(core.origin.bucket, layout.VERSIONS)
+            for name in (name for name in purged if layout.version_key(name) in keys):
+                if layout.purging_key(name) in keys or layout.purged_key(name) not in keys:
+                    await purging.withdraw(core, name, False, unattended=True)
+            self._rechecked = occasion
+
+    def _is_purged(self, name: str) -> bool:
+        fate = self._state.versions.get(name) or self._state.rulings.get(name)
+        return fate is not None and fate.purged
+
     def _to_look_at(self, rule: Retention) -> list[str]:
         """Its tags that are not purged, if there are more than it keeps in any case."""
         state = self._state
-        fates = {n: state.versions.get(n) or state.rulings.get(n) for n in state.tags.get(rule.name, ())}
-        names = [name for name, fate in fates.items() if not (fate and fate.purged)]
+        names = [name for name in state.tags.get(rule.name, ()) if not self._is_purged(name)]
         return names if len(names) > rule.last and not is_guest(state.sites) else []
 
     def _own_rules(self) -> list[Retention]:

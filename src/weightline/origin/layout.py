@@ -6,7 +6,7 @@
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
     versions/VERSION    the manifest and terms that own a name, for ever, and the list of its delta files
     versions/*.purged   the version of that name has been purged
-    versions/*.purging  it is about to be, so no further cluster may save it
+    versions/*.purging  its purge has begun and not ended, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
     catalogs/ID/...     that cluster's lists of what a restore must not undo
     fleets/ID/...       the site that owns each name in that fleet, and a trace of each invitation

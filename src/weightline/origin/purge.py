@@ -52,11 +52,12 @@ class Purge:
         # A mark is for good, and the cluster that holds the copy would take it for a sign of damage.
         doomed = await self._unheld(doomed, known)
         await in_parallel(lambda copy: self._bucket.put(copy.mark_key, b""), doomed)
-        return freed + sum(await in_parallel(self._delete, await self._unheld(doomed, known)))
+        freed += sum(await in_parallel(self._delete, await self._unheld(doomed, known)))
+        await in_parallel(self._bucket.delete, [layout.purging_key(each.version) for each in purged])
+        return freed
 
     async def _give_up(self, version: str) -> None:
         await self._bucket.put(layout.purged_key(version), b"")
-        await self._bucket.delete(layout.purging_key(version))
         own_holds = await whole_sizes(self._bucket, layout.holds_folder(version), strict=True)
         await in_parallel(self._bucket.delete, own_holds)
 
