@@ -1,6 +1,7 @@
 """Sharing an overloaded controller among its callers."""
 
 import asyncio
+from collections import Counter
 from contextlib import ExitStack
 
 import pytest
@@ -66,3 +67,12 @@ async def test_refusals_pass_in_order_a_few_in_each_turn_also_when_callers_hang_
         seen = len(passed)
         await asyncio.sleep(0)
     assert passed == list(range(len(refusals)))
+
+
+def test_a_team_gets_one_share_however_many_addresses_and_tokens_it_has():
+    places = ConcurrencyLimiter(120)
+    callers = [each for n in range(600) for each in (Caller.of("many", n, ""), Caller.of("one", 0, ""))]
+    with ExitStack() as calls:
+        admitted = Counter(caller.source for caller, _ in flood(places, calls, callers))
+        assert admitted == {"many": 40, "one": 40}
+        assert flood(places, calls, [modest := Caller.of("modest", 0, "")]) == [(modest, 0)]

@@ -34,7 +34,7 @@ _COMMANDS = {
         "trust": "join-token authorities",
         "catalog": "catalog",
     },
-    "Teams": {"teams": "team teams"},
+    "Teams": {"teams": "team teams", "tokens": "token tokens", "changes": "changes"},
     "Several sites": {"sites": "sites site"},
     "Kubernetes": {"csi": "node-agent csi", "gate": "gate pod-controller"},
 }

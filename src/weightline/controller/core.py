@@ -138,7 +138,9 @@ class Core:
         )
 
         self._hearsay = Hearsay(self.sites)
-        self.names = SharedNames(self.sites, self.origin, self._hearsay, self.recovery.lists_at_origin)
+        self.names = SharedNames(
+            self.sites, self.origin, self._hearsay, self.recovery.lists_at_origin, self.recovery.secure
+        )
         self.consents = Consents(self.sites, self.recovery.secure, self.await_fleet, self.recovery.saver_ids)
         self.retainer = Retainer(self)
         for_guests = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)

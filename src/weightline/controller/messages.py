@@ -3,6 +3,7 @@
 from weightline.etcd.gossip import ReplicaNews
 from weightline.protocol.messages import Answer, Query
 from weightline.records.base import Data
+from weightline.records.changes import LoggedChange
 from weightline.records.commands import Command, Outcome
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory
@@ -52,6 +53,8 @@ class Submit(Data, tag="submit"):
     """
     saving: str = ""
     """For a step that only reserves `unless_used` for a save of this version."""
+    change: LoggedChange | None = None
+    """To be logged in the same commit, unless the command is refused or is a repeat."""
 
 
 class Decided(Data, tag="decided"):

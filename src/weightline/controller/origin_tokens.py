@@ -1,4 +1,4 @@
-"""Gives each machine a read token of its own for the own origin, and revokes it with the machine."""
+"""Gives each machine and publisher a token of its own for the own origin, and revokes it with its holder."""
 
 import asyncio
 from contextlib import suppress
@@ -7,10 +7,12 @@ from weightline.common.config import OriginAccess
 from weightline.net.pki.tokens import tokens_in
 from weightline.origin.bucket import Bucket
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
+from weightline.origin.passes import holder_of, pass_for
 from weightline.origin.tasks import in_parallel
 from weightline.policy.state import Transition
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.teams import NamedToken
 
 RETRY_S = 1.0
 COMPARE_EVERY_S = 60.0
@@ -33,10 +35,17 @@ class OriginTokens:
             return None
         return machine_token(_standing_token(self._access.token_file), credential)
 
+    def pass_for(self, token: NamedToken, now: float) -> str | None:
+        path = self._bucket.access.token_file
+        return pass_for(token, _standing_token(path), now) if path else None
+
     def catalog_changed(self, transitions: list[Transition]) -> None:
         for _, record in transitions:
             if isinstance(record, Enrolment) and not self._revoked.issuperset(record.revoked):
                 self._revoked.update(record.revoked)
+                self._changed.set()
+            elif isinstance(record, NamedToken) and record.revoked and record.role in ("publish", "admin"):
+                self._revoked.add(holder_of(record))
                 self._changed.set()
 
     def notices(self) -> list[str]:
@@ -48,7 +57,10 @@ class OriginTokens:
             except WeightlineError as error:
                 notices.append(str(error))
         if self._problem and self._revoked - self._told:
-            notices.append(f"forgotten machines may still read the origin until it is told: {self._problem}")
+            notices.append(
+                f"forgotten machines may still read the origin until it is told, as may revoked publishers: "
+                f"{self._problem}"
+            )
         return notices
 
     async def run(self) -> None:

@@ -4,6 +4,8 @@ import asyncio
 import itertools
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from contextvars import ContextVar
+from dataclasses import dataclass
 from random import Random
 
 from weightline.catalog.catalog import Catalog
@@ -12,12 +14,25 @@ from weightline.controller.health import Health
 from weightline.controller.leader.history import ONCE_KEY_PREFIX, START_KEY_PREFIX
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Decided, Submit
+from weightline.records.changes import LoggedChange
 from weightline.records.commands import Command, CreateStarts, Outcome
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import EndedStart, Request, Start
 
 RESEND_S = 2.0
 RETRY_S = 0.02
+
+
+@dataclass
+class Intent:
+    """What the call in progress is to log, with the first of its own commands that is accepted."""
+
+    change: LoggedChange
+    is_own: Callable[[Command], bool]
+    is_over: bool = False
+
+
+INTENT: ContextVar[Intent | None] = ContextVar("intent", default=None)
 
 
 class Submitter:
@@ -50,11 +65,12 @@ class Submitter:
             await self.prepare(command)
         name = ONCE_KEY_PREFIX + (key or self._rng.randbytes(12).hex())
         call = ONCE_KEY_PREFIX + unless_used if unless_used else ""
-        term = self._term
+        term, intent = self._term, INTENT.get()
+        change = intent.change if intent and not intent.is_over and intent.is_own(command) else None
         try:
             async with asyncio.timeout(self._health.hold_calls_s):
                 decided = await self._ask_leader(
-                    Submit(next(self._ids), name, command, backlog, not key, call, saving)
+                    Submit(next(self._ids), name, command, backlog, not key, call, saving, change)
                 )
                 while True:
                     with suppress(WeightlineError):
@@ -71,6 +87,8 @@ class Submitter:
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
         if outcome.refusal:
             raise WeightlineError.of(outcome.refusal)
+        if intent and change:
+            intent.is_over = True
         if len(repeated) < len(outcome.repeated):
             raise WeightlineError(Code.STARTS_EXPIRED, "this key's starts have ended and are no longer kept")
         return Outcome(repeated) if repeated else outcome

@@ -42,6 +42,7 @@ HOLDS = f"{FORMAT}/holds"
 VERSIONS = f"{FORMAT}/versions"
 CATALOGS = f"{FORMAT}/catalogs"
 FLEETS = f"{FORMAT}/fleets"
+HINTS = f"{FORMAT}/hints"
 WITNESS = f"{FORMAT}/witness"
 
 ABANDONED_S = 7 * 24 * 3600
@@ -256,7 +257,7 @@ def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:
 
 
 def hint_key(fact: str) -> str:
-    return f"{FORMAT}/hints/{_hashed(fact)}"
+    return f"{HINTS}/{_hashed(fact)}"
 
 
 def _hashed(text: str) -> str:

@@ -24,6 +24,7 @@ from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import open_store
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
+from weightline.origin.passes import PassRights, holder_in
 from weightline.records.reasons import WeightlineError
 
 FAR_DELAY_S = (0.03, 0.1)
@@ -45,6 +46,7 @@ class StandIn:
         self._disk = open_store(Path(config.dir), Path(config.tokens_file).parent)
         self._bad_spots = BadSpots()
         self._uploads = MultipartUploads(self._disk)
+        self._pass_rights = PassRights()
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = config.read_token_file
         self._far = config.far
@@ -77,11 +79,17 @@ class StandIn:
             return
         try:
             role = self._tokens.role_of(token)
+            holder = None if role else holder_in(token, self._tokens.admin_tokens(), time.time())
         except WeightlineError as error:
             raise Refusal(HTTPStatus.SERVICE_UNAVAILABLE, str(error)) from None
         if role == "admin" or (reads and of_metrics and role in ("metrics", "read", "start")):
             return
-        if role is None and not self._is_read_token(token):
+        if holder and not self._disk.has(revocation_key(holder)):
+            key = request.path[1:].partition("/")[2]
+            exists = bool(KEY.fullmatch(key)) and self._disk.has(key)
+            if not of_metrics and self._pass_rights.allow(holder, request.command, key, exists):
+                return
+        elif role is None and not self._is_read_token(token):
             raise Refusal(HTTPStatus.UNAUTHORIZED, "the token is not valid at the origin")
         raise Refusal(HTTPStatus.FORBIDDEN, "this needs the admin token")
 

@@ -8,6 +8,7 @@ from weightline.policy.lineage import Lineage
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding, Target
 from weightline.records.catalog import Change, Deletion, MirroredRecord
+from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
@@ -105,6 +106,7 @@ class CatalogState:
         self.dealings: dict[str, Dealings] = {}
         self.teams: dict[str, Team] = {}
         self.tokens: dict[str, NamedToken] = {}
+        self.changes: dict[str, LoggedChange] = {}
         self.tables: dict[type, dict[str, Any]] = {
             Version: self.versions,
             Machine: self.machines,
@@ -132,6 +134,7 @@ class CatalogState:
             Dealings: self.dealings,
             Team: self.teams,
             NamedToken: self.tokens,
+            LoggedChange: self.changes,
         }
         # Dicts, not sets, so that iteration order repeats from run to run.
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)

@@ -3,6 +3,7 @@
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding
 from weightline.records.base import Data
+from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
@@ -74,6 +75,7 @@ MirroredRecord = (
     | Dealings
     | Team
     | NamedToken
+    | LoggedChange
 )
 Record = MirroredRecord | EndedStart | Request | Expiry | PurgedManifest
 

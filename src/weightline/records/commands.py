@@ -35,6 +35,8 @@ class StopStarts(Data, tag=True):
 
     ids: tuple[str, ...] = ()
     version: str | None = None
+    team: str = ""
+    """Of the version's starts, only this team's."""
 
 
 class SaveVersion(Data, tag=True):

@@ -54,6 +54,15 @@ class NamedToken(Data, tag="token"):
         return "valid" if self.expires_at is None or now < self.expires_at else "expired"
 
 
+class Principal(Data):
+    """Who makes a call."""
+
+    role: Role
+    name: str = ""
+    """Its token's. One of `tokens.toml` has none."""
+    team: str = ""
+
+
 def new_secret() -> str:
     return TOKEN_PREFIX + secrets.token_hex(32)
 
@@ -68,11 +77,15 @@ def owner_of(name: str, teams: Container[str]) -> str:
     return prefix if slash and prefix in teams else ""
 
 
-def team_of(start: Start, teams: Container[str]) -> str:
+def claimant_of(start: Start) -> str:
     """A replica is its deployment's team's. Any other start is that of its token, or else of its version."""
-    if start.deployment:
-        return owner_of(start.deployment, teams)
-    return start.spec.team or owner_of(start.spec.version, teams)
+    prefix, slash, _ = (start.deployment or start.spec.version).partition("/")
+    return start.spec.team or (prefix if slash else "")
+
+
+def team_of(start: Start, teams: Container[str]) -> str:
+    """Its claimant, if there is such a team."""
+    return start.spec.team or (claimant if (claimant := claimant_of(start)) in teams else "")
 
 
 class TeamBody(Body):
@@ -109,4 +122,8 @@ class TokenView(View):
     """The secret. Only the call that makes it gives it."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """In a write's reply: the trusted sites that have yet to hear of it."""
-    site: ItsSite = UNSET
+
+
+class OriginPass(View):
+    token: str | None
+    """Null for object storage, which takes its own credentials, and for a token of `tokens.toml`."""

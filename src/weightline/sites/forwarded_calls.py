@@ -1,16 +1,19 @@
 """A call of the HTTP API on its way to another site, and its reply on the way back, piece by piece."""
 
 from weightline.records.base import Data
+from weightline.records.teams import Principal
 from weightline.sites import Call
 
 
 class HttpCall(Data):
-    role: str
-    """That of the caller's token, which itself never leaves the site that was asked."""
+    principal: Principal
+    """The caller's token itself never leaves the site that was asked."""
     method: str
     target: str
     headers: dict[str, str]
     body: bytes
+    teams: frozenset[str] = frozenset()
+    """For a team's token: all teams, since a guest knows none of them."""
 
 
 class Pull(Data):

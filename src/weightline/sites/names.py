@@ -19,6 +19,7 @@ from weightline.records.names import check_version, version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Fact, Taken
 from weightline.records.sites import Site
+from weightline.records.teams import NamedToken, Team
 from weightline.sites.ancestry import Ancestry
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
@@ -62,7 +63,7 @@ class Finding(Data):
 
 FIND = Call("find_version", Search, Finding, from_guests=True)
 ADMITS = Call("admits_guest", str, bool)
-TELL = Call("tell", tuple[Fact], bool)
+TELL = Call("tell", tuple[Fact, ...], bool)
 
 
 class SharedNames:
@@ -74,9 +75,11 @@ class SharedNames:
         origin: Origin,
         hearsay: Hearsay,
         lists: Callable[[], Awaitable[Mapping[str, Lasting]]],
+        secure: Callable[[], Awaitable[None]],
     ) -> None:
         """`lists` reads each cluster's lasting facts from the origin."""
         self._lists = lists
+        self._secure = secure
         self._sites = sites
         self._catalog = sites.home.catalog
         self._origin = origin
@@ -106,17 +109,19 @@ class SharedNames:
         known = self._catalog.state.taken.get(claim.manifest.version)
         return known is not None and not claim.taken.agrees_with(known)
 
-    async def announce(self, fact: Fact) -> set[str]:
+    async def announce(self, *facts: Fact) -> set[str]:
         """Call it before that is acknowledged. Returns the sites that will hear of it only later."""
         if not self.are_shared:
             return set()
         peers = nearest_trusted(self._sites)
-        told, _ = await ask_each(self._sites, filter(self._sites.is_reachable, peers), TELL, (fact,), TELL_S)
+        told, _ = await ask_each(self._sites, filter(self._sites.is_reachable, peers), TELL, facts, TELL_S)
         return set(peers).difference(told)
 
-    async def _record(self, fact: Fact) -> bool:
-        if self._catalog.state.news_in(fact):
-            await self._sites.home.submit(commands.HearRulings((), facts=(fact,)))
+    async def _record(self, *facts: Fact) -> bool:
+        if news := tuple(filter(self._catalog.state.news_in, facts)):
+            await self._sites.home.submit(commands.HearRulings((), facts=news))
+        if any(isinstance(fact, Team | NamedToken) for fact in facts):
+            await self._secure()
         return True
 
     async def _require_unadmitted(self, guest: str) -> None:

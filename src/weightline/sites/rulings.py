@@ -10,6 +10,7 @@ from weightline.records.commands import HearRulings
 from weightline.records.reasons import WeightlineError
 from weightline.records.rulings import MOST_RULINGS, Fact, Ruling
 from weightline.records.sites import Site
+from weightline.records.teams import Team
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.peers import nearest_trusted, shares_names
@@ -92,7 +93,9 @@ class Hearsay:
                 for first in range(0, len(missed), MOST_RULINGS):
                     await self._home.submit(HearRulings(tuple(missed[first : first + MOST_RULINGS])))
                 self._caught_up_in = generation
-                new = tuple(filter(self._home.catalog.state.news_in, asking.result().facts))
+                # A token must not work here before all teams are known.
+                facts = sorted(asking.result().facts, key=lambda fact: type(fact) is not Team)
+                new = tuple(filter(self._home.catalog.state.news_in, facts))
                 for first in range(0, len(new), MOST_RULINGS):
                     await self._home.submit(HearRulings((), facts=new[first : first + MOST_RULINGS]))
         except WeightlineError:

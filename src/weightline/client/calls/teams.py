@@ -3,9 +3,11 @@
 from collections.abc import Iterator
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from weightline.client.calls.base import Caller, segment
-from weightline.records.teams import TeamBody, TeamView
+from weightline.records.changes import ChangeView
+from weightline.records.teams import Role, TeamBody, TeamView, TokenBody, TokenView, hash_of, new_secret
 from weightline.records.views import Page
 
 
@@ -16,3 +18,27 @@ class TeamCalls(Caller):
 
     def teams(self) -> Iterator[TeamView]:
         return self._pages("/v1/teams", Page[TeamView], {})
+
+    def make_token(
+        self, name: str, role: Role, *, team: str | None = None, days: float | None = None
+    ) -> TokenView:
+        """The reply's `token` is the secret, which is made here and which no later call can give."""
+        secret = new_secret()
+        body = TokenBody(name, role, team, days, hash_of(secret))
+        return replace(self._change("POST", "/v1/tokens", TokenView, body), token=secret)
+
+    def revoke_token(self, name: str) -> TokenView:
+        return self._change("DELETE", f"/v1/tokens/{segment(name)}", TokenView)
+
+    def tokens(self) -> Iterator[TokenView]:
+        return self._pages("/v1/tokens", Page[TokenView], {})
+
+    def changes(
+        self, *, deployment: str | None = None, principal: str | None = None, newest_first: bool = False
+    ) -> Iterator[ChangeView]:
+        filters = {
+            "deployment": deployment,
+            "principal": principal,
+            "newest_first": "true" if newest_first else None,
+        }
+        return self._pages("/v1/changes", Page[ChangeView], filters)

@@ -1,7 +1,6 @@
 """The calls about versions and their copies."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
 
 from msgspec.structs import replace
@@ -10,6 +9,7 @@ from weightline.client.calls.base import LONG_CALL_S, AnyPath, Caller, Reply, lo
 from weightline.records import views
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionBody, RetentionView
+from weightline.records.teams import TOKEN_PREFIX, OriginPass
 from weightline.records.views import Page, StartView
 
 if TYPE_CHECKING:
@@ -44,6 +44,8 @@ class PublishOptions(TypedDict, total=False):
 
 
 class VersionCalls(Caller):
+    _publishing: "tuple[str, Publisher] | None" = None
+
     def versions(self, *, files: bool = True, used_here: bool = False) -> Iterator[views.VersionView]:
         """Those of all sites, or with `used_here` only those that this site has saved or imported."""
         return self._pages(
@@ -193,7 +195,7 @@ class VersionCalls(Caller):
             log.warning("%s", reply.notice)
         return reply.items
 
-    @cached_property
+    @property
     def _publisher(self) -> "Publisher":
         # Imported late, because its storage libraries would slow every other command.
         from weightline.publish.publisher import Publisher
@@ -203,9 +205,12 @@ class VersionCalls(Caller):
             raise WeightlineError(Code.BAD_CONFIG, "publishing needs a cluster file that names the `origin`")
         # A bucket's certificate comes from a public authority, not from the cluster's.
         ca_file = cluster.ca_file if cluster.origin.startswith("https:") else None
-        return Publisher(
-            cluster.origin, cluster.origin_token or cluster.token, ca_file, cluster.origin_options
-        )
+        token = cluster.origin_token or cluster.token
+        if token.startswith(TOKEN_PREFIX):
+            token = self.at(None).call("GET", "/v1/origin-pass", OriginPass).token or token
+        if self._publishing is None or self._publishing[0] != token:
+            self._publishing = token, Publisher(cluster.origin, token, ca_file, cluster.origin_options)
+        return self._publishing[1]
 
     def _saved_version(self, version: str) -> views.VersionView | None:
         try:

@@ -12,8 +12,13 @@ REMEMBERED_PROGRAMS = 32_768
 
 class Caller(NamedTuple):
     source: Hashable
-    """The caller's address and token. Unlike its program's name, it cannot vary these at will."""
+    """Its team, or its address and token. Unlike its program's name, it cannot vary these at will."""
     program: Hashable
+
+    @classmethod
+    def of(cls, team: str, source: Hashable, program: Hashable) -> "Caller":
+        """A team is one source, however many addresses and tokens it has."""
+        return cls(team, (source, program)) if team else cls(source, program)
 
 
 class Programs:

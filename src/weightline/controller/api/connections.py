@@ -8,8 +8,8 @@ from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError, LineTooLong
 
 from weightline.controller.api.errors import failure_response
-from weightline.controller.api.routes import Role
 from weightline.records.reasons import Code, Reason
+from weightline.records.teams import Principal
 
 SWEEP_S = 0.5
 STRANGER_IDLE_SWEEPS = 120
@@ -70,10 +70,11 @@ class Strangers:
 
 
 class Forwarded(NamedTuple):
-    """The trusted site that vouches for a caller, and that caller's role there."""
+    """The trusted site that vouches for a caller, and who that caller is."""
 
     site: str
-    role: Role
+    principal: Principal
+    teams: frozenset[str]
 
 
 class Connection(web.RequestHandler):

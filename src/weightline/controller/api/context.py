@@ -12,12 +12,11 @@ from weightline.controller.api import start_metrics
 from weightline.controller.api.across.asking import Asking
 from weightline.controller.api.across.own_site import OwnSite
 from weightline.controller.api.attached import Attached
-from weightline.controller.api.connections import Connection, Forwarded
 from weightline.controller.api.eventlog import EventLog, Position
 from weightline.controller.api.index import Gap, Names, StartIndex, Term
 from weightline.controller.api.paging import Pacer
+from weightline.controller.api.principals import Principals
 from weightline.controller.api.render import Renderer
-from weightline.controller.api.routes import Role
 from weightline.controller.api.shared_results import SharedResults
 from weightline.controller.api.tally import FleetTally
 from weightline.controller.core import Core
@@ -33,6 +32,7 @@ from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase
 from weightline.records.starts import ENDED_STATES, EndedStart, Start, State, start_id
+from weightline.records.teams import Role
 from weightline.records.versions import Version
 from weightline.records.views import MachineState
 from weightline.sites.capacity import CAPACITY, Capacity
@@ -67,7 +67,7 @@ class Api:
         self._unindexed = Gap()
         self._indexed_more = asyncio.Event()
         self.closing = False
-        self._tokens = core.tokens
+        self.principals = Principals(core)
         self._loads = 0
         self._replaying = asyncio.Lock()
         self._indexing: asyncio.Task[None] | None = None
@@ -86,11 +86,7 @@ class Api:
             self._indexing.cancel()
 
     def role_of(self, request: web.Request) -> Role | None:
-        if forwarded := forwarded_by(request):
-            return forwarded.role
-        token = token_of(request)
-        role = None if token is None else self._tokens.role_of(token)
-        return None if role == "join" else role
+        return principal.role if (principal := self.principals.of(request)) else None
 
     async def catch_up(self) -> None:
         """Returns once the mirror has all that any client has been shown."""
@@ -267,15 +263,6 @@ class Api:
     def _index_live(self, id: str) -> None:
         if (start := self.state.live_start(id)) and not start.member:
             self.starts.put(start)
-
-
-def forwarded_by(request: web.Request) -> Forwarded | None:
-    return request.protocol.forwarded if isinstance(request.protocol, Connection) else None
-
-
-def token_of(request: web.Request) -> str | None:
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    return token.strip() if scheme.lower() == "bearer" else None
 
 
 def _starts_among(records: Sequence[Record]) -> list[Start]:

@@ -8,6 +8,7 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
@@ -31,11 +32,11 @@ class PatchQuery(Body):
 
 
 @routes("GET /v1/deployments", "read", Lane.LIST)
-async def list_deployments(api: Api, query: PageQuery) -> Page[DeploymentView]:
+async def list_deployments(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FLEET) -> Page[DeploymentView]:
     """List deployments by name."""
     after = query.after
     await api.catch_up()
-    records = map(api.state.deployments.get, api.names.after(Deployment, after))
+    records = map(api.state.deployments.get, filter(viewer.owns, api.names.after(Deployment, after)))
     rendered = (api.render.deployment(record) for record in records if record)
     return await api.pacer.page(rendered, query.limit, lambda deployment: deployment.name)
 

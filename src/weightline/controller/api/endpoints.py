@@ -13,6 +13,7 @@ from weightline.controller.api.eventlog import Position
 from weightline.controller.api.events import EVENT_STREAM, stream
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, State
 from weightline.records.views import Body, Page, Standing, StartView
@@ -48,16 +49,20 @@ async def list_endpoints(api: Api, name: str, query: EndpointsQuery) -> Page[Sta
 
 
 @routes("GET /v1/endpoints", "read", Lane.LIST)
-async def list_all_endpoints(api: Api, query: AllEndpointsQuery) -> Page[StartView]:
+async def list_all_endpoints(
+    api: Api, query: AllEndpointsQuery, viewer: Viewer = WHOLE_FLEET
+) -> Page[StartView]:
     """List the endpoints of all deployments. With `Accept: text/event-stream`, it is /v1/endpoints/stream."""
     after = query.after
     await api.catch_up()
     _refuse_if_unknowable(api, query.deployment)
-    return await _page(api, query.deployment, query.attached, after, query.limit)
+    return await _page(api, query.deployment, query.attached, after, query.limit, viewer)
 
 
 @routes("GET /v1/endpoints/stream", "read", Lane.STREAM, EVENT_STREAM)
-async def stream_endpoints(api: Api, query: StreamQuery, request: web.Request) -> web.StreamResponse:
+async def stream_endpoints(
+    api: Api, query: StreamQuery, request: web.Request, viewer: Viewer = WHOLE_FLEET
+) -> web.StreamResponse:
     """Follow the endpoints of all deployments.
 
     First comes `event: endpoints`, with the whole list. Each later event is `serving`, `unconfirmed` or
@@ -66,7 +71,7 @@ async def stream_endpoints(api: Api, query: StreamQuery, request: web.Request) -
     await api.catch_up()
     _refuse_if_unknowable(api, query.deployment)
     position = api.events.newest
-    first = await _page(api, query.deployment, query.attached, "", len(api.state.starts))
+    first = await _page(api, query.deployment, query.attached, "", len(api.state.starts), viewer)
     listed = {view.id for view in (*first.items, *(first.unconfirmed or ()))}
 
     def tell(changed: Start) -> bytes:
@@ -84,9 +89,9 @@ async def stream_endpoints(api: Api, query: StreamQuery, request: web.Request) -
     def read(position: Position) -> tuple[list[bytes], Position]:
         starts, reached = api.events.starts_after(position)
         latest = {s.name: s for s in starts if s.deployment and query.deployment in (None, s.deployment)}
-        return list(map(tell, latest.values())), reached
+        return list(map(tell, filter(viewer.has, latest.values()))), reached
 
-    return await stream(api, request, position, read, _event("endpoints", first))
+    return await stream(api, request, viewer, position, read, _event("endpoints", first))
 
 
 def _event(kind: str, data: object) -> bytes:
@@ -104,7 +109,12 @@ def _standing(api: Api, start: Start | None, attached: str | None) -> Standing:
 
 
 async def _page(
-    api: Api, deployment: str | None, attached: str | None, after: str, limit: int
+    api: Api,
+    deployment: str | None,
+    attached: str | None,
+    after: str,
+    limit: int,
+    viewer: Viewer = WHOLE_FLEET,
 ) -> Page[StartView]:
     state = api.state
 
@@ -116,7 +126,7 @@ async def _page(
             else None
         )
 
-    names: Iterable[str] = [deployment] if deployment else state.deployments
+    names: Iterable[str] = [deployment] if deployment else filter(viewer.owns, state.deployments)
     ids = sorted(id for name in names for id in state.starts_of_deployment.get(name, ()) if id > after)
     page = await api.pacer.page(map(shown, ids), limit, lambda start: start.id)
     serving = [start for start in page.items if start.reason is None]

@@ -3,6 +3,7 @@
 from weightline.controller.api.context import Api, check_could_exist
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.sites.splitting import shortage, split
 from weightline.records.starts import CopySource
 from weightline.records.views import Estimate, Page, StartsBody
@@ -11,13 +12,13 @@ routes = Routes()
 
 
 @routes("POST /v1/estimates", "read", Lane.LIST)
-async def estimate_starts(api: Api, body: StartsBody) -> Page[Estimate]:
+async def estimate_starts(api: Api, body: StartsBody, viewer: Viewer = WHOLE_FLEET) -> Page[Estimate]:
     """Say where the replicas of a start would go and how soon they would be ready. Nothing is reserved.
 
     The items' replicas add up to those asked for. The last has a `reason` if some would be refused.
     """
     check_could_exist(body.version)
-    spec = spec_of(body)
+    spec = spec_of(body, viewer.team)
     await api.catch_up()
     await api.core.await_fleet("")
     sites = await api.anywhere.offers.eligible(spec, body.regions)

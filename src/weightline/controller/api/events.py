@@ -11,6 +11,7 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.eventlog import Position
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Routes
 from weightline.controller.api.starts import States, states_in
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start
 from weightline.records.views import Body
@@ -34,7 +35,9 @@ class EventsQuery(Body):
 
 
 @routes("GET /v1/events", "read", Lane.STREAM, EVENT_STREAM)
-async def stream_events(api: Api, query: EventsQuery, request: web.Request) -> web.StreamResponse:
+async def stream_events(
+    api: Api, query: EventsQuery, request: web.Request, viewer: Viewer = WHOLE_FLEET
+) -> web.StreamResponse:
     """Follow changes to starts. The filters are those of the list, and apply to each start as it has become.
 
     Each `event: start` carries a Start. Send the last `id` as the Last-Event-ID header to resume, on any
@@ -45,6 +48,7 @@ async def stream_events(api: Api, query: EventsQuery, request: web.Request) -> w
     def is_wanted(start: Start) -> bool:
         return (
             start.state in states
+            and viewer.has(start)
             and query.version in (None, start.spec.version)
             and query.deployment in (None, start.deployment)
             and (query.machine is None or (query.machine in start.machines and not start.site))
@@ -62,21 +66,26 @@ async def stream_events(api: Api, query: EventsQuery, request: web.Request) -> w
             f"the events after {position} are no longer kept; "
             "connect without Last-Event-ID, then list the starts to see what was missed",
         )
-    return await stream(api, request, position, lambda after: api.events.read(after, is_wanted))
+    return await stream(api, request, viewer, position, lambda after: api.events.read(after, is_wanted))
 
 
 async def stream(
-    api: Api, request: web.Request, position: Position, read: Reader, first: bytes = b""
+    api: Api, request: web.Request, viewer: Viewer, position: Position, read: Reader, first: bytes = b""
 ) -> web.StreamResponse:
     """Sends `first`, and then what `read` makes of the log from that position on."""
+
+    def censored(after: Position) -> tuple[list[bytes], Position]:
+        events, reached = read(after)
+        return [viewer.censor(b"".join(events))], reached
+
     response = web.StreamResponse(headers={"Cache-Control": "no-store", "Last-Event-ID": str(position)})
     response.content_type = EVENT_STREAM
     with suppress(ConnectionError):
         await response.prepare(request)
         try:
             async with asyncio.timeout(SLOW_LISTENER_S):
-                await response.write(first + _tick(position))
-            await _follow(api, request, response, position, read)
+                await response.write(viewer.censor(first) + _tick(position))
+            await _follow(api, request, response, position, censored)
         except TimeoutError:
             if request.transport:
                 request.transport.abort()

@@ -11,6 +11,7 @@ from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.refusals import final_under, partly_done, refuse_if_used, using_up
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.origin.layout import new_id
 from weightline.policy.scheduler.machines import check_idle, is_only_enrolled
 from weightline.records import views
@@ -131,29 +132,29 @@ async def get_cluster(api: Api) -> views.ClusterView:
 
 
 @routes("GET /v1/status", "read", Lane.LIST)
-async def get_status(api: Api) -> views.StatusView:
+async def get_status(api: Api, viewer: Viewer = WHOLE_FLEET) -> views.StatusView:
     """Sum up the cluster."""
     cluster = await get_cluster(api)
     await api.live_indexed.wait()
     await api.core.await_fleet()
-    return await sum_up(api, cluster)
+    return await sum_up(api, cluster, viewer)
 
 
-async def sum_up(api: Api, cluster: views.ClusterView) -> views.StatusView:
+async def sum_up(api: Api, cluster: views.ClusterView, viewer: Viewer = WHOLE_FLEET) -> views.StatusView:
     tally = await api.tally()
     return views.StatusView(
         leader=cluster.leader,
         controllers=cluster.controllers,
         notices=cluster.notices,
         machines={state.value: len(tally.machines[state]) for state in MachineState},
-        starts={state.value: api.starts.count(state) for state in LIVE_STATES},
+        starts={state.value: api.starts.count(state, *viewer.terms) for state in LIVE_STATES},
         gpus=tally.totals["gpus"],
         free_gpus=tally.totals["free_gpus"],
         disk_bytes=tally.totals["disk_bytes"],
         used_bytes=tally.totals["used_bytes"],
-        versions=len(api.state.versions),
+        versions=sum(map(viewer.may_use, api.state.versions)) if viewer.team else len(api.state.versions),
         copies=tally.totals["copies"],
-        deployments=len(api.state.deployments),
+        deployments=sum(map(viewer.owns, api.state.deployments)),
     )
 
 

@@ -15,6 +15,7 @@ from weightline.records.base import Data
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Machine
 from weightline.records.starts import CopySource, Start, State
+from weightline.records.teams import claimant_of
 from weightline.records.versions import Version
 
 Term = tuple[str, str | None]
@@ -67,6 +68,8 @@ class StartSummary(Data):
     ready: bool
     failed_at: float | None
     """When it was refused, failed or lost."""
+    team: str = ""
+    """The one that has it, or would if there were a team of that name."""
 
     def text(self) -> str:
         words = (self.state, self.version, *self.machines, self.deployment, self.pod, self.code)
@@ -80,6 +83,8 @@ class StartSummary(Data):
         terms += [("machine", machine) for machine in self.machines]
         if self.deployment:
             terms.append(("deployment", self.deployment))
+        if self.team:
+            terms.append(("team", self.team))
         return terms
 
 
@@ -154,6 +159,7 @@ class StartIndex:
             None if waited_until is None else max(0.0, waited_until - start.created_at),
             start.running_at is not None,
             (start.ended_at or start.created_at) if start.state in UNSERVED else None,
+            sys.intern(claimant_of(start)),
         )
         if earlier := self._summaries.get(start.name):
             if earlier.state is summary.state and earlier.terms() == summary.terms():

@@ -10,7 +10,7 @@ import msgspec
 from weightline.controller.api.across.merging import can_merge
 from weightline.controller.api.errors import STATUSES
 from weightline.controller.api.inputs import MAX_KEY_LENGTH, SITE
-from weightline.controller.api.routes import ACCEPTED_TOKENS, Route
+from weightline.controller.api.routes import Route
 from weightline.records.views import Failure
 
 Schema = dict[str, Any]
@@ -72,7 +72,7 @@ def _operation(route: Route, schema_of: dict[Any, Schema], components: Schema) -
     operation = {
         "operationId": route.handler.__name__,
         "summary": route.description.partition("\n")[0],
-        "description": f"{route.description}\n\nTokens: {', '.join(ACCEPTED_TOKENS[route.role])}.",
+        "description": f"{route.description}\n\nTokens: {', '.join(route.accepted)}.",
         "parameters": parameters,
         "responses": {
             "200": {"description": "Done.", "content": reply},

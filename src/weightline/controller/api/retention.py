@@ -6,6 +6,7 @@ from math import inf
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.records.commands import SetRetention
 from weightline.records.names import check_model, shown
 from weightline.records.reasons import Code, WeightlineError
@@ -18,11 +19,13 @@ routes = Routes()
 
 
 @routes("GET /v1/retention", "read", Lane.LIST)
-async def list_retention(api: Api, query: PageQuery) -> Page[RetentionView]:
+async def list_retention(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FLEET) -> Page[RetentionView]:
     """List the rules of `retain`, each with the older versions that it spares, and why."""
     after = query.after
     await api.catch_up()
-    rules = sorted(rule for rule in api.state.retention.values() if rule.last and rule.name > after)
+    rules = sorted(
+        r for r in api.state.retention.values() if r.last and r.name > after and viewer.owns(r.name)
+    )
     items = list(await api.core.retainer.look(rules[: query.limit]))
     return Page(items, cursor_after(items[-1].name) if len(rules) > len(items) else None)
 

@@ -5,10 +5,11 @@ import re
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from enum import StrEnum
-from typing import Any, Literal, TypeVar, get_type_hints
+from typing import Any, TypeVar, get_type_hints
+
+from weightline.records.teams import Role
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
-Role = Literal["metrics", "read", "start", "gate", "admin"]
 ACCEPTED_TOKENS: dict[Role, tuple[Role, ...]] = {
     "metrics": ("metrics", "read", "start", "admin"),
     "read": ("read", "start", "admin"),
@@ -37,7 +38,8 @@ class Lane(StrEnum):
 class Route:
     """After the Api, a handler may take its path's parameters, `query`, `body`, `key` and `request`.
 
-    `backlog` is the number of calls of this lane that the same caller has in progress.
+    `backlog` is the number of calls of this lane that the same caller has in progress. `viewer` is given
+    only for a team's token, so it needs a default.
     """
 
     method: str
@@ -48,6 +50,8 @@ class Route:
     takes: dict[str, Any]
     gives: Any
     content_type: str
+    accepted: tuple[Role, ...]
+    """The roles that may call it."""
 
     @property
     def path(self) -> str:
@@ -62,14 +66,21 @@ class Routes(list[Route]):
     """A module's calls. Used as a decorator, it declares a handler and adds it to the list."""
 
     def __call__(
-        self, line: str, role: Role, lane: Lane, content_type: str = "application/json"
+        self,
+        line: str,
+        role: Role,
+        lane: Lane,
+        content_type: str = "application/json",
+        *,
+        also: tuple[Role, ...] = (),
     ) -> Callable[[Handler], Handler]:
         def declare(handler: Handler) -> Handler:
             method, pattern = line.split()
             takes = get_type_hints(handler, include_extras=True)
             gives = takes.pop("return")
             del takes["api"]
-            self.append(Route(method, pattern, role, lane, handler, takes, gives, content_type))
+            accepted = (*also, *ACCEPTED_TOKENS[role])
+            self.append(Route(method, pattern, role, lane, handler, takes, gives, content_type, accepted))
             return handler
 
         return declare

@@ -15,8 +15,10 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from weightline.controller.api import (
+    access,
     attachments,
     catalog,
+    changes,
     cors,
     deployments,
     endpoints,
@@ -32,6 +34,7 @@ from weightline.controller.api import (
     starts,
     stops,
     teams,
+    tokens,
     versions,
     waits,
 )
@@ -40,13 +43,15 @@ from weightline.controller.api.across.merging import Merge
 from weightline.controller.api.across.tunnels import Tunnels
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter, Programs, RejectionPacer
 from weightline.controller.api.connections import Connection, Strangers
-from weightline.controller.api.context import Api, forwarded_by, token_of
+from weightline.controller.api.context import Api
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import ALL_SITES, read_arguments, read_site
 from weightline.controller.api.openapi import describe
+from weightline.controller.api.principals import forwarded_by, token_of
 from weightline.controller.api.replies import UnreadReplies
-from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Role, Route, Routes
+from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Route, Routes
 from weightline.controller.api.version_lists import serve_lists
+from weightline.controller.api.viewer import Viewer
 from weightline.controller.core import Core
 from weightline.net.accept_queue import AcceptQueue, unread_s
 from weightline.net.channel import split_address
@@ -55,6 +60,7 @@ from weightline.net.pki.identity import Credentials
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.teams import Principal
 
 log = logging.getLogger(__name__)
 
@@ -84,6 +90,7 @@ OPEN_PATHS = ("/v1/enrolment", "/console", "/readyz")
 
 _ABOUT_A_SERVER = "/v1/starts/{id}/"
 """Such calls go to the site that runs the start."""
+_VIEWER = web.RequestKey("viewer", Viewer)
 _UNTIMED = (Lane.LONG, Lane.STREAM, Lane.METRICS)
 _LATE = Reason(Code.CATALOG_UNAVAILABLE, "no answer in time, so the outcome is unknown; retry")
 
@@ -106,6 +113,8 @@ ROUTES = Routes(
         catalog,
         joining,
         teams,
+        tokens,
+        changes,
         sites,
         kubernetes,
     )
@@ -205,15 +214,16 @@ class _Front:
             return web.Response(status=204)
         route = self._route_for(request) if request.match_info.route in self._route_of else None
         waited_s = self._waited_s(route, request) if route else 0.0
-        caller = self._programs.identify(_caller(request))
+        team = self._api.principals.team_of(request)
+        caller = self._programs.identify(_caller(request, team))
         if route and not self._admits(route, caller, waited_s):
             await self._rejections.pass_through()
             self._refused[route.handler].inc()
             return failure_response(self._overloaded)
         began = time.monotonic()
         try:
-            if route or not (request.path == "/" or request.path.startswith(OPEN_PATHS)):
-                self._authorise(request, route.role if route else "read")
+            if not (route or request.path == "/" or request.path.startswith(OPEN_PATHS)):
+                await self._authorise(request, None)
             response = await (
                 self._answer(request, caller, waited_s) if route else _in_time(handler, request)
             )
@@ -236,6 +246,8 @@ class _Front:
             log.exception("%s %s failed", request.method, shown(request.path))
             message = f"{self._api.core.config.name} failed unexpectedly; its log has the details"
             response = failure_response(Reason(Code.INTERNAL, message))
+        if (viewer := request.get(_VIEWER)) and isinstance(response, web.Response):
+            _censor(response, viewer)
         call = route.handler.__name__ if route else "other"
         metrics.REQUESTS.labels(call, response.status).inc()
         if route and route.lane is not Lane.STREAM:
@@ -271,23 +283,29 @@ class _Front:
         swamped = waited_s > BEHIND_S and places.taken >= MOST_WHILE_STARVED and self._api.core.is_starved()
         return waited_s < ANSWER_WITHIN_S and not swamped and places.has_room_for(caller)
 
-    def _authorise(self, request: web.Request, needed: Role) -> None:
-        role = self._api.role_of(request)
-        if role is None:
-            problem = "the token is not valid" if "Authorization" in request.headers else "no token was sent"
-            raise WeightlineError(Code.UNAUTHORIZED, f"{problem}; send `Authorization: Bearer TOKEN`")
-        if role not in ACCEPTED_TOKENS[needed]:
-            raise WeightlineError(Code.FORBIDDEN, f"this needs the {needed} token, not the {role} token")
+    async def _authorise(self, request: web.Request, route: Route | None) -> Principal:
+        principal = await self._api.principals.confirm(request)
+        if principal.role not in (route.accepted if route else ACCEPTED_TOKENS["read"]):
+            message = (
+                f"this needs the {route.role if route else 'read'} token, not the {principal.role} token"
+            )
+            raise WeightlineError(Code.FORBIDDEN, message)
+        if principal.team and not request.match_info.http_exception:
+            access.require_open(route, principal.team)
+            request[_VIEWER] = self._api.principals.viewer(request, principal.team)
+        return principal
 
     async def _answer(
         self, request: web.Request, caller: Caller | None = None, waited_s: float = 0.0
     ) -> web.StreamResponse:
         route = self._route_for(request)
+        until = asyncio.get_running_loop().time() + ANSWER_WITHIN_S - waited_s
+        principal = await self._authorise(request, route)
         site = read_site(request)
         site = None if site == self._api.render.site else site
         try:
-            with self._places[route.lane].held_by(caller or _caller(request)) as backlog:
-                async with asyncio.timeout(ANSWER_WITHIN_S - waited_s) as deadline:
+            with self._places[route.lane].held_by(caller or _caller(request, "")) as backlog:
+                async with asyncio.timeout_at(until) as deadline:
                     if site == ALL_SITES:
                         return _json(await Merge(self._api, self._forwarder, route, request).page())
                     if not site and route.pattern.startswith(_ABOUT_A_SERVER):
@@ -298,14 +316,27 @@ class _Front:
                             deadline.reschedule(None)
                         return await self._forwarder.forward(site, route, request, call)
                     arguments = await read_arguments(route, request)
+                    if principal.team:
+                        await access.confine(self._api, route, request[_VIEWER], arguments)
                     if "backlog" in route.takes:
                         arguments["backlog"] = backlog
                     if route.lane in _UNTIMED:
                         deadline.reschedule(None)
-                    reply = await route.handler(self._api, **arguments)
+                    reply = await self._handle(route, principal, arguments)
         except TimeoutError:
             raise WeightlineError.of(_LATE) from None
         return reply if isinstance(reply, web.StreamResponse) else _json(reply)
+
+    async def _handle(self, route: Route, principal: Principal, arguments: dict[str, Any]) -> object:
+        if route.handler.__name__ not in changes.ACTIONS:
+            return await route.handler(self._api, **arguments)
+        async with changes.logged(self._api, route, principal, arguments):
+            return await route.handler(self._api, **arguments)
+
+
+def _censor(response: web.Response, viewer: Viewer) -> None:
+    if isinstance(response.body, bytes) and response.content_type == "application/json":
+        response.body = viewer.censor(response.body)
 
 
 def _json(reply: object) -> web.Response:
@@ -322,8 +353,7 @@ async def _in_time(handler: Handler, request: web.Request) -> web.StreamResponse
         raise WeightlineError.of(_LATE) from None
 
 
-def _caller(request: web.Request) -> Caller:
+def _caller(request: web.Request, team: str) -> Caller:
     """Tells programs apart, for fairness. Only a token's holder gets as far as holding a place."""
-    return Caller(
-        forwarded_by(request) or (request.remote, token_of(request)), request.headers.get("User-Agent")
-    )
+    source = forwarded_by(request) or (request.remote, token_of(request))
+    return Caller.of(team, source, request.headers.get("User-Agent"))

@@ -6,7 +6,7 @@ from weightline.records.starts import StartSpec
 from weightline.records.views import DeploymentBody, StartsBody
 
 
-def spec_of(body: StartsBody | DeploymentBody) -> StartSpec:
+def spec_of(body: StartsBody | DeploymentBody, team: str = "") -> StartSpec:
     # Sorted, so that the same request in another order is the same request under its key.
     params = {name: str(value) for name, value in sorted((body.params or {}).items())}
     labels = dict(sorted((body.labels or {}).items()))
@@ -24,6 +24,7 @@ def spec_of(body: StartsBody | DeploymentBody) -> StartSpec:
         body.same,
         body.priority,
         body.preemptible,
+        team=team,
     )
     spec.check()
     if isinstance(body, StartsBody) and body.regions and not body.anywhere:

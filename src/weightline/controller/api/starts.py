@@ -14,6 +14,7 @@ from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.protocol.messages import ReadLogs
 from weightline.records import views
@@ -49,7 +50,9 @@ class LogsQuery(views.Body):
 
 
 @routes("POST /v1/starts", "start", Lane.WRITE)
-async def create_starts(api: Api, body: views.StartsBody, key: str | None, backlog: int) -> Page[StartView]:
+async def create_starts(
+    api: Api, body: views.StartsBody, key: str | None, backlog: int, viewer: Viewer = WHOLE_FLEET
+) -> Page[StartView]:
     """Start replicas of a version.
 
     All are committed together, each as `queued` or `refused`. After a 503 the outcome is unknown: retry
@@ -60,7 +63,9 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
         await api.require_upgrade("`machines` and `same`")
     if body.priority or body.preemptible:
         await api.require_upgrade("`priority` and `preemptible`")
-    command = CreateStarts(body.key or key or secrets.token_hex(16), spec_of(body), body.replicas)
+    command = CreateStarts(
+        body.key or key or secrets.token_hex(16), spec_of(body, viewer.team), body.replicas
+    )
     if body.anywhere and (body.regions or await api.anywhere.is_site()):
         return await page_of(api, await api.anywhere.start(command, body.regions, key, backlog))
     outcome = await api.core.submit(command, key, backlog)
@@ -69,11 +74,11 @@ async def create_starts(api: Api, body: views.StartsBody, key: str | None, backl
 
 
 @routes("GET /v1/starts", "read", Lane.LIST)
-async def list_starts(api: Api, query: StartsQuery) -> Page[StartView]:
+async def list_starts(api: Api, query: StartsQuery, viewer: Viewer = WHOLE_FLEET) -> Page[StartView]:
     """List live and ended starts, in order of creation."""
     states, after = states_in(query.state), query.after
     fields = {"version": query.version, "machine": query.machine, "deployment": query.deployment}
-    terms = [(name, value) for name, value in fields.items() if value is not None]
+    terms = [(name, value) for name, value in fields.items() if value is not None] + viewer.terms
     await api.catch_up()
     ids = await api.find_starts(states, terms, after, query.limit + 1, query.newest_first)
     page = await page_of(api, await api.read_starts(ids[: query.limit]))
@@ -89,10 +94,10 @@ async def get_start(api: Api, id: str) -> StartView:
 
 
 @routes("POST /v1/lookups", "read", Lane.LIST)
-async def look_up_starts(api: Api, body: views.LookupBody) -> Page[StartView]:
+async def look_up_starts(api: Api, body: views.LookupBody, viewer: Viewer = WHOLE_FLEET) -> Page[StartView]:
     """Read many starts at once. Unknown ids are left out."""
     await api.catch_up()
-    return await page_of(api, await api.read_starts(body.ids))
+    return await page_of(api, filter(viewer.has, await api.read_starts(body.ids)))
 
 
 @routes("GET /v1/starts/{id}/explanation", "read", Lane.LIST)
@@ -143,9 +148,9 @@ async def read_logs(api: Api, id: str, query: LogsQuery) -> views.Logs:
     return views.Logs(id, machine, answer.text)
 
 
-async def known_starts(api: Api, ids: Sequence[str]) -> list[Start]:
+async def known_starts(api: Api, ids: Sequence[str], viewer: Viewer = WHOLE_FLEET) -> list[Start]:
     await api.catch_up()
-    starts = await api.read_starts(ids)
+    starts = list(filter(viewer.has, await api.read_starts(ids)))
     if unknown := set(ids).difference(start.name for start in starts):
         more = f", nor are {len(unknown) - 1} more" if len(unknown) > 1 else ""
         raise WeightlineError(Code.UNKNOWN_START, f"{shown(min(unknown))} is not a known start{more}")

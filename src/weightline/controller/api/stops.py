@@ -9,6 +9,7 @@ from weightline.controller.api.refusals import partly_done, using_up
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.starts import known_starts, page_of
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.origin.layout import new_id
 from weightline.policy.scheduler.scheduler import STOP_SLICE
@@ -31,7 +32,9 @@ async def stop_start(api: Api, id: str, key: str | None) -> StartView:
 
 
 @routes("POST /v1/stops", "start", Lane.WRITE)
-async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[StartView]:
+async def stop_starts(
+    api: Api, body: views.StopBody, key: str | None, viewer: Viewer = WHOLE_FLEET
+) -> Page[StartView]:
     """Stop or cancel many starts. If one is unknown, none is stopped.
 
     Tens of thousands may take longer than a call may last. The stop then goes on after its 503.
@@ -43,7 +46,7 @@ async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[S
     live = [name for name, start in starts.items() if start.state not in ENDED_STATES]
     keys: Iterator[str | None] = repeat(None)
     if body.version is not None:
-        newest, older = await _stop_newest(api, body.version, key)
+        newest, older = await _stop_newest(api, body.version, key, viewer)
         # Which starts are left differs from copy to copy, so these keys only carry the call's time.
         keys = (key and f"{key}/{new_id()}" for _ in count())
         if key and len(newest) >= STOP_SLICE:
@@ -65,17 +68,19 @@ async def stop_starts(api: Api, body: views.StopBody, key: str | None) -> Page[S
     return await page_of(api, starts.values())
 
 
-async def _stop_newest(api: Api, version: str, key: str | None) -> tuple[dict[str, Start], list[str]]:
+async def _stop_newest(
+    api: Api, version: str, key: str | None, viewer: Viewer
+) -> tuple[dict[str, Start], list[str]]:
     """Stops a slice of the version's starts, and also returns the ids of those that are older.
 
     The key's record keeps that slice, so a late copy of the call stops nothing that was started since.
     """
-    outcome = await api.core.submit(StopStarts(version=version), key)
+    outcome = await api.core.submit(StopStarts(version=version, team=viewer.team), key)
     newest = {start.name: start for start in outcome.starts}
     if len(newest) < STOP_SLICE:
         return newest, []
     await api.live_indexed.wait()
-    terms = [("version", version)]
+    terms = [("version", version), *viewer.terms]
     most = len(api.state.starts) + len(api.state.remote_starts)
     older = api.starts.find(LIVE_STATES, terms, min(newest), most, reverse=True)
     # Ids begin with the time of day, which may have been set back since the call was first made.

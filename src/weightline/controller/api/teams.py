@@ -3,6 +3,7 @@
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.records.commands import SetTeam
 from weightline.records.names import check_name
 from weightline.records.teams import Team, TeamBody, TeamView
@@ -12,11 +13,11 @@ routes = Routes()
 
 
 @routes("GET /v1/teams", "read", Lane.LIST)
-async def list_teams(api: Api, query: PageQuery) -> Page[TeamView]:
+async def list_teams(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FLEET) -> Page[TeamView]:
     """List the teams."""
     after = query.after
     await api.catch_up()
-    names = sorted(name for name in api.state.teams if name > after)
+    names = sorted(name for name in api.state.teams if name > after and viewer.team in ("", name))
     items = [_view(api, api.state.teams[name]) for name in names[: query.limit]]
     return Page(items, cursor_after(items[-1].name) if len(names) > len(items) else None)
 

@@ -12,11 +12,13 @@ from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import cursor_after
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.sites.places import may_hold
 from weightline.records.base import Data
 from weightline.records.limits import MAX_PAGE_ITEMS
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
+from weightline.records.teams import owner_of
 from weightline.records.versions import Version
 from weightline.records.views import Page, VersionView
 from weightline.sites import Call
@@ -31,6 +33,8 @@ class NamesWanted(Data):
     limit: int
     asked: frozenset[str]
     """Each of these sites names what it has saved itself, so the others need not."""
+    hidden: frozenset[str] = frozenset()
+    """The teams whose versions are left out."""
 
 
 class ViewsWanted(Data):
@@ -48,19 +52,19 @@ def serve_lists(api: Api) -> None:
 
 
 async def page_of_versions(
-    api: Api, after: str, limit: int, files: bool, used_here: bool
+    api: Api, after: str, limit: int, files: bool, used_here: bool, viewer: Viewer = WHOLE_FLEET
 ) -> Page[VersionView]:
-    sites = api.core.sites
+    sites, hidden = api.core.sites, frozenset(viewer.teams) - {viewer.team}
     peers = nearest_trusted(sites) if api.core.names.are_shared and not used_here else []
     asked, names_at = list(filter(sites.is_reachable, peers)), dict[str, list[str]]()
     while len(names_at) < len(asked):
         names_at, failures = await ask_each(
-            sites, asked, NAMES, NamesWanted(after, limit + 1, frozenset(asked)), ANSWER_S
+            sites, asked, NAMES, NamesWanted(after, limit + 1, frozenset(asked), hidden), ANSWER_S
         )
         if failures:
             asked, names_at = list(names_at), {}
     source = {name: site for site in reversed(asked) for name in names_at[site]}
-    source |= dict.fromkeys(islice(api.names.after(Version, after), limit + 1), "")
+    source |= dict.fromkeys(islice(filter(viewer.may_use, api.names.after(Version, after)), limit + 1), "")
     names, wanted = sorted(source)[:limit], defaultdict[str, list[str]](list)
     for name in names:
         wanted[source[name]].append(name)
@@ -113,7 +117,8 @@ async def _names_for(api: Api, sender: Site, wanted: NamesWanted) -> list[str]:
     await api.catch_up()
     api.require_all_versions()
     others = wanted.asked & api.core.sites.others().keys()
-    shown = _shown_to(sender, api, api.names.after(Version, wanted.after))
+    usable = (name for name in api.names.after(Version, wanted.after) if not owner_of(name, wanted.hidden))
+    shown = _shown_to(sender, api, usable)
     names = (version.name if version and version.claimant.site not in others else None for version in shown)
     return await api.pacer.collect(names, lambda found: len(found) >= min(wanted.limit, MAX_PAGE_ITEMS + 1))
 

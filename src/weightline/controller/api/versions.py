@@ -18,6 +18,7 @@ from weightline.controller.api.refusals import final_under, use_up
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.saving import finish_save, save_new, take_key, terms_of
 from weightline.controller.api.version_lists import page_of_versions
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.origin.layout import Claim
 from weightline.origin.store import name_taken, require_same_terms
 from weightline.policy.sites.places import not_allowed
@@ -52,12 +53,12 @@ class CopiesQuery(PageQuery):
 
 
 @routes("GET /v1/versions", "read", Lane.LIST)
-async def list_versions(api: Api, query: VersionsQuery) -> Page[VersionView]:
+async def list_versions(api: Api, query: VersionsQuery, viewer: Viewer = WHOLE_FLEET) -> Page[VersionView]:
     """List the versions of all sites by name. A page with very many files has fewer items than `limit`."""
     after = query.after
     await api.catch_up()
     api.require_all_versions()
-    return await page_of_versions(api, after, query.limit, query.files, query.used_here)
+    return await page_of_versions(api, after, query.limit, query.files, query.used_here, viewer)
 
 
 @routes(f"POST {_VERSION}/warm", "start", Lane.WRITE)
@@ -101,7 +102,7 @@ async def purge_version(api: Api, version: str, query: ForceQuery, key: str | No
     return await purging.purge(api.core, version, query.force, key, lambda: final_under(api, key))
 
 
-@routes(f"GET {_VERSION}", "read", Lane.READ)
+@routes(f"GET {_VERSION}", "read", Lane.READ, also=("publish",))
 async def get_version(api: Api, version: str, request: web.Request) -> VersionView:
     """Read a version's manifest."""
     await api.catch_up()
@@ -115,7 +116,7 @@ async def get_version(api: Api, version: str, request: web.Request) -> VersionVi
     return api.render.version(saved)
 
 
-@routes(f"PUT {_VERSION}", "admin", Lane.LONG)
+@routes(f"PUT {_VERSION}", "admin", Lane.LONG, also=("publish",))
 async def save_version(api: Api, version: str, body: views.VersionBody, key: str | None) -> VersionView:
     """Commit the manifest of files that are already at the origin. A name never takes other bytes."""
     files = sorted((file.path, file.bytes, file.sha256) for file in body.files)
@@ -165,7 +166,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
 
 
 @routes("GET /v1/copies", "read", Lane.LIST)
-async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
+async def list_copies(api: Api, query: CopiesQuery, viewer: Viewer = WHOLE_FLEET) -> Page[CopyView]:
     """List verified copies by machine, then version. Dead machines have none."""
     last_machine, _, last_version = query.after.partition(" ")
     await api.catch_up()
@@ -178,7 +179,7 @@ async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
     else:
         machines = chain([last_machine], api.names.after(Machine, last_machine))
     copies = (
-        copy
+        copy if copy and viewer.may_use(copy.version) else None
         for name in machines
         for copy in chain(
             api.render.copies(name, query.version, last_version if name == last_machine else ""), [None]
@@ -187,6 +188,10 @@ async def list_copies(api: Api, query: CopiesQuery) -> Page[CopyView]:
     page = await api.pacer.page(
         copies, query.limit, lambda copy: f"{copy.machine} {copy_name(copy.version, copy.part)}"
     )
+    if viewer.team:
+        own = {start.replica_id for start in api.state.starts.values() if viewer.has(start)}
+        items = [replace(copy, pins=tuple(id for id in copy.pins if id in own)) for copy in page.items]
+        page = replace(page, items=items)
     return with_notice(api, page, version=query.version, machine=query.machine)
 
 

@@ -277,14 +277,14 @@ class Term:
         now = self._clock.now()
         if earlier:
             # The name is claimed by now, so it is too late to refuse. Saving twice changes nothing.
-            return self._scheduler.submit(submit.command, now)
+            return self._apply(submit, now)
         brief = _needs_no_lasting_key(submit, now) or not self._history.has_room_for_calls
         if brief and not _may_be_brief(submit, now):
             return Outcome(refusal=_KEYS_FULL)
         call_keys = keys[keys.index(submit.key) :]
         times = {key: refusal_for_time(key.removeprefix(ONCE_KEY_PREFIX), now) for key in call_keys}
         late = next(filter(None, times.values()), None)
-        outcome = Outcome(refusal=late) if late else self._scheduler.submit(submit.command, now)
+        outcome = Outcome(refusal=late) if late else self._apply(submit, now)
         refusal = outcome.refusal
         if refusal and refusal.code is Code.UNKNOWN_VERSION and self._catalog.recovering:
             return Outcome(refusal=STILL_RECOVERING)
@@ -302,6 +302,14 @@ class Term:
             for key in (name for name in names if not late or times[name] or name == submit.unless_used):
                 used[key] = replace(request, name=key, brief=brief and key in call_keys)
                 changes.append(used[key])
+        return outcome
+
+    def _apply(self, submit: Submit, now: float) -> Outcome:
+        command, scheduler = submit.command, self._scheduler
+        is_repeat = isinstance(command, SaveVersion) and command.manifest.version in scheduler.state.versions
+        outcome = scheduler.submit(command, now)
+        if submit.change and not (outcome.refusal or is_repeat):
+            scheduler.change_log.add(submit.change)
         return outcome
 
     def _reserve(

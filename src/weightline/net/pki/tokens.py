@@ -54,6 +54,9 @@ class TokenFile:
     def standing_join_tokens(self) -> tuple[str, ...]:
         return self._current().join
 
+    def admin_tokens(self) -> tuple[str, ...]:
+        return self._current().admin
+
     def problem(self) -> str:
         """What is wrong with the file now, if anything."""
         try:

@@ -14,6 +14,7 @@ from weightline.policy.scheduler import machines, membership, retention, teams, 
 from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.change_log import ChangeLog
 from weightline.policy.scheduler.cold_versions import ColdVersions
 from weightline.policy.scheduler.custody import Custodies, end_custody
 from weightline.policy.scheduler.deadlines import Deadlines
@@ -46,6 +47,7 @@ from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence, Report
 from weightline.records.starts import Start
+from weightline.records.teams import team_of
 
 SWEEP_S = 0.5
 SAVE_DEMAND_S = 60.0
@@ -105,6 +107,7 @@ class Scheduler:
         self._returns = Returns(cache, self._starts, self._lifecycle, self.liveness)
         self._pods = Pods(cache, self.planner, self._starts)
         self._rulings = Rulings(cache)
+        self.change_log = ChangeLog(cache)
         self._drains = Drains(cache)
         self._deadlines = Deadlines(cache, self._starts, self._drains)
         self._preemptions = Preemptions(cache, self.planner, self._starts, self._drains, self.liveness)
@@ -389,6 +392,8 @@ class Scheduler:
         if command.version is not None:
             live = {name: each.start for name, each in remotes.items()} | self.state.starts
             names = sorted(n for n, s in live.items() if s.spec.version == command.version and not s.member)
+            if command.team:
+                names = [name for name in names if team_of(live[name], self.state.teams) == command.team]
             chosen |= {name: live[name] for name in names[-STOP_SLICE:]}
             if not chosen:
                 self._cache.version(command.version)

@@ -1,4 +1,4 @@
-"""Has the site that a call names answer it, under the caller's role and key."""
+"""Has the site that a call names answer it, under the caller's name and key."""
 
 import asyncio
 import secrets
@@ -12,7 +12,7 @@ from weightline.controller.api.across.tunnels import HOLD_S, Tunnels
 from weightline.controller.api.context import Api
 from weightline.controller.api.events import SLOW_LISTENER_S
 from weightline.controller.api.inputs import SITE, unpacked
-from weightline.controller.api.routes import ACCEPTED_TOKENS, Route
+from weightline.controller.api.routes import Route
 from weightline.records.anywhere import SITE_UNREACHABLE
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
@@ -67,7 +67,7 @@ class Forwarder:
             await response.prepare(request)
             with suppress(WeightlineError, TimeoutError, ConnectionError):
                 async for piece in pieces:
-                    if self._api.closing or self._api.role_of(request) not in ACCEPTED_TOKENS[route.role]:
+                    if self._api.closing or self._api.role_of(request) not in route.accepted:
                         break
                     async with asyncio.timeout(SLOW_LISTENER_S):
                         await response.write(piece.data)
@@ -94,7 +94,9 @@ class Forwarder:
             headers.setdefault("Idempotency-Key", secrets.token_hex(16))
         target = request.rel_url.without_query_params(SITE).raw_path_qs
         body = bytes(await unpacked(request, MAX_REQUEST_BYTES))
-        return HttpCall(self._api.role_of(request) or "", request.method, target, headers, body)
+        principal = self._api.principals.require(request)
+        teams = frozenset(self._api.state.teams if principal.team else ())
+        return HttpCall(principal, request.method, target, headers, body, teams)
 
     async def pieces(self, site: str, call: HttpCall) -> AsyncGenerator[Piece, None]:
         pull = Pull(secrets.token_hex(12), 0, call)

@@ -17,6 +17,7 @@ from weightline.controller.api.inputs import read_query
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.routes import Route
 from weightline.records import views
+from weightline.records.changes import ChangeView
 from weightline.records.names import copy_name
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.site_views import SiteView
@@ -28,6 +29,7 @@ LAST_ANSWER_S = 5.0
 _FIRST_SHARES = 3
 """At first the sites together are asked for this many pages. Those that fill the page are asked for more."""
 _HAS_NONE = (Code.UNKNOWN_DEPLOYMENT, Code.UNKNOWN_VERSION)
+_SORTED_BY: dict[type, str] = {views.StartView: "id", ChangeView: "id", views.VersionView: "version"}
 
 Item = dict[str, Any]
 _decode_page = msgspec.json.Decoder(Page[Item]).decode
@@ -37,9 +39,7 @@ def _sort_key(kind: type, item: Item) -> str:
     """What a cursor of that kind of list holds."""
     if kind is views.CopyView:
         return f"{item.get('machine')} {copy_name(str(item.get('version')), item.get('part'))}"
-    return str(
-        item.get("id" if kind is views.StartView else "version" if kind is views.VersionView else "name")
-    )
+    return str(item.get(_SORTED_BY.get(kind, "name")))
 
 
 def can_merge(route: Route) -> bool:

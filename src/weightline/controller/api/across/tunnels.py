@@ -9,10 +9,8 @@ import socket
 from collections.abc import AsyncGenerator, Callable
 from http.client import parse_headers
 from io import BytesIO
-from typing import cast
 
 from weightline.controller.api.connections import Connection, Forwarded
-from weightline.controller.api.routes import ACCEPTED_TOKENS, Role
 from weightline.records.reasons import Code, WeightlineError
 from weightline.sites.forwarded_calls import HttpCall, Piece, Pull
 
@@ -88,7 +86,7 @@ class Tunnels:
     async def _play(self, site: str, call: HttpCall) -> AsyncGenerator[Piece, None]:
         near, far = socket.socketpair()
         connection = self._connect()
-        connection.forwarded = Forwarded(site, cast(Role, call.role))
+        connection.forwarded = Forwarded(site, call.principal, call.teams)
         reader, writer = await asyncio.open_connection(sock=near, limit=PIECE_BYTES)
         try:
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, far)
@@ -116,5 +114,5 @@ class Tunnels:
 
 def _check(call: HttpCall) -> None:
     texts = call.method, call.target, *call.headers, *call.headers.values()
-    if call.role not in ACCEPTED_TOKENS or not all(text.isprintable() for text in texts):
-        raise WeightlineError(Code.BAD_REQUEST, "a forwarded call has a role or a header that cannot be used")
+    if not all(text.isprintable() for text in texts):
+        raise WeightlineError(Code.BAD_REQUEST, "a forwarded call has a header that cannot be used")

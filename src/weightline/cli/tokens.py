@@ -1,0 +1,52 @@
+"""The commands that make, revoke and list named tokens."""
+
+import sys
+
+from weightline.cli.options import ClusterOption, Flag, JsonOption
+from weightline.cli.output import format_time, print_json, print_table
+from weightline.client import Client
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.teams import Role
+from weightline.records.views import Page
+
+
+def token(
+    name: str,
+    /,
+    *,
+    role: Role | None = None,
+    team: str | None = None,
+    days: float | None = None,
+    revoke: Flag = False,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Make a token and print it once, or revoke one.
+
+    Args:
+        name: What `changes` calls its holder.
+        role: What it may do. `publish` saves versions and nothing more.
+        team: Confine it to this team's versions, deployments and starts.
+        days: How long it lasts. Without this it lasts until it is revoked.
+        revoke: Revoke the token of this name.
+    """
+    if (role, team, days) != (None, None, None) if revoke else role is None:
+        raise WeightlineError(Code.BAD_REQUEST, "give --role to make a token, or only --revoke to revoke one")
+    client = Client.from_file(cluster)
+    view = client.make_token(name, role, team=team, days=days) if role else client.revoke_token(name)
+    if view.unheard:
+        outcome = "still works" if revoke else "does not work"
+        print(f"Note: until they hear of it, it {outcome} in {', '.join(view.unheard)}.", file=sys.stderr)
+    return print_json(view) if json else print(view.token or f"Revoked {name}.")
+
+
+def tokens(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """List the named tokens. Those of tokens.toml are not among them."""
+    views = list(Client.from_file(cluster).tokens())
+    if json:
+        return print_json(Page(views))
+    rows = (
+        (t.name, t.role, t.team, t.state, format_time(t.made_at), t.expires_at and format_time(t.expires_at))
+        for t in views
+    )
+    return print_table(("NAME", "ROLE", "TEAM", "STATE", "MADE", "EXPIRES"), rows)

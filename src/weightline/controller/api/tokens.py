@@ -1,0 +1,83 @@
+"""Calls about named tokens."""
+
+import asyncio
+
+from aiohttp import web
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from weightline.controller.api.context import Api
+from weightline.controller.api.paging import PageQuery, cursor_after
+from weightline.controller.api.principals import token_of
+from weightline.controller.api.routes import Lane, Routes
+from weightline.records.commands import MakeToken, RevokeToken
+from weightline.records.joining import DAY_S
+from weightline.records.names import check_name
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.teams import NamedToken, OriginPass, TokenBody, TokenView, hash_of, new_secret
+from weightline.records.views import Page
+
+routes = Routes()
+
+
+@routes("GET /v1/tokens", "admin", Lane.LIST)
+async def list_tokens(api: Api, query: PageQuery) -> Page[TokenView]:
+    """List the named tokens, also those that have expired or been revoked."""
+    after = query.after
+    await api.catch_up()
+    tokens = sorted((each for each in api.state.tokens.values() if _order(each) > after), key=_order)
+    cursor = cursor_after(_order(tokens[query.limit - 1])) if len(tokens) > query.limit else None
+    return Page([_view(api, token) for token in tokens[: query.limit]], cursor)
+
+
+@routes("POST /v1/tokens", "admin", Lane.WRITE)
+async def make_token(api: Api, body: TokenBody, key: str | None) -> TokenView:
+    """Make a token that works in every trusted site. Only its hash is kept, so no later call can give it."""
+    check_name("token", body.name)
+    if body.team and body.role == "gate":
+        raise WeightlineError(
+            Code.BAD_REQUEST, "the gate controller steers all teams' Pods; leave out the team"
+        )
+    await api.require_upgrade("named tokens")
+    secret = "" if body.sha256 else new_secret()
+    asked = NamedToken(body.sha256 or hash_of(secret), body.name, body.role, body.team or "")
+    await api.core.submit(MakeToken(asked, body.days and body.days * DAY_S), key)
+    return replace(await _announced(api, [api.state.tokens[asked.name]]), token=secret or UNSET)
+
+
+@routes("DELETE /v1/tokens/{name}", "admin", Lane.WRITE)
+async def revoke_token(api: Api, name: str, key: str | None) -> TokenView:
+    """Revoke a token for good. The sites under `unheard` accept it until they can be reached again."""
+    check_name("token", name)
+    await api.require_upgrade("named tokens")
+    await api.core.submit(RevokeToken(name), key)
+    revoked = [each for each in api.state.tokens.values() if each.principal == name and each.revoked]
+    if not revoked:
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
+    view, _ = await asyncio.gather(_announced(api, revoked), api.core.recovery.secure())
+    return view
+
+
+@routes("GET /v1/origin-pass", "admin", Lane.READ, also=("publish",))
+async def make_origin_pass(api: Api, request: web.Request) -> OriginPass:
+    """Get what lets this named token's holder upload to Weightline's own origin, for a day at least."""
+    token = api.principals.named(token_of(request) or "")
+    return OriginPass(api.core.origin_tokens.pass_for(token, api.core.now()) if token else None)
+
+
+async def _announced(api: Api, tokens: list[NamedToken]) -> TokenView:
+    """Tells the other sites of tokens of one name, and shows the latest.
+
+    The teams go along, since a site that lacked one would take its versions for nobody's.
+    """
+    unheard = await api.core.names.announce(*api.state.teams.values(), *tokens)
+    return replace(_view(api, max(tokens, key=_order)), unheard=tuple(sorted(unheard)))
+
+
+def _order(token: NamedToken) -> str:
+    return f"{token.principal} {token.made_at:020.6f} {token.name[:8]}"
+
+
+def _view(api: Api, token: NamedToken) -> TokenView:
+    state = token.state(api.core.now())
+    return TokenView(token.principal, token.role, token.team or None, state, token.made_at, token.expires_at)
