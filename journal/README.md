@@ -22,6 +22,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [custody](custody.md) | Leases, and evicting with no read in front of a start | |
 | [attachments](attachments.md) | Records for 10,000 adapters, handing them over in a roll, and what routers are told | |
 | [groups](groups.md) | What stands for a replica of several machines, and how one is replaced | |
+| [reloading-rolls](reloading-rolls.md) | Rolls that keep their processes, and the time from a publish until all serve it | |
+| [inherited-caches](inherited-caches.md) | Compile caches that outlive a release but no rollback | |
 | [parts](parts.md) | A part as a derived version, and trees for the files that ranks share | |
 | [rebuilding](rebuilding.md) | A delta as a derived copy, and machines that rebuild as holders | |
 | [one-place-to-ask](one-place-to-ask.md) | Forwarding calls, estimates, and starts that run in any site but never twice | |
