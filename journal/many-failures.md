@@ -1,0 +1,63 @@
+# Many failures at once
+
+Stress runs of 0.6.0 on 48 machines broke no promise, but showed four things that an operator would not accept. A site went dark when a long cut healed. Crashed servers stayed down while the catalog was away.
+Nothing was fetched for 17 s after machines vanished. And a power cut with intact disks caused 30 fetches.
+
+## Servers that come back from the dead
+
+| Option | Verdict |
+|---|---|
+| The lost start runs again | "An end is final" would go, on which event streams, the history and other sites rely |
+| A deployment's replicas are never `lost` | Every spot machine that vanished would leave live records for good |
+| A new start, and the agent renames its server | The id is in the keeper's record, the log's name and the server's environment |
+| A new start, with the ids translated where orders and reports pass | Shipped. It keeps no state, so an agent's restart cannot lose it |
+
+The leader times the other servers' drains, as it does all drains. A group's machines are declared dead in one sweep, since the first death would otherwise stop the rest.
+At first a lone member waited 15 s for its peers even if those had been stopped. The fault suite of groups reported that as `partial_group_left`.
+
+## Restarts with no catalog
+
+| Option | Verdict |
+|---|---|
+| Always restart on the machine | Crashes would no longer halt a roll, or move a replica off a bad GPU |
+| Report the exit, and restart if no answer comes | Unsafe. A controller may commit that report at any later time, and give the GPUs away |
+| Restart only if the orders are already old | Safe, but a server that crashes in the outage's first seconds stays down for all of it |
+| Report the server as down, and as exited once the orders repeat that | Shipped. It costs an ordinary crash one more commit |
+
+## Spares
+
+Starting the replacement at the first silence would show users a start for each hiccup, and hold GPUs. Asking the planner once for each replica would give them all the same machine.
+So spares are chosen together, and counted against GPUs and racks as if they were booked.
+
+Fetching alone did not help: the first run took 25 s. We guessed at the disk, and had spares that hold the copy read it into memory, which was not enough.
+Half the replacements still waited 10 to 12 s on a copy that was in memory. Several starts lock the same pages, the first has to start the twin process, and on a busy machine the others gave up after a second.
+In three runs 30 of 59 locks timed out. They now queue.
+
+The 15 s used to begin when a machine was called silent, which made 17 s. They now count from its last heartbeat. That alone is 2.5 s of the gain, and a silence of 15 to 17 s now causes a replacement.
+
+## Power cuts
+
+Each replacement counted as demand, so a recovery looked like a burst and was fetched ahead of. And spreading outranks a copy, which sent replicas to whichever machines had booted.
+Putting a replica back on its own machine cures both; we did not measure them apart. Waiting one fetch for a machine that is booting costs at most twice the best choice.
+It is wasted if that machine's disk turns out to be empty, and can then put a deployment behind one of a lower priority.
+
+The second read of each copy had already gone with [warm starts](warm-starts.md): four replicas on one machine read 1.00 copies from a cold disk. On tmpfs it still shows as two.
+
+At a busy origin we considered creating deployments' starts one after another. That could not take the origin back from a low priority that began first, so fetches are paused instead.
+A fixed number of readers is wrong where each connection is capped, so the number grows while the origin has room. It never shrank at first, and one slow beginning then ended all ordering.
+Trying fewer again cost 13 to 17% where the origin was not the limit, so that is done only if its rate is configured.
+
+## Figures
+
+`python -m bench.many_failures`, seed 1, one run each. Three such clusters shared four cores, on a host with a load of over 80, so servers took seconds to start and boots were late. The last column is from runs beside only one other cluster.
+
+| Case | 0.6.0 | Now | Now, less crowded |
+|---|---|---|---|
+| No catalog for 180 s: endpoints that answer | 8 of 44 | 44 of 44; back after 0.65 s at the median, and 2.3 s at most | |
+| 7 of 24 machines vanish; then two more | 41 s; 70 s | 17.7 s; 16.7 s | 15.8 s; 14.6 s |
+| A power cut: all whole after; copies fetched; copies read | 72 s; 18.8; 103 | 56 s; 4.6; 35 | 40 s; 0.2; 25 |
+| Wiped disks: each deployment, highest priority first | 74, 65, 79, 65, 20, 76 s | 30, 51, 37, 44, 47, 53 s | |
+| A long cut heals: fewest replicas serving | None, in three of six deployments | All | |
+| The slowest 1% of starts' waits in the middle three cases | 7.9, 14.8 and 20.6 s | 3.2, 14.1 and 22.7 s | 1.1 and 12.7 s |
+
+About 17 copies are in use. The reads also count those that load idle copies into memory. Another run with wiped disks gave 20, 19, 27, 26, 34 and 35 s, and one before the number of readers could shrink gave 36, 45, 41, 29, 36 and 46 s.
