@@ -49,7 +49,7 @@ Trying fewer again cost 13 to 17% where the origin was not the limit, so that is
 
 ## Figures
 
-`python -m bench.many_failures`, seed 1, one run each. Three such clusters shared four cores, on a host with a load of over 80, so servers took seconds to start and boots were late. The last column is from runs beside only one other cluster.
+`python -m bench.many_failures`, seed 1, one run each. Three such clusters shared four cores, on a host with a load of over 80, so servers took seconds to start and boots were late. The last column has the best runs, made with less load and before page locks queued. Other runs of that time took 25 to 36 s after the first loss, and 80 s with 12 fetches after a power cut.
 
 | Case | 0.6.0 | Now | Now, less crowded |
 |---|---|---|---|
