@@ -24,6 +24,7 @@ from tests.simulation.memberships import simulate_memberships
 from tests.simulation.names import simulate_names
 from tests.simulation.priorities import simulate_priorities
 from tests.simulation.queues import simulate_queue
+from tests.simulation.quotas import simulate_quotas
 from tests.simulation.rebuilds import simulate_rebuilds
 from tests.simulation.reloads import simulate_reloading_rolls, simulate_reloads
 from tests.simulation.retention import simulate_retention
@@ -64,6 +65,7 @@ def main() -> None:
         ("--attachments", simulate_attachments, "simulate faults while attachments come, change and go"),
         ("--storms", simulate_storms, "simulate power cuts, long partitions and crashes with no catalog"),
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),
+        ("--quotas", simulate_quotas, "simulate teams that ask for more than their quotas"),
         ("--reloads", simulate_reloads, "simulate reloads and prestarts, with faults at every step"),
         ("--reloading-rolls", simulate_reloading_rolls, "simulate one deployment that mostly reloads"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),

@@ -56,6 +56,10 @@ CONTROL_BREAKAGES = {
 QUEUE_BREAKAGES = {
     "was not drained": ("--priorities", "Preemptions._drain_left_s = lambda self, loser: 0"),
     "before its winner was pinned": ("--priorities", "Preemptions._ready_in_s = lambda self, winner: 0"),
+    "grew beyond its quota": (
+        "--quotas",
+        "from weightline.policy import quotas; quotas.Quotas.used = lambda *_: 0",
+    ),
     "starved": ("--queues", "Planner.wait_for_room = lambda self, deployment, spec: None"),
 }
 
@@ -160,6 +164,12 @@ def test_preemption_keeps_its_rules_under_faults():
     totals, errors = run("--priorities", "--seeds", 40)
     assert "failures" not in totals, errors
     assert totals["preempted"] > 40 and totals["spared"] > 40
+
+
+def test_quotas_hold_and_stop_no_roll():
+    totals, errors = run("--quotas", "--seeds", 40)
+    assert "failures" not in totals, errors
+    assert min(totals[kind] for kind in ("grown", "refused", "objections", "capped")) > 10
 
 
 def test_every_group_gets_its_turn_among_small_starts():

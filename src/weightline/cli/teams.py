@@ -38,4 +38,5 @@ def teams(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
 
 
 def _show(views: list[TeamView]) -> None:
-    print_table(("TEAM", "QUOTA"), ((each.name, each.gpus) for each in views), views)
+    rows = ((each.name, each.gpus, each.used_gpus, each.preemptible_gpus) for each in views)
+    print_table(("TEAM", "QUOTA", "USED", "PREEMPTIBLE"), rows, views)

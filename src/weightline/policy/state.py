@@ -5,6 +5,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from typing import Any, TypeVar, cast
 
 from weightline.policy.lineage import Lineage
+from weightline.policy.quotas import Quotas
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding, Target
 from weightline.records.catalog import Change, Deletion, MirroredRecord
@@ -160,6 +161,7 @@ class CatalogState:
         """By the site that was given them."""
         self.start_of_pod: dict[str, Start] = {}
         """By the Pod's UID."""
+        self.quotas = Quotas(self.teams, self.deployments, self.starts_of_deployment)
 
     @property
     def pod_access(self) -> PodAccess:
@@ -308,6 +310,10 @@ class CatalogState:
             self._index_binding(old, new)
         elif table is self.leases:
             self._index_lease(old, new)
+        elif table is self.deployments:
+            self.quotas.deployment_changed(change.name)
+        elif table is self.teams and not (old and new):
+            self.quotas.teams_changed(self.starts)
         elif table is self.machines and new and new.dead:
             self._dead.add(change.name)
         elif table is self.machines:
@@ -333,6 +339,8 @@ class CatalogState:
             self.members.setdefault(new.member.group, {})[new.member.rank] = new
         elif new and new.deployment:
             self.starts_of_deployment[new.deployment][new.name] = new
+        if self.teams or (new and new.deployment) or (old and old.deployment):
+            self.quotas.start_changed(old, new)
 
     def _index_tag(self, name: str, old: object, new: object, other_table: Container[str]) -> None:
         if (old is None) != (new is None) and name not in other_table:

@@ -105,6 +105,8 @@ class Deployment(Desired, tag="deployment"):
     """By machine, how many GPUs it has reserved for that turn."""
     room_lent: int = 0
     """How many of those others have been given meanwhile."""
+    granted: int | None = None
+    """How many replicas its team's quota has let in. None while no quota binds it."""
 
     failures: int = 0
     """Servers that ended before they had served, since the count was last served in full."""

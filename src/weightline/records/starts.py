@@ -95,6 +95,10 @@ class StartSpec(Data):
             return (main,)
         return tuple(dict.fromkeys((main, *self.with_versions.values())))
 
+    @property
+    def replica_gpus(self) -> int:
+        return (self.gpus or 0) * (self.machines or 1)
+
     def of_copy(self, copy: str) -> "StartSpec":
         return replace(self, version=version_of(copy), part=part_of(copy))
 

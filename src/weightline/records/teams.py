@@ -8,11 +8,12 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, UnsetType
 
 from weightline.records.base import Data
-from weightline.records.starts import Start
+from weightline.records.starts import Start, StartSpec
 from weightline.records.views import Body, Count, ItsSite, Name, View
 
 Role = Literal["metrics", "read", "publish", "start", "gate", "admin"]
 TOKEN_PREFIX = "wl_"
+OVER_QUOTA = "over_quota"
 MAX_TEAMS = 1_000
 MAX_LIVE_TOKENS = 10_000
 
@@ -88,6 +89,11 @@ def team_of(start: Start, teams: Container[str]) -> str:
     return start.spec.team or (claimant if (claimant := claimant_of(start)) in teams else "")
 
 
+def team_asking(spec: StartSpec, teams: Container[str]) -> str:
+    """The team that a start of no deployment will have."""
+    return spec.team or owner_of(spec.version, teams)
+
+
 class TeamBody(Body):
     """Without `gpus`, the quota stays as it is. Null is no limit."""
 
@@ -97,6 +103,9 @@ class TeamBody(Body):
 class TeamView(View):
     name: str
     gpus: int | None
+    used_gpus: int = 0
+    """Those that count against that quota in this site."""
+    preemptible_gpus: int = 0
     site: ItsSite = UNSET
 
 

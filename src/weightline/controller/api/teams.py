@@ -1,12 +1,15 @@
 """Calls about teams."""
 
+from collections.abc import Iterable
+
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.policy.state import CatalogState
 from weightline.records.commands import SetTeam
 from weightline.records.names import check_name
-from weightline.records.teams import Team, TeamBody, TeamView
+from weightline.records.teams import TeamBody, TeamView
 from weightline.records.views import Page
 
 routes = Routes()
@@ -18,7 +21,7 @@ async def list_teams(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FLEET) -
     after = query.after
     await api.catch_up()
     names = sorted(name for name in api.state.teams if name > after and viewer.team in ("", name))
-    items = [_view(api, api.state.teams[name]) for name in names[: query.limit]]
+    items = team_views(api.state, names[: query.limit])
     return Page(items, cursor_after(items[-1].name) if len(names) > len(items) else None)
 
 
@@ -31,8 +34,11 @@ async def set_team(api: Api, name: str, body: TeamBody, key: str | None) -> Team
     team = api.state.teams[name]
     await api.core.recovery.secure()
     await api.core.names.announce(team)
-    return _view(api, team)
+    return team_views(api.state, [name])[0]
 
 
-def _view(api: Api, team: Team) -> TeamView:
-    return TeamView(team.name, team.gpus)
+def team_views(state: CatalogState, names: Iterable[str]) -> list[TeamView]:
+    preemptible = state.quotas.preemptible()
+    return [
+        TeamView(name, state.teams[name].gpus, state.quotas.used(name), preemptible[name]) for name in names
+    ]

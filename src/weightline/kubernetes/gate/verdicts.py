@@ -18,6 +18,7 @@ from weightline.kubernetes.pods import GATE, MACHINE_LABEL, owner_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import State
+from weightline.records.teams import OVER_QUOTA
 from weightline.records.units import format_bytes
 from weightline.records.views import StartView
 
@@ -67,7 +68,7 @@ def refusal(reason: Reason) -> Verdict:
 
     Any other refusal would meet it again on its node, where it would hold GPUs while it waited.
     """
-    if reason.code in _NO_ROOM:
+    if reason.code in _NO_ROOM and reason.cause != OVER_QUOTA:
         room = "free GPUs" if reason.code in (Code.NO_CAPACITY, Code.UNKNOWN_RUNTIME) else "disk room"
         return Verdict(True, "NoRoom", f"no suitable node has {room}, so Kubernetes chooses alone")
     return Verdict(False, _camel(reason.code), reason.message)

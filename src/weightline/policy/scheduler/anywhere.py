@@ -5,7 +5,7 @@ and goes to another only after the first, which must be trusted, has committed i
 """
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from weightline.records.anywhere import (
     RemoteStart,
     Share,
     Split,
+    Tier,
     asked_id,
     asker_of,
 )
@@ -70,14 +71,18 @@ class Anywhere:
         tiers = cache.retirement(spec) or self._planner.outlook(spec, cache.now)
         if isinstance(tiers, Reason):
             return replace(offer, reason=tiers)
+        left, over_quota = self._starts.within_quota(spec, sum(tier.replicas for tier in tiers))
+        if over_quota:
+            tiers = list(_first(tiers, left))
         startup_s, is_timed = self._startups.of(spec)
         return replace(
             offer,
             tiers=tuple(tiers),
+            reason=over_quota,
             startup_s=startup_s,
             prestart_s=self._planner.prestart_s.get(spec.runtime, 0.0),
             is_timed=is_timed,
-            replica_gpus=(spec.gpus or 0) * (spec.machines or 1),
+            replica_gpus=spec.replica_gpus,
             free_gpus=self._planner.free_gpus,
         )
 
@@ -330,6 +335,13 @@ class Anywhere:
                 self._starts.given_ids.clear()
         cache = self._cache
         return [cache.end(Start(id, spec, State.QUEUED, cache.now), State.REFUSED, refusal) for id in ids]
+
+
+def _first(tiers: Sequence[Tier], replicas: int) -> Iterator[Tier]:
+    for tier in tiers:
+        if replicas > 0:
+            yield replace(tier, replicas=min(replicas, tier.replicas))
+        replicas -= tier.replicas
 
 
 def _recalling(sites: Sequence[str]) -> Reason:

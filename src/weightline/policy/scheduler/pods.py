@@ -31,6 +31,7 @@ class Pods:
             return known
         try:
             spec = self._accepted(request)
+            self._check_quota(spec)
         except WeightlineError as error:
             return self._starts.refuse(_as_pod(request.spec), error.reason, request.owner)
         self._planner.requested(spec, 1, self._cache.now)
@@ -69,6 +70,7 @@ class Pods:
             message = f"the agent of {machine.name} is too old to mount a part; upgrade it"
             raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
         if known is None:
+            self._check_quota(spec)
             self._planner.requested(spec, 1, cache.now)
         start = known or self._starts.new(spec, owner=request.owner)
         claimed = replace(start, spec=replace(spec, machine=machine.name), owner=request.owner)
@@ -103,6 +105,10 @@ class Pods:
             reason = access.refusal(start.owner.namespace, start.spec.versions)
             if reason and start.state is State.QUEUED:
                 self._cache.end(start, State.FAILED, reason)
+
+    def _check_quota(self, spec: StartSpec) -> None:
+        if reason := self._starts.within_quota(spec, 1)[1]:
+            raise WeightlineError.of(reason)
 
     def _accepted(self, request: PodRequest) -> StartSpec:
         spec = _as_pod(request.spec)

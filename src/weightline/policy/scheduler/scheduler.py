@@ -376,9 +376,10 @@ class Scheduler:
         refuse_unused(self.state, spec)
         self._check_queue(command.replicas * (spec.machines or 1))
         self._deployments.offer_room()
-        self.planner.requested(spec, command.replicas, self._cache.now)
-        starts, reason = self._starts.admit(spec, command.replicas)
-        if reason:
+        count, over_quota = self._starts.within_quota(spec, command.replicas)
+        self.planner.requested(spec, count, self._cache.now)
+        starts, no_room = self._starts.admit(spec, count)
+        if reason := no_room or over_quota:
             starts += [self._starts.refuse(spec, reason) for _ in range(command.replicas - len(starts))]
         return starts
 

@@ -17,6 +17,7 @@ from weightline.records.machines import Machine
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Owner, Start, StartSpec, State, start_id
+from weightline.records.teams import team_asking
 
 MAX_DECISIONS = 4
 
@@ -42,6 +43,11 @@ class Starts:
             raise WeightlineError(Code.BAD_REQUEST, f"a replica of {size} machines cannot name one `machine`")
         require_format(self._cache.format, spec.level, "groups and priorities")
         return spec
+
+    def within_quota(self, spec: StartSpec, count: int) -> tuple[int, Reason | None]:
+        """How many of so many replicas of no deployment their team may have, and why not all."""
+        state = self._cache.state
+        return state.quotas.fit(team_asking(spec, state.teams), spec, count) if state.teams else (count, None)
 
     def admit(
         self,

@@ -17,6 +17,7 @@ from weightline.records.deployments import Deployment, Desired
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import LEFTOVER_CAUSES, Start, State
+from weightline.records.teams import Team, owner_of
 from weightline.records.versions import Version
 
 _SPARES = ""
@@ -32,6 +33,9 @@ class Deployments:
         self._rollouts: dict[str, Rollout] = {}
         self._due: dict[str, None] = {}
         self._queue = context.planner.queue
+        self._quotas = context.cache.state.quotas
+        self._capped: dict[str, int] = {}
+        """The deployments that their quota held below their count at their last pass, and to how many."""
         self._start_ended = False
         self._openings = (0, 0)
         self._led_since_s = 0.0
@@ -39,7 +43,7 @@ class Deployments:
         self._warming: dict[str, dict[str, list[str]]] = {}
         """For each version, the machines on which each deployment wants it ahead of its roll."""
         context.cache.listen_unless_plain(self._start_changed)
-        for kind in (Deployment, Machine, Version):
+        for kind in (Deployment, Machine, Team, Version):
             context.cache.listen(kind, self._changed)
         context.cache.end_listeners.append(self._ended)
         context.health.on_change = context.reloads.on_news = context.attachments.on_handover = self._touch
@@ -101,12 +105,21 @@ class Deployments:
 
     def offer_room(self) -> None:
         """Gives freed GPUs to the deployments that lack replicas, before a later request can take them."""
-        if self._room_was_freed and (self._queue.waiting or self._due):
+        if (self._room_was_freed and (self._queue.waiting or self._due)) or (
+            self._capped and self._may_grow()
+        ):
             self.reconcile()
+
+    def _may_grow(self) -> dict[str, None]:
+        known = self._cache.state.deployments
+        capped = self._capped.items()
+        return {name: None for name, count in capped if self._quotas.count_for(known[name])[0] > count}
 
     def reconcile(self) -> None:
         state = self._cache.state
-        due = dict.fromkeys(self._queue.waiting if self._room_was_freed else ()) | self._due
+        due = (
+            dict.fromkeys(self._queue.waiting if self._room_was_freed else ()) | self._may_grow() | self._due
+        )
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
         is_early = self._cache.working_s - self._led_since_s < REPLACE_WITHIN_S
         unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
@@ -131,7 +144,7 @@ class Deployments:
         before, rollout = set(replicas), self._rollout(deployment)
         warmed = rollout.to_warm
         rollout.broken.offer(self._context.spares.take(name), rollout.unfinished)
-        deployment = replace(rollout.advance(deployment), unknown_since=0.0)
+        deployment = replace(self._pass_within_quota(rollout, deployment), unknown_since=0.0)
         started = [each for each in replicas if each not in before]
         if deployment.restored:
             deployment = replace(deployment, guessed=(*deployment.guessed, *started))
@@ -140,6 +153,31 @@ class Deployments:
             self._cache.write(deployment)
         for version in warmed | rollout.to_warm:
             self._warm(name, version, rollout.to_warm.get(version, []))
+
+    def _pass_within_quota(self, rollout: Rollout, deployment: Deployment) -> Deployment:
+        deployment = self._without_unaffordable_fallback(self._with_grant(deployment, deployment))
+        count, over_quota = self._quotas.count_for(deployment)
+        if over_quota:
+            self._capped[deployment.name] = count
+        else:
+            self._capped.pop(deployment.name, None)
+        after = rollout.advance(replace(deployment, replicas=count))
+        granted = self._quotas.grant_after_pass(after, count)
+        return replace(
+            after, replicas=deployment.replicas, granted=granted, reason=after.reason or over_quota
+        )
+
+    def _without_unaffordable_fallback(self, deployment: Deployment) -> Deployment:
+        """Gives up a good release of which not one replica fits the quota, if one of the new release does."""
+        if deployment.canary or self._quotas.count_for(deployment)[0]:
+            return deployment
+        alone = replace(without_halt(deployment), last_good=None)
+        return alone if self._quotas.count_for(alone)[0] else deployment
+
+    def _with_grant(self, changed: Deployment, known: Deployment | None) -> Deployment:
+        if not self._quotas.binds(changed):
+            return replace(changed, granted=None)
+        return replace(changed, granted=min(changed.replicas, self._quotas.granted(known) if known else 0))
 
     def _find(self, name: str) -> Deployment:
         if name not in self._cache.state.deployments:
@@ -155,7 +193,12 @@ class Deployments:
         spec = spec.ranked_as(known.spec) if known else spec
         if asks_to_reload:
             reloading.refuse_impossible(cache, known, replace(asked, spec=spec))
-        deployment = ranking.rank_as(cache, desired.updated(cache, replace(asked, spec=spec)), asked.spec)
+        deployment = ranking.ranked_as(
+            desired.updated(cache, replace(asked, spec=spec)), asked.spec, cache.now
+        )
+        if objection := self._quotas.objection(deployment := self._with_grant(deployment, known)):
+            raise WeightlineError.of(objection)
+        ranking.rank_replicas(cache, deployment)
         cache.write(deployment)
         if deployment.unknown_since:
             return  # A replica that the backup shows as loading may be serving by now.
@@ -278,6 +321,10 @@ class Deployments:
         record = new or old
         if isinstance(new, Deployment):
             self._due[new.name] = None
+        elif isinstance(old, Deployment):
+            self._capped.pop(old.name, None)
+        elif isinstance(record, Team):
+            self._due |= {name: None for name in self._rollouts if owner_of(name, [record.name])}
         elif isinstance(record, Machine):
             self.touch_machine(record.name)
         elif isinstance(record, Version) and (record.retired or old is None):

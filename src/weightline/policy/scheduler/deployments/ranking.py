@@ -7,12 +7,16 @@ from weightline.records.deployments import Deployment
 from weightline.records.starts import StartSpec
 
 
-def rank_as(cache: SchedulerCache, deployment: Deployment, model: StartSpec) -> Deployment:
-    """Gives its live replicas those of `model`, and returns its record with them in every release."""
+def rank_replicas(cache: SchedulerCache, deployment: Deployment) -> None:
+    model = deployment.spec
     for replica in list(cache.state.starts_of_deployment[deployment.name].values()):
         if _differs(replica.spec, model):
             for start in (*cache.state.bookings(replica), replica) if replica.group else (replica,):
                 cache.write(replace(start, spec=start.spec.ranked_as(model)))
+
+
+def ranked_as(deployment: Deployment, model: StartSpec, now: float) -> Deployment:
+    """Its record with those of `model` in every release."""
     if not _differs(deployment.spec, model):
         return deployment
     return replace(
@@ -21,7 +25,7 @@ def rank_as(cache: SchedulerCache, deployment: Deployment, model: StartSpec) -> 
         last_good=deployment.last_good and deployment.last_good.ranked_as(model),
         previous=deployment.previous and deployment.previous.ranked_as(model),
         earlier=tuple(replace(each, spec=each.spec.ranked_as(model)) for each in deployment.earlier),
-        updated_at=cache.now,
+        updated_at=now,
     )
 
 
