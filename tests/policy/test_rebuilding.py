@@ -10,6 +10,7 @@ from weightline.policy.agent.eviction import SPENT_DELTAS_KEPT
 from weightline.policy.agent.rebuilds import PATIENCE_S
 from weightline.records import commands
 from weightline.records.guidance import Guidance
+from weightline.records.orders import Orders
 from weightline.records.starts import StartSpec, State
 
 COLD = manifest_of("cold:1", cold=250 * MB)
@@ -98,6 +99,24 @@ def test_the_base_is_spared_although_the_orders_overtake_the_guidance():
     cluster.run(3)
     assert cluster.latest(start).state is State.RUNNING
     assert node.held == {"hot:0", "hot:1"} and {*node.agent.rebuilt} == weights_of(1)
+
+
+def test_a_full_disk_waits_for_the_delta_although_the_guidance_overtakes_the_orders():
+    cluster = with_base_on("m0", "m1", "m2", "m3", cap_bytes=550 * MB)
+    cluster.cache("cold:1", *cluster.nodes)
+    cluster.run(10)
+    name = next(name for name in cluster.nodes if name not in cluster.custodians("cold:1"))
+    cluster.origin_is_away, node = True, cluster.nodes[name]
+    cluster.start("hot:1", name)
+    orders = [each for each in node.down if isinstance(each, Orders)]
+    for each in orders:
+        node.down.remove(each)
+    cluster.attend(name)
+    assert "cold:1" in node.held
+    node.down.extend(orders)
+    cluster.run(2)
+    (work,) = cluster.reports[name].work
+    assert "cold:1" not in node.held and (work.base, work.falls_back) == ("hot:0", False)
 
 
 @pytest.mark.parametrize("cap_mb", [300, 509])

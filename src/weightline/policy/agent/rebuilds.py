@@ -34,6 +34,7 @@ class _Rebuilding:
     advanced_at: float
     step: _Step
     delta_bytes: int = 0
+    has_room: bool = False
 
 
 class Rebuilds:
@@ -47,12 +48,14 @@ class Rebuilds:
     def advance(self, needs: Needs, stages: Stages, failed: Collection[str], now: float) -> None:
         if not (needs.rebuilds or self._copies):
             return
-        copies, before, self._copies = stages.usage.copies, self._copies, {}
+        # One with no room starts afresh. A full disk refuses it as warming until the start's orders arrive.
+        before = {version: each for version, each in self._copies.items() if each.has_room}
+        copies, self._copies = stages.usage.copies, {}
         for version, advice in needs.rebuilds.items():
             if not _is_whole(copy := copies.get(version)):
                 step = _Step.GAVE_UP if _is_half_done(copy) else _Step.WAITING
                 each = self._copies[version] = before.get(version) or _Rebuilding(advice, now, step)
-                each.advice = advice
+                each.advice, each.has_room = advice, copy is not None
                 self._review(version, each, needs, stages, failed, now)
         self.waiting = {version for version, each in self._copies.items() if each.step is _Step.WAITING}
         expected = {v for v, each in self._copies.items() if not (each.step is _Step.GAVE_UP or v in failed)}
@@ -82,13 +85,14 @@ class Rebuilds:
         copy, plan = copies.get(version), needs.plans.get(version)
         pending = [name for name in each.advice.deltas if not _is_whole(copies.get(name))]
         delta_bytes = sum(_done_bytes(copies.get(name)) for name in each.advice.deltas)
-        if delta_bytes != each.delta_bytes or copy is None:
+        if delta_bytes != each.delta_bytes:
             each.delta_bytes, each.advanced_at = delta_bytes, now
         patience_s = PATIENCE_BESIDE_HOLDER_S if plan and not plan.reads_origin else PATIENCE_S
         is_hopeless = each.advice.base not in copies or any(name in failed for name in (version, *pending))
         if was is _Step.WAITING and (is_hopeless or (pending and now > each.advanced_at + patience_s)):
             each.step = _Step.GAVE_UP
-            self._actions_due.add(Note(f"no longer waiting to rebuild {version} from {each.advice.base}"))
+            if copy:
+                self._actions_due.add(Note(f"no longer waiting to rebuild {version} from {each.advice.base}"))
         elif not (pending or is_hopeless or (was is _Step.GAVE_UP and _is_half_done(copy))):
             each.step = _Step.BEGUN
         lacks_recipe = was is not _Step.BEGUN and each.step is not _Step.GAVE_UP
