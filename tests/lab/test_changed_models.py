@@ -53,6 +53,18 @@ def test_only_deltas_enter_a_site_in_which_one_machine_is_two_releases_behind(pl
     assert result["starts"] == 2 and 0.02 * 8 * MB < result["sites"]["far"]["received_bytes"] < 4 * MB
 
 
+@pytest.mark.parametrize("player", ["bench", "simulate"])
+def test_a_delta_counts_for_its_release_whether_the_origin_or_a_site_sends_it(player, tmp_path):
+    events = [start(0, "m:1", site="near"), start(3, "m:1", site="far")]
+    preload = [{"machine": machine, "versions": ["m:0"]} for machine in range(4)]
+    sites = play(player, write_workload(tmp_path, two_sites(), chain(8 * MB, 2), events, preload=preload))[
+        "sites"
+    ]
+    for name in ("near", "far"):
+        assert sites[name]["versions"].keys() <= {"m:0", "m:1"}
+        assert sites[name]["versions"]["m:1"]["received_bytes"] > 0.9 * delta_share(0.01) * 8 * MB
+
+
 def test_a_simulated_rebuild_takes_the_disks_time_and_a_rival_the_origins(tmp_path):
     fleet = lone_fleet(4, disk_bytes=100_000 * MB, disk_bytes_per_s=100 * MB, link_bytes_per_s=80 * MB)
     preload = [{"machine": machine, "versions": ["m:0"]} for machine in (1, 3)]

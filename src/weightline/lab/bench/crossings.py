@@ -1,13 +1,15 @@
 """Counts the bytes that pass between sites, for each version."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
 from weightline.lab.bench.origin_disk import OriginDisk
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.workloads.fleet import ORIGIN
 from weightline.lab.workloads.summary import Crossings
 from weightline.origin.layout import id_in
+from weightline.records.deltas import all_stored
+from weightline.records.names import version_of
 
 
 class CrossingMeter:
@@ -23,20 +25,22 @@ class CrossingMeter:
     def begin(self) -> None:
         self._before = self._counts()
 
-    def note_versions(self, hashes: Mapping[str, Collection[str]]) -> None:
-        """Takes the SHA-256s of the versions saved so far. Call it before a purge, too."""
-        copies = defaultdict(list)
-        for copy in OriginDisk(self._cluster.layout.disk(ORIGIN)).copies():
+    def note_versions(self, versions: Collection[str]) -> None:
+        """Takes the versions saved so far. Call it before a purge, too."""
+        copies, origin = defaultdict(list), OriginDisk(self._cluster.layout.disk(ORIGIN))
+        for copy in origin.copies():
             copies[copy.sha256].append(copy.id)
-        for version, sha256s in hashes.items():
-            for copy_id in (each for sha256 in sha256s for each in copies[sha256]):
+        for version in versions:
+            claim = origin.claim(version + self._tag)
+            files = all_stored(claim.manifest, claim.delta).files if claim else ()
+            for copy_id in (each for file in files for each in copies[file.sha256]):
                 self._versions_of[copy_id][version] = None
 
     def read(self, started: Collection[tuple[str, str]]) -> Crossings:
         """A file of several versions counts for one that was `started` in the site that received it."""
         crossings: Crossings = Counter()
         for (sender, receiver, subject), count in (self._counts() - self._before).items():
-            version = subject and subject.removesuffix(self._tag)
+            version = subject and version_of(subject).removesuffix(self._tag)
             if sender == ORIGIN:
                 owners = self._versions_of.get(id_in(subject or ""), {})
                 version = min(owners, key=lambda owner: (receiver, owner) not in started, default=None)

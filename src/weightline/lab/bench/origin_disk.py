@@ -16,9 +16,12 @@ class OriginDisk:
         self.paths = {os.path.basename(path).replace(",", "/"): path for path, _ in files_under(folder)}
         """By key."""
 
-    def manifest(self, version: str) -> Manifest:
+    def claim(self, version: str) -> layout.Claim | None:
         key = layout.version_key(version)
-        if key in self.paths and (claim := layout.Claim.read(key, Path(self.paths[key]).read_bytes())):
+        return layout.Claim.read(key, Path(self.paths[key]).read_bytes()) if key in self.paths else None
+
+    def manifest(self, version: str) -> Manifest:
+        if claim := self.claim(version):
             return claim.manifest
         raise WeightlineError(Code.NOT_FOUND, f"the origin has no record of {version}")
 

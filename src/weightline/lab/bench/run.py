@@ -192,7 +192,7 @@ class _Run:
 
     def _note_versions(self) -> None:
         if self._crossings:
-            self._crossings.note_versions(self._versions.hashes())
+            self._crossings.note_versions(list(self._versions.digests))
 
     def _read_crossings(self) -> Crossings:
         self._note_versions()

@@ -14,7 +14,6 @@ from weightline.lab.bench.server import digest_of
 from weightline.lab.synthetic import write_models
 from weightline.lab.workloads.bases import bases_of
 from weightline.lab.workloads.model import Model, PublishEvent, Workload
-from weightline.records.views import FileView
 
 
 class Versions:
@@ -35,7 +34,6 @@ class Versions:
         self.digests: dict[str, str] = {}
         """By name, what a server must find."""
         self.before_purge: Callable[[], None] = lambda: None
-        self._files: dict[str, tuple[FileView, ...]] = {}
         self._run_folder = folder.parent
         self._clients = clients
         self._cluster_files = cluster_files
@@ -59,9 +57,6 @@ class Versions:
             digest_of(source, paths - {f.path for f in part.files}) for part in model.of_members()
         )
 
-    def hashes(self) -> dict[str, set[str]]:
-        return {name: {file.sha256 for file in files} for name, files in list(self._files.items())}
-
     def publish(self, site: str, name: str, model: Model) -> None:
         client, source = self._clients[site], self.sources[model.version]
         base, delta = self.bases.get(model.version), {}
@@ -71,8 +66,6 @@ class Versions:
         self._saved_as.setdefault(model.version, name)
         self.digests.setdefault(name, self._source_digests[model.version])
         write_digests(self._run_folder, {name + self.tag: self.digests[name]})
-        if site and name not in self._files:
-            self._files[name] = tuple(client.get_version(name + self.tag).files)
 
     def read_to_publish(self, version: str) -> list[str]:
         return [version, self.bases[version].version] if version in self.bases else [version]
