@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from weightline.lab.baseline import Baseline
 from weightline.lab.simulator import simulate
@@ -38,6 +39,12 @@ def test_after_a_quiet_spell_that_read_has_been_made_ahead():
     result = simulate(full_disks(1, StartEvent(60, "new:1", 1, 5)), OURS)
     assert result.summary.wait_max_s == pytest.approx(10.4, abs=0.1)
     assert result.summary.origin_bytes == pytest.approx(200 * MB, abs=MB)
+
+
+def test_a_rivals_long_fetch_is_not_taken_for_a_stalled_one():
+    workload = full_disks(4, StartEvent(1, "new:1", 2, 5))
+    slow = replace(workload, fleet=replace(workload.fleet, link_bytes_per_s=MB / 5))
+    assert simulate(slow, Baseline()).summary.wait_max_s == pytest.approx(515, abs=2)
 
 
 def test_a_last_copy_stays_once_the_origin_has_lost_it():

@@ -33,6 +33,7 @@ from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.room import SETTLED_S
 from weightline.policy.agent.store import Condition, Store
 from weightline.policy.planner.index.rates import ASSUMED_REBUILD_BYTES_PER_S
+from weightline.policy.scheduler.waiting import MOVE_STALLED_AFTER_S
 from weightline.records.custody import CustodyReport
 from weightline.records.guidance import Wants
 from weightline.records.manifests import Manifest
@@ -42,7 +43,7 @@ from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase, Report
 
 _REPORTS_PER_FETCH = 5
-_LEAST_REPORT_S = 0.5
+_LEAST_REPORT_S, _MOST_REPORT_S = 0.5, MOVE_STALLED_AFTER_S / 2
 _TICK_S = 0.5
 _REBUILD_STEP_S = 2.0
 
@@ -317,8 +318,8 @@ class SimulatedMachine:
         if flow.turn >= 0:
             if not first:
                 self.report()
-            nominal_s = flow.size / self._world.fleet.link_bytes_per_s
-            self._clock.after(max(_LEAST_REPORT_S, nominal_s / _REPORTS_PER_FETCH), self._report_while, flow)
+            step_s = flow.size / self._world.fleet.link_bytes_per_s / _REPORTS_PER_FETCH
+            self._clock.after(min(max(_LEAST_REPORT_S, step_s), _MOST_REPORT_S), self._report_while, flow)
 
     def report(self) -> None:
         world = self._world
