@@ -208,3 +208,16 @@ def test_a_team_can_give_up_a_call_whose_outcome_is_unknown(fleet):
     assert http("DELETE", "/v1/deployments/(none)", Idempotency_Key="late").status == 404
     late = http("PATCH", "/v1/deployments/ours%2Fd", {"replicas": 0}, Idempotency_Key="late")
     assert late.refusal == (409, "key_conflict")
+
+
+def test_a_write_is_logged_once_however_often_it_is_repeated_and_a_refusal_never(fleet):
+    http, path = Http(fleet.lab, token=fleet.ours.token), "/v1/deployments/ours%2Flogged"
+    body = {"version": "ours/m:1", "replicas": 0}
+    assert http("PUT", path, body | {"version": "ours/m:9"}).status == 404
+    assert [http("PUT", path, body, Idempotency_Key="twice").status for _ in range(2)] == [200, 200]
+    assert Http(fleet.lab)("DELETE", path).status == 200
+    logged = http.all("/v1/changes?deployment=ours/logged&limit=1&newest_first=true&site=all")
+    assert [(c["principal"], c["action"], c["target"], c["detail"]) for c in logged] == [
+        ("admin", "delete", "ours/logged", ""),
+        ("ours-boss", "scale", "ours/logged", "version=ours/m:1 replicas=0"),
+    ]

@@ -31,6 +31,7 @@ from tests.simulation.retention import simulate_retention
 from tests.simulation.rollouts import simulate_rollouts
 from tests.simulation.small_rolls import simulate_small_roll
 from tests.simulation.storms import simulate_storms
+from tests.simulation.teams import simulate_teams
 from tests.simulation.world import simulate
 
 
@@ -54,6 +55,7 @@ def main() -> None:
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
         ("--retention", simulate_retention, "simulate a stream of releases under a rule of retain"),
+        ("--teams", simulate_teams, "simulate sites that make teams, and make and revoke tokens"),
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
         ("--rebuilds", simulate_rebuilds, "simulate releases that come as deltas, onto full disks"),

@@ -29,6 +29,7 @@ class Intent:
 
     change: LoggedChange
     is_own: Callable[[Command], bool]
+    backlog: int = 0
     is_over: bool = False
 
 
@@ -67,6 +68,7 @@ class Submitter:
         call = ONCE_KEY_PREFIX + unless_used if unless_used else ""
         term, intent = self._term, INTENT.get()
         change = intent.change if intent and not intent.is_over and intent.is_own(command) else None
+        backlog = intent.backlog if intent and change else backlog
         try:
             async with asyncio.timeout(self._health.hold_calls_s):
                 decided = await self._ask_leader(

@@ -58,12 +58,9 @@ async def confine(api: Api, route: Route, viewer: Viewer, arguments: dict[str, A
     for name in _to_own(route, parts):
         if not viewer.owns(name):
             raise _not_its_own(name, viewer)
-    if borrowed := [version for version in _versions(parts) if not viewer.owns(version)]:
-        if any("/" in version for version in borrowed):
-            await api.catch_up()  # A team may just have been made for that prefix.
-        for version in borrowed:
-            if not viewer.may_use(version):
-                raise _not_its_own(version, viewer)
+    for version in _versions(parts):
+        if not viewer.may_use(version):
+            raise _not_its_own(version, viewer)
     # A read leaves out the ids that it does not know.
     listed = [id for part in parts for id in part.get("ids", ()) if route.role != "read"]
     if ids := [*filter(None, [arguments.get("id")]), *listed]:

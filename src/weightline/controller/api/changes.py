@@ -115,8 +115,10 @@ def _is_shown(change: LoggedChange, query: ChangesQuery, viewer: Viewer) -> bool
 
 
 @asynccontextmanager
-async def logged(api: Api, route: Route, by: Principal, arguments: dict[str, Any]) -> AsyncIterator[None]:
-    """Surrounds the handler of one of the `ACTIONS`."""
+async def logged(
+    api: Api, route: Route, by: Principal, arguments: dict[str, Any], backlog: int
+) -> AsyncIterator[None]:
+    """Surrounds the handler of one of the `ACTIONS`. A team's flood of them waits behind other callers."""
     action, kind = ACTIONS[route.handler.__name__]
     given = to_builtins(arguments.get("query", {})) | to_builtins(arguments.get("body", {})) | arguments
     named = next(filter(given.get, ("name", "id", "version")), None)
@@ -128,7 +130,11 @@ async def logged(api: Api, route: Route, by: Principal, arguments: dict[str, Any
         is_import = isinstance(command, commands.SaveVersion) and command.manifest.version != target
         return kind is not None and isinstance(command, kind) and not is_import
 
-    intent = Intent(LoggedChange("", 0.0, by, action, _brief(target), subject, _brief(detail)), is_own)
+    intent = Intent(
+        LoggedChange("", 0.0, by, action, _brief(target), subject, _brief(detail)),
+        is_own,
+        backlog if by.team else 0,
+    )
     INTENT.set(intent)
     try:
         yield

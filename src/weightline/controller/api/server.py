@@ -284,7 +284,7 @@ class _Front:
         return waited_s < ANSWER_WITHIN_S and not swamped and places.has_room_for(caller)
 
     async def _authorise(self, request: web.Request, route: Route | None) -> Principal:
-        principal = await self._api.principals.confirm(request)
+        principal = await self._api.principals.identify(request)
         if principal.role not in (route.accepted if route else ACCEPTED_TOKENS["read"]):
             message = (
                 f"this needs the {route.role if route else 'read'} token, not the {principal.role} token"
@@ -292,7 +292,6 @@ class _Front:
             raise WeightlineError(Code.FORBIDDEN, message)
         if principal.team and not request.match_info.http_exception:
             access.require_open(route, principal.team)
-            request[_VIEWER] = self._api.principals.viewer(request, principal.team)
         return principal
 
     async def _answer(
@@ -306,6 +305,10 @@ class _Front:
         try:
             with self._places[route.lane].held_by(caller or _caller(request, "")) as backlog:
                 async with asyncio.timeout_at(until) as deadline:
+                    if principal.name:
+                        await self._api.principals.confirm(request)
+                    if principal.team:
+                        request[_VIEWER] = self._api.principals.viewer(request, principal.team)
                     if site == ALL_SITES:
                         return _json(await Merge(self._api, self._forwarder, route, request).page())
                     if not site and route.pattern.startswith(_ABOUT_A_SERVER):
@@ -322,15 +325,17 @@ class _Front:
                         arguments["backlog"] = backlog
                     if route.lane in _UNTIMED:
                         deadline.reschedule(None)
-                    reply = await self._handle(route, principal, arguments)
+                    reply = await self._handle(route, principal, arguments, backlog)
         except TimeoutError:
             raise WeightlineError.of(_LATE) from None
         return reply if isinstance(reply, web.StreamResponse) else _json(reply)
 
-    async def _handle(self, route: Route, principal: Principal, arguments: dict[str, Any]) -> object:
+    async def _handle(
+        self, route: Route, principal: Principal, arguments: dict[str, Any], backlog: int
+    ) -> object:
         if route.handler.__name__ not in changes.ACTIONS:
             return await route.handler(self._api, **arguments)
-        async with changes.logged(self._api, route, principal, arguments):
+        async with changes.logged(self._api, route, principal, arguments, backlog):
             return await route.handler(self._api, **arguments)
 
 
