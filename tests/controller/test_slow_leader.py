@@ -23,4 +23,5 @@ def test_the_lead_leaves_a_slow_controller_and_never_goes_to_one(
     leadership = Leadership(
         Mock(wan_bytes_per_s=None), Mock(awake_s=fence_still_s), catalog, mesh, Mock(), Mock(), Random(0)
     )
+    leadership._mesh.is_busy = lambda _: False
     assert leadership._is_time_to_campaign() == campaigns

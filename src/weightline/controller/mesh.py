@@ -58,6 +58,7 @@ class Mesh:
         self._diallers: dict[str, asyncio.Task[None]] = {}
         self._heard_s: dict[str, float] = {}
         self._heard_by_s: dict[str, float] = {}
+        self._busy_until_s: dict[str, float] = {}
         self._pulsed_at = -math.inf
         self._loss = LossWatch()
 
@@ -81,6 +82,9 @@ class Mesh:
             for other in members
         )
         return 2 * (1 + others) > len(members)
+
+    def is_busy(self, name: str) -> bool:
+        return name in self._inbound and self._clock.awake_s < self._busy_until_s.get(name, 0.0)
 
     def has_hung_up(self, name: str) -> bool:
         return name in self._heard_s and name not in self._inbound
@@ -118,7 +122,7 @@ class Mesh:
         for channel in list(self._inbound.values()):
             channel.close()
 
-    def pulse(self) -> None:
+    def pulse(self, busy_s: float = 0.0) -> None:
         self._pulsed_at = self._clock.monotonic()
         hears = tuple(filter(self.hears, self._inbound))
         self.send_to_others(
@@ -130,6 +134,7 @@ class Mesh:
                 self._clock.wall(),
                 self._clock.awake_s,
                 self.is_fit(),
+                busy_s,
             )
         )
 
@@ -182,6 +187,8 @@ class Mesh:
         self._heard_s[name] = self._clock.awake_s
         if isinstance(message, PeerHeartbeat):
             self.pulses[name] = message
+            if message.busy_s:
+                self._busy_until_s[name] = self._clock.awake_s + message.busy_s
             if self.name in message.hears:
                 self._heard_by_s[name] = self._clock.awake_s
             if message.wall is not None:

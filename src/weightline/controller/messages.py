@@ -19,6 +19,8 @@ class PeerHeartbeat(Data, tag="pulse"):
     wall: float | None = None
     awake_s: float = 0.0
     fit: bool = False
+    busy_s: float = 0.0
+    """It is about to decide a very large command, and may not be heard from for this long."""
 
 
 class AgentNews(Data, tag="agents"):

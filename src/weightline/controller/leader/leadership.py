@@ -184,7 +184,9 @@ class Leadership:
     def _is_time_to_campaign(self) -> bool:
         awake_s, fence = self._clock.awake_s, self._catalog.fence
         slow = self._catalog.slow
-        if self._mesh.name in slow:
+        if self._mesh.name in slow or (
+            fence and fence.leader not in slow and self._mesh.is_busy(fence.leader)
+        ):
             self._reachable_s = self._quick_s = awake_s
             return False
         # A leader can go on committing although no command or report reaches it.
@@ -245,6 +247,7 @@ class Leadership:
         log.info("leading", extra={"epoch": new.epoch})
         self._term = Term(new, self._clock, catalog, self.scheduler, self._send_guidance)
         self._term.after_step, self._news_left = lambda: self._catch_up(NEWS_A_STEP), NEWS_A_STEP
+        self._term.on_long_step = self._mesh.pulse
         with self._guard(), suppress(DeposedError):
             await self._term.run()
         log.info("no longer leading", extra={"epoch": new.epoch})

@@ -66,6 +66,8 @@ HOLD_S = 4.0
 """While other machines could take it, a start waits no longer for those that are about to report."""
 BATCH_DECIDING_S, BATCH_WHILE_BEHIND_S = 0.04, 0.1
 MAX_BATCH_COMMANDS = 500
+MANY_STARTS, S_A_START, LONGEST_STEP_S = 2_000, 0.000_5, 2.5
+"""A request is decided in one piece. Standbys are warned of a large one, or they would take the lead."""
 BEHIND_S = 0.25
 """Once every batch has left commands waiting for this long, advice gives way to them."""
 SHED_AFTER_S = 4.0
@@ -116,6 +118,7 @@ class Term:
     ) -> None:
         self.fence = fence
         self.after_step: Callable[[], None] = lambda: None
+        self.on_long_step: Callable[[float], None] = lambda _: None
         self._clock = clock
         self._catalog = catalog
         self._scheduler = scheduler
@@ -171,6 +174,9 @@ class Term:
         while True:
             self._woken.clear()
             taken = self._take_commands()
+            if (most := max((_starts_in(each.submit.command) for each in taken), default=0)) >= MANY_STARTS:
+                # This leaves while the keys are being read.
+                self.on_long_step(min(most * S_A_START, LONGEST_STEP_S))
             keys = list(dict.fromkeys(key for waiting in taken for key in _keys_read_for(waiting.submit)))
             used = await self._persist(partial(self._catalog.read, Request, keys)) if keys else {}
             with DECIDING.time():
@@ -392,6 +398,12 @@ class Term:
                     raise
                 await asyncio.sleep(0.02)
         raise DeposedError
+
+
+def _starts_in(command: Command) -> int:
+    if isinstance(command, CreateStarts | SplitStarts | TakeShare):
+        return command.replicas * (command.spec.machines or 1)
+    return 0
 
 
 def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcome]:
