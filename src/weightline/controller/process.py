@@ -18,9 +18,9 @@ _M_ARENA_MAX = -8
 def run(config: ControllerConfig, amend: Amendment | None = None, network: Network = HOST_NETWORK) -> None:
     # With a heap each, gRPC's threads would all keep the memory of the largest reply that they received.
     ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
-    # A full collection walks the whole mirror, so it must be rare. The others must be short.
+    # A full collection walks the whole mirror, so it must be rare.
     gc.freeze()
-    gc.set_threshold(20_000, 2, 2_500)
+    gc.set_threshold(50_000, 20, 100)
     run_until_stopped(config.name, lambda: _serve(config, amend, network))
 
 
