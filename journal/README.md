@@ -33,6 +33,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [bytes-between-sites](bytes-between-sites.md) | Gateways, many connections under one stream, and trees among uneven sites | |
 | [holding-back](holding-back.md) | Letting a machine empty for a large replica | Its whole machines, by one-queue |
 | [one-queue](one-queue.md) | Reserving GPUs in turn, booking groups whole, and preemption | |
+| [quotas](quotas.md) | Holding a team to its GPUs without stopping its rolls | |
 | [rolls-without-verdicts](rolls-without-verdicts.md) | Retries in place of trials, canaries, and claims that count GPUs | |
 | [drains-with-a-deadline](drains-with-a-deadline.md) | `drain --within` and `leave`: who keeps the time | |
 | [deployment-state-machine](deployment-state-machine.md) | Counts, rolls and rollbacks | Its halts and claims, and every bug about trials, by rolls-without-verdicts |

@@ -27,7 +27,7 @@ NAMING_NOTHING = {
     *("folders", "only_in", "allow_guest", "parts", "patches", "in_memory", "published_at", "delta_bytes"),
     *("part_copies", "retired", "purged", "origin_broken", "last_used_at", "unheard", "site", "last"),
     *("used_within_s", "dry_run", "max_surge", "max_unavailable", "drain_s", "min_ready_s", "canary"),
-    *("reload", "create", "alias", "attached"),
+    *("reload", "create", "alias", "attached", "filter", "window_s", "search", "show", "before"),
 }
 UNLOGGED = {
     *("create_starts", "stop_start", "stop_starts", "steer_pods", "describe_nodes"),

@@ -119,7 +119,9 @@ def test_counts_and_lists_agree(cluster, page):
         expect(page.locator("#deployments")).not_to_contain_text("replacing base:good")
         expect(page.locator("#deployments")).to_contain_text("serving base:good")
 
+        expect(page.locator("#bursts")).to_contain_text("base:bad")
         client.rollback("chat")
+        expect(page.locator("#bursts")).not_to_contain_text("base:bad")
         client.update_deployment("chat", version="base:bad", gpus=0, canary=1, min_ready_s=90)
         for words in (
             "canary of 1",

@@ -1,11 +1,12 @@
 """Commands about starts."""
 
+import heapq
 import sys
 import time
 from collections import Counter
 from collections.abc import Iterable
 from functools import cache
-from itertools import islice
+from itertools import islice, takewhile
 
 from weightline.cli.options import (
     ClusterOption,
@@ -21,6 +22,8 @@ from weightline.records.units import format_bytes, parse_bytes
 from weightline.records.views import MemberView, Page, ProgressView, StartView
 
 SHOWN_ENDED = 100
+SHOWN_SLOWEST = 20
+SLOWEST_WITHIN_S = 86_400
 
 
 def start(
@@ -89,6 +92,7 @@ def starts(
     state: str | None = None,
     machine: str | None = None,
     deployment: str | None = None,
+    slowest: Flag = False,
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -99,8 +103,14 @@ def starts(
         state: Only these states, separated by commas; `live` and `ended` stand for several.
         machine: Only this machine's.
         deployment: Only this deployment's.
+        slowest: Only the 20 of the last day that waited longest, including any that still wait or gave up.
     """
     client = Client.from_file(cluster)
+    if slowest:
+        found = client.starts(
+            version=version, state=state, machine=machine, deployment=deployment, newest_first=True
+        )
+        return _print_slowest(found, json)
     if state or json:
         found = client.starts(version=version, state=state, machine=machine, deployment=deployment)
         return print_starts(found, json)
@@ -122,6 +132,17 @@ def starts(
     return None
 
 
+def _print_slowest(newest_first: Iterable[StartView], json: bool) -> None:
+    now = time.time()
+    recent = takewhile(lambda each: each.created_at > now - SLOWEST_WITHIN_S, newest_first)
+    admitted = (each for each in recent if each.state is not State.REFUSED)
+    print_starts(heapq.nlargest(SHOWN_SLOWEST, admitted, lambda each: _wait_s(each, now)), json, waits=True)
+
+
+def _wait_s(it: StartView, now: float) -> float:
+    return max(0.0, (it.running_at or it.ended_at or now) - it.created_at)
+
+
 def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Tell why a start went where it did, or nowhere, and where its seconds went."""
     explanation = Client.from_file(cluster).explain(id)
@@ -133,8 +154,9 @@ def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fal
         lines.append(f"  {detail}")
     if it.priority or it.preemptible:
         lines.append(f"  Its priority is {it.priority}" + ", and it is preemptible" * it.preemptible)
+    lines += [f"  With {name} = {version}" for name, version in it.with_versions.items()]
     if it.source:
-        lines.append(f"  Its copy came from: {it.source}")
+        lines.append(f"  Its {'farthest ' * bool(it.with_versions)}copy came from: {it.source}")
     sections = {
         "Members": list(map(_member_line, it.members)),
         "Decisions": explanation.decisions,
@@ -171,7 +193,7 @@ def logs(
         sys.stdout.write(printable(found.text) if sys.stdout.isatty() else found.text)
 
 
-def print_starts(found: Iterable[StartView], json: bool) -> None:
+def print_starts(found: Iterable[StartView], json: bool, waits: bool = False) -> None:
     if json:
         return print_json(Page(list(found)))
     now, rows = time.time(), list(found)
@@ -185,6 +207,8 @@ def print_starts(found: Iterable[StartView], json: bool) -> None:
             ["MACHINE", *[_where(each) for each in rows]],
             ["GPUS", *[listed(each.gpus) for each in rows]],
             ["AGE", *[format_seconds(max(0, now - each.created_at)) for each in rows]],
+            *([["WAIT", *[format_seconds(_wait_s(each, now)) for each in rows]]] if waits else []),
+            *([["COPY WAS", *[each.source or "-" for each in rows]]] if waits else []),
             ["DETAIL", *[_detail(each) or "-" for each in rows]],
         ]
     )

@@ -8,7 +8,8 @@ from itertools import compress
 from weightline.cli.options import ClusterOption, Flag, JsonOption, LabelOption, parse_pairs, split_commas
 from weightline.cli.output import format_seconds, print_json, print_table
 from weightline.client import Client
-from weightline.records.reasons import WeightlineError
+from weightline.records.names import shown
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import format_bytes
 from weightline.records.views import ORIGIN, CopyView, Page, VersionView
 
@@ -21,15 +22,18 @@ def versions(
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
-    """List versions, or one version's files.
+    """List versions, one name's tags, or one version's files.
 
     Args:
-        version: NAME:TAG.
+        version: NAME, or NAME:TAG.
         used_here: Leave out the versions that only other sites have used.
     """
     client = Client.from_file(cluster)
-    if version is None:
+    if version is None or ":" not in version:
         listed = list(client.versions(files=json, used_here=used_here))
+        if version is not None and not (listed := [v for v in listed if v.version.startswith(f"{version}:")]):
+            message = f"no version has the name {shown(version)}; `weightline versions` lists them all"
+            raise WeightlineError(Code.UNKNOWN_VERSION, message)
         return print_json(Page(listed)) if json else _table(listed)
     found = client.get_version(version)
     _print_version(found, json)

@@ -7,6 +7,7 @@ granted. So the quota is asked only when something grows, and never for a roll o
 
 from collections import Counter
 from collections.abc import Mapping
+from heapq import nlargest
 from typing import NamedTuple
 
 from weightline.records.deployments import Deployment
@@ -115,22 +116,25 @@ class Quotas:
     def granted(self, deployment: Deployment) -> int:
         """It is granted what it has if no quota has bound it so far, or if a restore may have lost grants."""
         if deployment.restored:
-            return max(deployment.granted or 0, self._live(deployment))
+            return max(deployment.granted or 0, len(self._live(deployment)))
         if deployment.granted is None:
-            return min(deployment.replicas, self._live(deployment))
+            return min(deployment.replicas, len(self._live(deployment)))
         return deployment.granted
 
     def grant_after_pass(self, deployment: Deployment, count: int) -> int | None:
         """Replicas for which the fleet had no room take none of the quota."""
         if not self.binds(deployment):
             return None
-        return min(count, max(deployment.granted or 0, self._live(deployment)))
+        return min(count, max(deployment.granted or 0, len(self._live(deployment))))
 
     def objection(self, changed: Deployment) -> Reason | None:
         """To a change that makes the granted replicas cost more, as they get wider or cease to give way."""
         team = owner_of(changed.name, self._teams)
         quota, used = self._quota(team, changed.spec), self.used(team)
         known, cost = self._deployments.get(changed.name), self._cost(changed)
+        if known and known.spec.preemptible:
+            widths = (each.spec.replica_gpus for each in self._live(known))
+            cost = max(cost, sum(nlargest(self.granted(changed), widths)))
         others = used - self._charges.get(changed.name, 0)
         if quota is None or cost <= max(quota - others, self._cost(known) if known else 0):
             return None
@@ -147,10 +151,8 @@ class Quotas:
         moving = min(granted, deployment.canary or granted)
         return moving * _widest(deployment).replica_gpus + (granted - moving) * good.replica_gpus
 
-    def _live(self, deployment: Deployment) -> int:
-        return sum(
-            each.state is not State.STOPPING for each in self._replicas.get(deployment.name, {}).values()
-        )
+    def _live(self, deployment: Deployment) -> list[Start]:
+        return [s for s in self._replicas.get(deployment.name, {}).values() if s.state is not State.STOPPING]
 
     def _quota(self, team: str, spec: StartSpec) -> int | None:
         return self._teams[team].gpus if team in self._teams and not spec.preemptible else None

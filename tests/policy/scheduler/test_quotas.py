@@ -139,6 +139,15 @@ def test_a_change_that_makes_running_replicas_cost_too_much_is_refused_whole():
     await_replicas(fleet, *["t/a:1"] * 4)
 
 
+def test_wide_replicas_do_not_cease_to_give_way_on_the_strength_of_a_narrow_release():
+    fleet = with_quota(2, width=4)
+    fleet.deploy(CHAT, StartSpec("t/a:1", preemptible=True), 1, min_ready_s=600)
+    await_replicas(fleet, "t/a:1")
+    change(fleet, version="t/a:2", gpus=4)
+    await_replicas(fleet, "t/a:1", "t/a:2")
+    assert change(fleet, gpus=1, preemptible=False).cause == "over_quota"
+
+
 def test_an_earlier_release_that_no_longer_fits_keeps_no_narrower_one_out():
     fleet = with_quota(2, width=2)
     fleet.deploy(CHAT, StartSpec("t/a:1", 2), 1)

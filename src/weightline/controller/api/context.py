@@ -19,6 +19,7 @@ from weightline.controller.api.principals import Principals
 from weightline.controller.api.render import Renderer
 from weightline.controller.api.shared_results import SharedResults
 from weightline.controller.api.tally import FleetTally
+from weightline.controller.api.usage_metrics import UsageMetrics
 from weightline.controller.core import Core
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import unknown_version
@@ -75,6 +76,7 @@ class Api:
             self._rebuild()
         self._unsubscribe = core.subscribe(self._changed)
         core.catalog.on_expired = self._expired
+        self.usage = UsageMetrics(core.catalog.state)
         core.telemetry.on_change = lambda machine: self._tally.touch((machine,))
         core.sites.publish(CAPACITY, self._capacity)
 
@@ -185,8 +187,9 @@ class Api:
         if revision == self.events.newest.revision:
             # This change belongs to a load of the mirror, which the rebuilt index already reflects.
             return
-        if self.core.leader() == self.core.config.name:
-            start_metrics.count(transitions, ended)
+        if leads := self.core.leader() == self.core.config.name:
+            start_metrics.count(transitions, ended, self.usage)
+        self.usage.sample(self.core.monotonic(), leads)
         self.names.update(transitions)
         self.render.attached.update(transitions)
         self._tally.touch(machines_in(transitions, (Machine, Inventory)))

@@ -14,6 +14,7 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import sum_up
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.site_metrics import SiteMetrics
+from weightline.controller.api.usage_metrics import QuotaGauges
 from weightline.protocol.messages import ReadMetrics
 from weightline.records.custody import Custody
 from weightline.records.reasons import Code, WeightlineError
@@ -42,10 +43,16 @@ async def read_metrics(api: Api) -> web.Response:
             deployments = await api.pacer.collect(map(api.render.deployment, records))
     except (WeightlineError, TimeoutError):
         # Frozen values would hide true alerts and raise false ones.
-        return _exposition(generate_latest() + generate_latest(_OwnGauges(api, is_current=False)))
+        return _exposition(
+            generate_latest()
+            + generate_latest(api.usage)
+            + generate_latest(_OwnGauges(api, is_current=False))
+        )
     return _exposition(
         generate_latest()
         + generate_latest(_OwnGauges(api, is_current=True))
+        + generate_latest(api.usage)
+        + generate_latest(QuotaGauges(api.state))
         + generate_latest(SiteMetrics(api.core.sites))
         + generate_latest(_ClusterGauges(status, deployments, api.state.custody.values()))
     )

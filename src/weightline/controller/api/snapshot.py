@@ -12,12 +12,15 @@ from weightline.controller.api.bursts import Burst, Bursts
 from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import get_cluster
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.teams import team_views
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.records.deployments import Deployment
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import copy_names
 from weightline.records.reasons import Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import Start, State, start_id
+from weightline.records.teams import TeamView
 from weightline.records.views import (
     Body,
     ClusterView,
@@ -85,6 +88,8 @@ class VersionRow(View):
     """Only while it has no server."""
     retained: int | None = None
     """How many of its name's tags are."""
+    base: str | None = None
+    delta_bytes: int | None = None
 
 
 class BurstRow(View):
@@ -142,6 +147,10 @@ class Snapshot(View):
     matching_versions: int
     focus: VersionFocus | None
     detail: MachineDetail | None
+    site: str | None = None
+    teams: list[TeamView] = []
+    team: str = ""
+    """That of the token. The rest then leaves out what is other teams'."""
 
 
 @dataclass
@@ -154,16 +163,19 @@ class _Activity:
 
 
 @routes("GET /v1/console", "read", Lane.LIST)
-async def read_snapshot(api: Api, query: SnapshotQuery) -> Snapshot:
+async def read_snapshot(api: Api, query: SnapshotQuery, viewer: Viewer = WHOLE_FLEET) -> Snapshot:
     """What the web console draws. Its shape may change in any release."""
     cluster = await get_cluster(api)
     await api.live_indexed.wait()
     await api.core.await_fleet()
-    survey = await api.shared.get("survey", _Survey(api).take, MAX_AGE_S)
+    survey = await api.shared.get(("survey", viewer.team), _Survey(api, viewer).take, MAX_AGE_S)
     sought = query.filter.strip().lower()
     ranks = await api.pacer.collect(
-        survey.rank(name) for name in list(api.state.versions) if sought in name.lower()
+        survey.rank(name)
+        for name in list(api.state.versions)
+        if sought in name.lower() and viewer.may_use(name)
     )
+    teams = team_views(api.state, (name for name in api.state.teams if viewer.team in ("", name)))
     return Snapshot(
         cluster=cluster,
         machine_fields=MachineRow.__struct_fields__,
@@ -175,6 +187,9 @@ async def read_snapshot(api: Api, query: SnapshotQuery) -> Snapshot:
         matching_versions=len(ranks),
         focus=survey.focus(query.version) if query.version else None,
         detail=survey.detail(query.machine) if query.machine else None,
+        site=api.render.site,
+        teams=heapq.nsmallest(MAX_ROWS, teams, key=lambda team: (-team.used_gpus, team.name)),
+        team=viewer.team,
     )
 
 
@@ -184,8 +199,8 @@ class _Survey:
     The state moves on between slices, so anything named may be gone.
     """
 
-    def __init__(self, api: Api) -> None:
-        self._api = api
+    def __init__(self, api: Api, viewer: Viewer) -> None:
+        self._api, self._viewer = api, viewer
         self._state = api.state
         self._in_doubt: set[str] = set()
         self.activity: defaultdict[str, _Activity] = defaultdict(_Activity)
@@ -198,11 +213,12 @@ class _Survey:
         self.machines = await collect(map(self.machine, list(state.machines)))
         await collect(map(self.count, list(state.starts.values())))
         rows = await collect(map(self.deployment, list(state.deployments.values())))
+        settled = {row.deployment.name for row in rows if row.deployment.settled}
         self.deployments = heapq.nsmallest(
             MAX_ROWS, rows, key=lambda row: (row.deployment.settled, row.deployment.name)
         )
         self.deployments = await collect(map(self.with_releases, self.deployments))
-        bursts = await self.recent_bursts()
+        bursts = await self.recent_bursts(settled)
         bursts = heapq.nsmallest(MAX_ROWS, bursts, key=lambda each: (-len(each.waiting), -each.since))
         failures = await self._api.read_starts([burst.last_failure[1] for burst in bursts if burst.failed])
         reasons = {start.name: start.reason for start in failures}
@@ -215,13 +231,15 @@ class _Survey:
         if (record := self._state.machines.get(name)) is None:
             return None
         view = self._api.render.machine(record)
-        starts = self._state.starts_on.get(name, {}).values()
+        starts = self.starts_on(name)
         states = [start.state for start in starts]
         running = sum(self._state.replica_of(start).is_serving for start in starts)
         report = self._api.core.telemetry.reports.get(name)
         heard = report and view.state not in (MachineState.SILENT, MachineState.DEAD)
         work = []
         for job in report.work if report and heard else ():
+            if not self._viewer.may_use(job.version):
+                continue
             sources = job.detail.sources if job.detail else ()
             work.append(
                 WorkRow(
@@ -232,7 +250,7 @@ class _Survey:
                     int(job.bytes_per_s),
                     sources,
                     part_of(job.version),
-                    version_of(job.base),
+                    version_of(job.base) if self._viewer.may_use(job.base) else "",
                 )
             )
             if job.phase is Phase.FETCHING:
@@ -254,8 +272,11 @@ class _Survey:
             drain_by=view.drain_by,
         )
 
+    def starts_on(self, machine: str) -> list[Start]:
+        return list(filter(self._viewer.has, self._state.starts_on.get(machine, {}).values()))
+
     def count(self, start: Start) -> None:
-        if start.member:
+        if start.member or not self._viewer.has(start):
             return
         is_serving = start.is_serving
         for version in set(map(version_of, start.spec.versions)):
@@ -266,7 +287,9 @@ class _Survey:
         if start.state is State.RUNNING and not is_serving:
             self._in_doubt.add(start.name)
 
-    def deployment(self, deployment: Deployment) -> DeploymentRow:
+    def deployment(self, deployment: Deployment) -> DeploymentRow | None:
+        if not self._viewer.owns(deployment.name):
+            return None
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         return DeploymentRow(self._api.render.deployment(deployment), outgoing_versions(deployment, starts))
 
@@ -275,12 +298,15 @@ class _Survey:
         releases = self._api.render.releases(record) if record else ()
         return replace(row, releases=list(islice(releases, RELEASES_SHOWN)))
 
-    async def recent_bursts(self) -> list[Burst]:
+    async def recent_bursts(self, settled: set[str]) -> list[Burst]:
+        """A deployment that has `settled` has made its failures good, so its replicas are left out."""
         index, pacer = self._api.starts, self._api.pacer
         oldest = start_id(self._api.core.now() - BURSTS_SHOWN_S)
         recent: list[str] = []
         while len(recent) < MOST_RECENT_STARTS:
-            batch = index.find(tuple(State), (), recent[-1] if recent else "", SCAN_BATCH, True)
+            batch = index.find(
+                tuple(State), self._viewer.terms, recent[-1] if recent else "", SCAN_BATCH, True
+            )
             recent += (id for id in batch if id >= oldest)
             if not batch or batch[-1] < oldest:
                 break
@@ -289,7 +315,9 @@ class _Survey:
         ids = dict.fromkeys(sorted(recent + waiting))
         bursts = Bursts()
         summaries = ((id, index.summary(id), id in self._in_doubt) for id in ids if id in index)
-        await pacer.collect(starmap(bursts.add, summaries))
+        await pacer.collect(
+            starmap(bursts.add, (each for each in summaries if each[1].deployment not in settled))
+        )
         return list(bursts.finish())
 
     async def burst(self, burst: Burst, reasons: dict[str, Reason | None]) -> BurstRow:
@@ -343,7 +371,9 @@ class _Survey:
         note = next((note for note, applies in notes.items() if applies), None)
         running, use = len(self.activity[name].running), self._state.last_uses.get(name)
         used_at, rule = use.at if use and not running else None, self._state.retention.get(version.model)
-        return VersionRow(name, view.bytes, view.copies, running, note, used_at, rule.last if rule else None)
+        row = VersionRow(name, view.bytes, view.copies, running, note, used_at, rule.last if rule else None)
+        has_base = view.base and self._viewer.may_use(view.base)
+        return replace(row, base=view.base, delta_bytes=view.delta_bytes) if has_base else row
 
     def focus(self, version: str) -> VersionFocus:
         activity, record = self.activity[version], self._state.versions.get(version)
@@ -358,8 +388,8 @@ class _Survey:
     def detail(self, name: str) -> MachineDetail | None:
         if (machine := self._state.machines.get(name)) is None:
             return None
-        render, starts = self._api.render, self._state.starts_on.get(name, {}).values()
-        copies = list(render.copies(name, None))
+        render, starts = self._api.render, self.starts_on(name)
+        copies = [copy for copy in render.copies(name, None) if self._viewer.may_use(copy.version)]
         return MachineDetail(
             name=name,
             labels=machine.spec.labels,

@@ -13,6 +13,7 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.index import UNSERVED, StartSummary
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.records.starts import State, start_id
 from weightline.records.views import Body, StartView, View
 
@@ -21,7 +22,7 @@ PAGE_ROWS = 50
 SCAN_BATCH = 500
 MAX_AGE_S = 15.0
 
-_EXACT = ("version", "machine", "deployment", "pod", "code")
+_EXACT = ("version", "machine", "deployment", "pod", "code", "team")
 _SHOWN: dict[str, Collection[State]] = {
     "all": tuple(State),
     "waiting": (State.QUEUED, State.PLACED),
@@ -73,36 +74,37 @@ class FoundStarts(View):
 
 
 @routes("GET /v1/console/waits", "read", Lane.LIST)
-async def read_waits(api: Api, query: WaitsQuery) -> Waits:
+async def read_waits(api: Api, query: WaitsQuery, viewer: Viewer = WHOLE_FLEET) -> Waits:
     """The console's chart of waits. Its shape may change in any release."""
     await api.catch_up()
-    return await api.shared.get(("waits", query.window_s), lambda: _waits(api, query.window_s), MAX_AGE_S)
+    key = "waits", viewer.team, query.window_s
+    return await api.shared.get(key, lambda: _waits(api, viewer, query.window_s), MAX_AGE_S)
 
 
 @routes("GET /v1/console/starts", "read", Lane.LIST)
-async def search_starts(api: Api, query: SearchQuery) -> FoundStarts:
+async def search_starts(api: Api, query: SearchQuery, viewer: Viewer = WHOLE_FLEET) -> FoundStarts:
     """The console's list of starts. Its shape may change in any release."""
     await api.catch_up()
     search = {"slowest": _slowest, "unserved": _latest_failures}.get(query.show, _newest)
-    key = query.search, query.show, query.before, query.window_s
-    ids = await api.shared.get(key, lambda: search(api, query), MAX_AGE_S)
+    key = viewer.team, query.search, query.show, query.before, query.window_s
+    ids = await api.shared.get(key, lambda: search(api, viewer, query), MAX_AGE_S)
     starts = await api.read_starts(ids[:PAGE_ROWS])
     return FoundStarts(api.core.now(), list(map(api.render.start, starts)), len(ids) > PAGE_ROWS)
 
 
 async def _scan(
-    api: Api, states: Collection[State], since: float = 0.0, before: str = ""
+    api: Api, viewer: Viewer, states: Collection[State], since: float = 0.0, before: str = ""
 ) -> AsyncIterator[list[tuple[str, StartSummary]]]:
     """Yields starts newest first, in batches between which the controller does other work."""
     oldest = start_id(since) if since else ""
-    while ids := await api.find_starts(states, (), before, SCAN_BATCH, True):
+    while ids := await api.find_starts(states, viewer.terms, before, SCAN_BATCH, True):
         yield [(id, api.starts.summary(id)) for id in ids if id >= oldest]
         if (before := ids[-1]) < oldest:
             return
         await api.pacer.yield_turn()
 
 
-async def _waits(api: Api, window_s: int) -> Waits:
+async def _waits(api: Api, viewer: Viewer, window_s: int) -> Waits:
     # Columns begin at fixed times, so that they keep their values from one reply to the next.
     now, step_s = api.core.now(), window_s / COLUMNS
     first = math.floor((now - window_s) / step_s)
@@ -115,12 +117,12 @@ async def _waits(api: Api, window_s: int) -> Waits:
         return max(0, min(COLUMNS, int(at // step_s) - first))
 
     # A server that was requested days ago may have been lost just now.
-    async for batch in _scan(api, UNSERVED):
+    async for batch in _scan(api, viewer, UNSERVED):
         for _, start in batch:
             if start.failed_at and start.failed_at >= now - window_s:
                 unserved[column_of(start.failed_at)] += 1
                 reasons[start.code or start.state] += 1
-    async for batch in _scan(api, tuple(State), now - window_s):
+    async for batch in _scan(api, viewer, tuple(State), now - window_s):
         for _, start in batch:
             # As in the metrics, a start with no source was adopted.
             if start.ready and start.source and start.wait_s is not None:
@@ -166,33 +168,33 @@ def _with_present_reason(api: Api, id: str, summary: StartSummary) -> StartSumma
     return replace(summary, code=reason.code if reason else None)
 
 
-async def _newest(api: Api, query: SearchQuery) -> list[str]:
+async def _newest(api: Api, viewer: Viewer, query: SearchQuery) -> list[str]:
     found: list[str] = []
-    async for batch in _scan(api, _SHOWN[query.show], before=query.before):
+    async for batch in _scan(api, viewer, _SHOWN[query.show], before=query.before):
         found += (id for id, _ in _matching(api, batch, query.search))
         if len(found) > PAGE_ROWS:
             break
     return found
 
 
-async def _latest_failures(api: Api, query: SearchQuery) -> list[str]:
+async def _latest_failures(api: Api, viewer: Viewer, query: SearchQuery) -> list[str]:
     """The starts that failed last, in order of failure and not of request."""
     before = (math.inf, "")
     if query.before:
         failed_at = api.starts.summary(query.before).failed_at if query.before in api.starts else None
         before = (failed_at or 0.0, query.before)
     latest: list[tuple[float, str]] = []
-    async for batch in _scan(api, UNSERVED):
+    async for batch in _scan(api, viewer, UNSERVED):
         ranks = ((start.failed_at or 0.0, id) for id, start in _matching(api, batch, query.search))
         latest = heapq.nlargest(PAGE_ROWS + 1, [*latest, *(rank for rank in ranks if rank < before)])
     return [id for _, id in latest]
 
 
-async def _slowest(api: Api, query: SearchQuery) -> list[str]:
+async def _slowest(api: Api, viewer: Viewer, query: SearchQuery) -> list[str]:
     """Those that still wait, or never became ready, count with the time that they have spent."""
     now = api.core.now()
     slowest: list[tuple[float, str]] = []
-    async for batch in _scan(api, tuple(State), now - query.window_s):
+    async for batch in _scan(api, viewer, tuple(State), now - query.window_s):
         slowest += (
             (now - start.created_at if start.wait_s is None else start.wait_s, id)
             for id, start in _matching(api, batch, query.search)

@@ -2,6 +2,7 @@
 
 import * as controllers from "./controllers.js";
 import { byId, el, show } from "./dom.js";
+import { inOrder } from "./format.js";
 import { chosen, linkTo, readLink } from "./link.js";
 import { view } from "./looks.js";
 import { FleetMap } from "./map.js";
@@ -20,6 +21,7 @@ let snapshot = null;
 let waits = null;
 let hovered = "";
 let typing = 0;
+let opening = "";
 let lastAsked = controllers.asked();
 
 // Repeats one call while the page is visible. Each has its own loop, so a slow one holds up no other.
@@ -83,7 +85,10 @@ const pollers = [
     path: () => chosen.view === "starts" && chosen.start && `/v1/starts/${encodeURIComponent(chosen.start)}/explanation`,
     everyMs: 5 * POLL_MS,
     overdueClass: "old-explanation",
-    accept: (explanation) => show(byId("explanation"), starts.explanation(explanation)),
+    accept: (explanation) => {
+      show(byId("explanation"), starts.explanation(explanation, snapshot?.site));
+      reveal("start");
+    },
     fail: failIn("explanation"),
   }),
   new Poller({
@@ -116,6 +121,15 @@ function acceptSnapshot(fresh) {
   const moved = standIn ? [el("p", `This page's controller stopped answering, so it reads from ${standIn.name}. Before reloading, go to `, consoleLink(standIn), ".")] : [];
   showHealth(fresh.cluster, [...moved, ...fresh.cluster.notices.map((text) => el("p", text))]);
   render();
+  reveal("machine", "version");
+}
+
+// A card that was just opened has its height only once it is filled.
+function reveal(...cards) {
+  if (!cards.includes(opening)) return;
+  byId(opening).scrollIntoView({ block: "nearest" });
+  byId(opening).firstElementChild.scrollIntoView({ block: "nearest" });
+  opening = "";
 }
 
 const consoleLink = ({ name, origin }) => Object.assign(el("a", `${name}'s console`), { href: `${origin}/console/${linkTo()}` });
@@ -147,19 +161,29 @@ function showSites({ items }) {
   show(byId("flow-list"), sites.list(flows));
 }
 
+const sought = () => byId("find-machine").value.trim().toLowerCase();
+const faded = ({ name, rack }) => !`${name}\n${rack}`.toLowerCase().includes(sought());
+
+// The machine of that name, or else the first that the search finds.
+function machineSought() {
+  const found = (snapshot?.machines ?? []).filter((machine) => !faded(machine)).sort((a, b) => inOrder(a.name, b.name));
+  const exact = (key) => found.find((machine) => machine[key].toLowerCase() === sought());
+  return sought() && ((exact("name") ?? exact("rack") ?? found[0])?.name ?? sought());
+}
+
 function render() {
   if (!snapshot) return;
   const { machines, focus, detail } = snapshot;
   show(byId("totals"), panels.totals(machines, rates, waits));
+  show(byId("team"), snapshot.team ? [el("span.pill", `Team ${snapshot.team}`)] : []);
   if (chosen.view !== "fleet") return;
   const { legend, lookOf } = view(chosen.mode, focus);
-  const sought = byId("find-machine").value.trim().toLowerCase();
-  const faded = ({ name, rack }) => !name.toLowerCase().includes(sought) && !rack.toLowerCase().includes(sought);
   const opened = detail && machines.find(({ name }) => name === detail.name);
   byId("no-machines").hidden = machines.length > 0;
   show(byId("legend"), panels.legend(legend));
   show(byId("bursts"), panels.bursts(snapshot.bursts, machines));
   show(byId("deployments"), panels.deployments(snapshot.deployments));
+  show(byId("teams"), panels.teams(snapshot.teams ?? []));
   show(byId("versions"), panels.versions(snapshot.versions, snapshot.matching_versions));
   show(byId("machine-detail"), opened ? panels.machineDetail(opened, detail) : [el("p.empty", `No machine called ${chosen.machine} is listed.`)]);
   show(byId("holders"), focus ? panels.holders(focus, machines, faded) : []);
@@ -193,8 +217,9 @@ function follow() {
   if (chosen.start !== before.start) show(byId("explanation"), []);
   for (const key of ["version", "machine", "start"]) {
     byId(key).hidden = !chosen[key];
-    if (chosen[key] !== before[key]) byId(key).scrollIntoView({ block: "nearest" });
+    if (chosen[key] && chosen[key] !== before[key]) opening = key;
   }
+  if (chosen.before !== before.before) byId("search").scrollIntoView({ block: "nearest" });
   hovered = "";
   renderTooltip();
   poll();
@@ -235,7 +260,7 @@ for (const key of ["filter", "search"]) {
   });
 }
 on("find-machine", "input", render);
-on("find-machine", "keydown", ({ key, target }) => key === "Enter" && choose({ machine: target.value.trim() }));
+on("find-machine", "keydown", ({ key }) => key === "Enter" && choose({ machine: machineSought() }));
 on("console", "click", ({ target }) => {
   const button = target.closest("[data-key]");
   if (button) choose({ [button.dataset.key]: button.value, ...(button.dataset.key === "show" && { before: "" }) });
@@ -258,6 +283,11 @@ document.addEventListener("visibilitychange", () => {
   if (document.hidden) pollers.forEach((poller) => poller.overdue());
   poll();
 });
-addEventListener("hashchange", follow);
+addEventListener("hashchange", () => {
+  // As after Back: the address then counts, and not what is in a box.
+  clearTimeout(typing);
+  if (document.activeElement.matches("#filter, #search")) document.activeElement.blur();
+  follow();
+});
 
 follow();

@@ -185,7 +185,9 @@ export class FleetMap {
 
   // Between racks, all links if they are few enough to read; for a marked machine, all of its own.
   #drawLinks(pen) {
-    const { cells, side } = this.#layout;
+    const { cells, side, height } = this.#layout;
+    const width = this.#canvas.width / devicePixelRatio;
+    const within = (size, at) => Math.max(0, Math.min(size, at));
     const trace = (cell, wanted) => {
       const sources = (cell.look.sources ?? []).map((name) => cells.get(name));
       return sources.filter((source) => source && wanted(source)).map((source) => [source, cell]);
@@ -197,7 +199,7 @@ export class FleetMap {
       for (const [from, to] of links) {
         const [x0, y0, x1, y1] = [from.x, from.y, to.x, to.y].map((at) => at + side / 2);
         pen.moveTo(x0, y0);
-        pen.quadraticCurveTo((x0 + x1) / 2 + (y1 - y0) / 6, (y0 + y1) / 2 - (x1 - x0) / 6, x1, y1);
+        pen.quadraticCurveTo(within(width, (x0 + x1) / 2 + (y1 - y0) / 6), within(height, (y0 + y1) / 2 - (x1 - x0) / 6), x1, y1);
       }
       pen.stroke();
       pen.globalAlpha = 1;

@@ -8,6 +8,8 @@ import { dim, link, marked, name, orElse, phrases, row } from "./parts.js";
 const CONTROLLER_COLOURS = { voting: "running", catching_up: "fetching", down: "trouble" };
 const WINDOWS = { 900: "15 min", 3600: "hour", 86400: "day", 604800: "7 days" };
 const MOST_HOLDERS = 300;
+// The rate of the first bytes says little about the rest.
+const TIMED_SHARE = 0.02;
 
 const answers = ({ state }) => state !== "silent" && state !== "dead";
 
@@ -78,7 +80,7 @@ export function bursts(items, machines) {
       bar(whole, [ready, "running"], [copies, "copy"], [progress, "fetching"], [failed, "trouble"]),
       row(
         dim(replicas ? `${count(ready)} of ${plural(replicas, "replica")} ready` : `Warming ahead: ${count(copies)} of ${plural(whole, "copy", "copies")}`),
-        dim(phrases(replicas && `${duration(age_s)} ${ended ? "ago" : "so far"}`, eta_s && `about ${duration(eta_s)} left`))),
+        dim(phrases(replicas && `${duration(age_s)} ${ended ? "ago" : "so far"}`, eta_s && progress >= TIMED_SHARE * (waiting || coming) && `about ${duration(eta_s)} left`))),
       work.length > 0 && row(
         dim(phrases(`${plural(work.length, "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`, rebuilding && `${count(rebuilding)} from a delta`)),
         dim(`${bytes(sum(work, (one) => one.bytes_per_s))}/s`)),
@@ -100,11 +102,12 @@ export function deployments(items) {
     const coming = counts.queued + counts.placed;
     const notes = phrases(halted && "halted", more.machines > 1 && `${more.machines} machines each`, canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
       doubted && `${count(doubted)} not answering`, more.unconfirmed && `${count(more.unconfirmed)} unconfirmed`, more.attachments && plural(more.attachments, "attachment"),
-      reloading && `${count(reloading)} reloading`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
+      more.reload && "reloads in place", reloading && `${count(reloading)} reloading`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
     return versionLink(version, "item",
       row(name(title), el("span", `${count(up_to_date)} / ${count(replicas)}`)),
       bar(Math.max(replicas, counts.running + coming), [up_to_date, "running"], [old, "copy"], [coming + reloading, "fetching"], [doubted, "trouble"]),
-      el(".row.dim", name(version), dim(notes)),
+      el(".row.dim", name(version)),
+      notes ? dim(notes) : null,
       ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
       serving_version && serving_version !== version && !outgoing[serving_version] && el(".row.dim", name(`serving ${serving_version}`)),
       previous_version && !releases.some((each) => each.previous) && el(".row.dim", name(`previous ${previous_version}`)),
@@ -113,6 +116,12 @@ export function deployments(items) {
   };
   return orElse(items.map(item), "None. Make one with weightline scale.");
 }
+
+export const teams = (items) => items.map(({ name: team, gpus: quota, used_gpus: used, preemptible_gpus: preemptible }) =>
+  link(startsLink({ search: `team=${team}` }), "item",
+    row(name(team), el(quota !== null && used > quota ? "span.warning" : "span", quota === null ? plural(used, "GPU") : `${count(used)} of ${plural(quota, "GPU")}`)),
+    quota !== null && bar(Math.max(quota, used + preemptible), [used, "running"], [preemptible, "copy"]),
+    (quota === null || preemptible > 0) && dim(phrases(quota === null && "no quota", preemptible && `${count(preemptible)} more preemptible`))));
 
 export function holders(focus, machines, faded) {
   const [held, serving] = [new Set(focus.holders), new Set(focus.serving)];
@@ -131,12 +140,13 @@ export function holders(focus, machines, faded) {
 
 export function versions(items, matching) {
   if (!items.length) return orElse([], "No version to show.");
-  const item = ({ version, bytes: size, copies, running, note, last_used_at, retained }) =>
+  const item = ({ version, bytes: size, copies, running, note, last_used_at, retained, base, delta_bytes }) =>
     versionLink(version, "item.columns",
       Object.assign(row(name(version), note ? el("span.warning", note) : last_used_at && dim(`used ${duration(Math.max(0, Date.now() / 1000 - last_used_at))} ago`)), {
         title: phrases(last_used_at && `last used ${new Date(last_used_at * 1000).toLocaleString()}`, retained && `the last ${plural(retained, "tag")} retained`),
       }),
-      dim(bytes(size)), el("span", count(copies)), el("span", count(running)));
+      dim(bytes(size)), el("span", count(copies)), el("span", count(running)),
+      base && el("span.dim.delta", `a delta of ${bytes(delta_bytes)} from ${base}`));
   return [
     el(".item.columns", ...["Name", "Size", "Copies", "Servers"].map(dim)),
     ...items.map(item),

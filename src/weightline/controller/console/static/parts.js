@@ -8,11 +8,8 @@ export const row = (...parts) => el(".row", ...parts);
 export const phrases = (...parts) => parts.filter(Boolean).join(" · ");
 export const orElse = (items, text) => (items.length ? items : [el("p.empty", text)]);
 
-// A long name is cut in the middle, so that a version keeps its tag.
-export function name(text) {
-  const cut = Math.max(text.includes(":") ? text.lastIndexOf(":") : text.length - 6, text.length - 20, 0);
-  return Object.assign(el("span.name", cut > 0 && el("span", text.slice(0, cut)), text.slice(cut)), { title: text });
-}
+// Names may differ in any part, so a long one wraps and is never cut.
+export const name = (text) => Object.assign(el("span.name", text), { title: text });
 
 export function link(change, spec, ...children) {
   return Object.assign(el(spec ? `a.${spec}` : "a", ...children), { href: linkTo(change) });

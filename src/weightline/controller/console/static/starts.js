@@ -15,7 +15,10 @@ const GRID = [0.01, 0.1, 1, 10, 60, 600, 3600, 86400, 604800];
 const state = (start) => el("span.state", dot(STATE_COLOURS[start.state] ?? "held"), start.state);
 const waited = (start, now) => Math.max(0, (start.running_at ?? start.ended_at ?? now) - start.created_at);
 const holder = ({ owner, deployment }) => (owner ? `Pod ${owner.namespace}/${owner.name}` : deployment && `Deployment ${deployment}`);
-const where = ({ machine, members }) => `${machine ?? ""}${members.length ? ` +${members.length - 1}` : ""}`;
+const where = ({ site, machine, members }) => phrases(site, `${machine ?? ""}${members.length ? ` +${members.length - 1}` : ""}`);
+// This console has only its own site's machines.
+const machineLink = (machine, isHere) => machine && (isHere ? link({ view: "fleet", machine }, "", machine) : machine);
+const doing = ({ phase, base }) => (base ? `rebuilding from ${base}` : phase);
 const reasonText = ({ code, message }) => `${message} [${code}]`;
 
 export function figures({ overall, reasons }) {
@@ -65,7 +68,7 @@ export function list({ items, more, now }) {
     const { progress, reason } = start;
     const note = reason
       ? el(start.ended_at ? "span.note.failure" : "span.note.warning", reason.message)
-      : el("span.note.dim", progress ? `${progress.phase} ${percent(progress.done_bytes, progress.total_bytes)}` : SOURCES[start.source] ?? "");
+      : el("span.note.dim", progress ? `${doing(progress)} ${percent(progress.done_bytes, progress.total_bytes)}` : SOURCES[start.source] ?? "");
     return marked(link({ start: start.id }, "item.start",
       dim(clock(byFailure ? start.ended_at : start.created_at)), el("div", name(start.version), el("span.note.dim", holder(start) || start.id)), state(start),
       name(where(start)), el("span", start.state === "refused" ? "" : seconds(waited(start, now))), note), start.id === chosen.start);
@@ -78,14 +81,16 @@ export function list({ items, more, now }) {
   ];
 }
 
-function member(each) {
+function member(each, isHere) {
   const { rank, machine, progress } = each;
   return row(
-    el("span", dim(`Rank ${rank} `), machine && link({ view: "fleet", machine }, "", machine)),
-    progress && dim(`${progress.phase} ${percent(progress.done_bytes, progress.total_bytes)}`), state(each));
+    el("span", dim(`Rank ${rank} `), machineLink(machine, isHere)),
+    progress && dim(`${doing(progress)} ${percent(progress.done_bytes, progress.total_bytes)}`), state(each));
 }
 
-export function explanation({ start, decisions, seconds: taken, others, delays }) {
+export function explanation({ start, decisions, seconds: taken, others, delays }, ownSite) {
+  const isHere = !start.site || start.site === ownSite;
+  const further = Object.entries(start.with ?? {});
   const section = (title, ...parts) => el(".item", el("h3", title), ...parts);
   const fact = (label, value) => (value ? el(".fact", dim(label), el("span", value)) : null);
   const phases = Object.entries(taken).filter(([phase]) => phase !== "running");
@@ -98,13 +103,15 @@ export function explanation({ start, decisions, seconds: taken, others, delays }
     el(".item",
       row(link({ view: "fleet", version: start.version }, "shrinks", name(start.version)), state(start)),
       start.reason && el(start.ended_at ? "span.failure" : "span.warning", reasonText(start.reason)),
-      fact("Id", start.id), fact("For", holder(start)), fact("Requested", clock(start.created_at)),
+      fact("Id", start.id), fact("Team", start.team), fact("For", holder(start)), fact("Requested", clock(start.created_at)),
       fact("Ended", start.ended_at && clock(start.ended_at)),
-      fact("Machine", start.machine && link({ view: "fleet", machine: start.machine }, "", start.machine)),
-      fact("Copy was", SOURCES[start.source]), fact("Runtime", start.runtime), fact("Endpoint", start.endpoint),
+      fact("Site", start.site), fact("Machine", machineLink(start.machine, isHere)),
+      ...further.map(([title, version]) => fact("With", `${title} = ${version}`)),
+      fact("Reloading", start.next_version && `to ${start.next_version}`), fact("Reloaded", start.reloaded_at && clock(start.reloaded_at)),
+      fact(further.length ? "Farthest copy" : "Copy was", SOURCES[start.source]), fact("Runtime", start.runtime), fact("Endpoint", start.endpoint),
       fact("Priority", (start.priority || start.preemptible) && phrases(`${start.priority}`, start.preemptible && "preemptible")),
-      fact("Now", progress && `${progress.phase}, ${bytes(progress.done_bytes)} of ${bytes(progress.total_bytes)}`)),
-    start.members.length > 0 && section("Members", ...start.members.map(member)),
+      fact("Now", progress && `${doing(progress)}, ${bytes(progress.done_bytes)} of ${bytes(progress.total_bytes)}`)),
+    start.members.length > 0 && section("Members", ...start.members.map((each) => member(each, isHere))),
     attached.length > 0 && section(plural(attached.length, "attachment"), ...attached.flatMap(([title, each]) =>
       [row(name(`${title} = ${each.version}`), dim(each.state)), each.reason && el("span.warning", reasonText(each.reason))])),
     phases.length > 0 && section(`${title} ${seconds(total)}`,

@@ -34,8 +34,10 @@ class Deployments:
         self._due: dict[str, None] = {}
         self._queue = context.planner.queue
         self._quotas = context.cache.state.quotas
-        self._capped: dict[str, int] = {}
-        """The deployments that their quota held below their count at their last pass, and to how many."""
+        self._capped: dict[str, dict[str, None]] = {}
+        """By team, the deployments that its quota has held below their count."""
+        self._most_used: dict[str, int] = {}
+        """What each of those teams has used at most since then."""
         self._start_ended = False
         self._openings = (0, 0)
         self._led_since_s = 0.0
@@ -105,21 +107,25 @@ class Deployments:
 
     def offer_room(self) -> None:
         """Gives freed GPUs to the deployments that lack replicas, before a later request can take them."""
-        if (self._room_was_freed and (self._queue.waiting or self._due)) or (
-            self._capped and self._may_grow()
-        ):
+        quota_was_freed = self._capped and self._note_freed_quota()
+        if quota_was_freed or (self._room_was_freed and (self._queue.waiting or self._due)):
             self.reconcile()
 
-    def _may_grow(self) -> dict[str, None]:
-        known = self._cache.state.deployments
-        capped = self._capped.items()
-        return {name: None for name, count in capped if self._quotas.count_for(known[name])[0] > count}
+    def _note_freed_quota(self) -> bool:
+        freed = [team for team in self._capped if self._note_use(team) < self._most_used[team]]
+        for team in freed:
+            self._due |= self._capped.pop(team)
+            del self._most_used[team]
+        return bool(freed)
+
+    def _note_use(self, team: str) -> int:
+        self._most_used[team] = max(used := self._quotas.used(team), self._most_used.get(team, 0))
+        return used
 
     def reconcile(self) -> None:
+        self._note_freed_quota()
         state = self._cache.state
-        due = (
-            dict.fromkeys(self._queue.waiting if self._room_was_freed else ()) | self._may_grow() | self._due
-        )
+        due = dict.fromkeys(self._queue.waiting if self._room_was_freed else ()) | self._due
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
         is_early = self._cache.working_s - self._led_since_s < REPLACE_WITHIN_S
         unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
@@ -158,9 +164,8 @@ class Deployments:
         deployment = self._without_unaffordable_fallback(self._with_grant(deployment, deployment))
         count, over_quota = self._quotas.count_for(deployment)
         if over_quota:
-            self._capped[deployment.name] = count
-        else:
-            self._capped.pop(deployment.name, None)
+            self._note_use(team := owner_of(deployment.name, self._cache.state.teams))
+            self._capped.setdefault(team, {})[deployment.name] = None
         after = rollout.advance(replace(deployment, replicas=count))
         granted = self._quotas.grant_after_pass(after, count)
         return replace(
@@ -321,8 +326,6 @@ class Deployments:
         record = new or old
         if isinstance(new, Deployment):
             self._due[new.name] = None
-        elif isinstance(old, Deployment):
-            self._capped.pop(old.name, None)
         elif isinstance(record, Team):
             self._due |= {name: None for name in self._rollouts if owner_of(name, [record.name])}
         elif isinstance(record, Machine):
