@@ -88,12 +88,14 @@ class Quotas:
             gpus[account.team] += held * account.preemptible
         return gpus
 
-    def fit(self, team: str, spec: StartSpec, count: int) -> tuple[int, Reason | None]:
-        """How many of so many more replicas the quota lets in, and why not all."""
+    def fit(
+        self, team: str, spec: StartSpec, count: int, used: int | None = None
+    ) -> tuple[int, Reason | None]:
+        """How many of so many more replicas the quota lets in, and why not all. `used` is a guest's."""
         quota = self._quota(team, spec)
         if quota is None or count <= 0 or not spec.replica_gpus:
             return count, None
-        fitting = max(0, quota - self.used(team)) // spec.replica_gpus
+        fitting = max(0, quota - (self.used(team) if used is None else used)) // spec.replica_gpus
         if fitting >= count:
             return count, None
         message = (

@@ -1,18 +1,21 @@
 """A team's quota stops it from growing, and stops nothing else."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from tests.support.deployments import run_until
 from tests.support.queueing import QueueFleet
 from weightline.kubernetes.gate.verdicts import refusal
-from weightline.policy.sites.splitting import shortage, split
+from weightline.policy.sites.splitting import held_to_quota, shortage, split
 from weightline.records import commands
+from weightline.records.anywhere import Offer, RemoteStart, Tier
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty, Node
 from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.reasons import Reason
-from weightline.records.starts import Owner, StartSpec, State
+from weightline.records.starts import CopySource, Owner, Start, StartSpec, State
 
 CHAT = "t/chat"
 
@@ -172,6 +175,16 @@ def test_a_site_offers_only_what_is_left_of_it():
     assert sum(pick.replicas for pick in split(offers, 5)) == 2
     assert shortage(offers).cause == "over_quota"
     assert fleet.scheduler.anywhere.offer("here", StartSpec("t/a:1", preemptible=True)).reason is None
+
+
+@pytest.mark.parametrize(("guest", "offered"), [(True, 1), (False, 9)])
+def test_the_site_that_asks_holds_a_guest_to_it(guest, offered):
+    state, spec = with_quota(3).catalog, StartSpec("t/a:1")
+    state.sites["far"] = SimpleNamespace(name="far", guest=guest)
+    for id, given in enumerate((spec, spec, replace(spec, preemptible=True), StartSpec("a:1"))):
+        state.apply(RemoteStart(f"s{id}", Start(f"s{id}", given, State.RUNNING, 0.0, site="far"), "", 0))
+    offer = held_to_quota(Offer("far", (Tier(9, CopySource.DISK, 0.0),)), spec, state)
+    assert sum(tier.replicas for tier in offer.tiers) == offered
 
 
 def test_a_pod_beyond_it_keeps_its_gate_and_gets_no_volume():

@@ -5,7 +5,7 @@ and goes to another only after the first, which must be trusted, has committed i
 """
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -17,7 +17,7 @@ from weightline.policy.scheduler.lifecycle import REMEMBERED_ENDS
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.startups import Startups
 from weightline.policy.sites.membership import are_linked, own_site
-from weightline.policy.sites.splitting import less_promised, shortage, split
+from weightline.policy.sites.splitting import first_of, held_to_quota, less_promised, shortage, split
 from weightline.records import commands
 from weightline.records.anywhere import (
     AWAITING_SITE,
@@ -27,7 +27,6 @@ from weightline.records.anywhere import (
     RemoteStart,
     Share,
     Split,
-    Tier,
     asked_id,
     asker_of,
 )
@@ -73,7 +72,7 @@ class Anywhere:
             return replace(offer, reason=tiers)
         left, over_quota = self._starts.within_quota(spec, sum(tier.replicas for tier in tiers))
         if over_quota:
-            tiers = list(_first(tiers, left))
+            tiers = list(first_of(tiers, left))
         startup_s, is_timed = self._startups.of(spec)
         return replace(
             offer,
@@ -164,7 +163,9 @@ class Anywhere:
         """Gives out the ids in order. Those that are refused come last, as a key's record expects."""
         given = self._state.remote_starts_at
         offers = [
-            less_promised(offer, plan.spec, given.get(offer.site, {}).values())
+            held_to_quota(
+                less_promised(offer, plan.spec, given.get(offer.site, {}).values()), plan.spec, self._state
+            )
             if offer.site != own
             else self.offer(own, plan.spec)
             for offer in offers
@@ -335,13 +336,6 @@ class Anywhere:
                 self._starts.given_ids.clear()
         cache = self._cache
         return [cache.end(Start(id, spec, State.QUEUED, cache.now), State.REFUSED, refusal) for id in ids]
-
-
-def _first(tiers: Sequence[Tier], replicas: int) -> Iterator[Tier]:
-    for tier in tiers:
-        if replicas > 0:
-            yield replace(tier, replicas=min(replicas, tier.replicas))
-        replicas -= tier.replicas
 
 
 def _recalling(sites: Sequence[str]) -> Reason:

@@ -2,17 +2,19 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from statistics import median
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from weightline.policy.sites.places import NOT_ALLOWED_HERE, may_hold
-from weightline.records.anywhere import SITE_UNREACHABLE, Offer, RemoteStart
+from weightline.policy.state import CatalogState
+from weightline.records.anywhere import SITE_UNREACHABLE, Offer, RemoteStart, Tier
 from weightline.records.reasons import Code, Reason
 from weightline.records.sites import Site
 from weightline.records.starts import CopySource, StartSpec
+from weightline.records.teams import team_asking
 from weightline.records.versions import Terms
 
 ROUND_TRIPS_TO_ENTER = 5
@@ -120,6 +122,31 @@ def less_promised(offer: Offer, spec: StartSpec, given: Iterable[RemoteStart]) -
             tiers.append(replace(tier, replicas=count))
             room -= count * offer.replica_gpus
     return replace(offer, tiers=tuple(tiers), free_gpus=max(0, offer.free_gpus - gpus))
+
+
+def first_of(tiers: Sequence[Tier], replicas: int) -> Iterator[Tier]:
+    for tier in tiers:
+        if replicas > 0:
+            yield replace(tier, replicas=min(replicas, tier.replicas))
+        replicas -= tier.replicas
+
+
+def held_to_quota(offer: Offer, spec: StartSpec, state: CatalogState) -> Offer:
+    """A guest knows no quotas, so the site that asks counts what it has itself given to that guest."""
+    team, site = team_asking(spec, state.teams), state.sites.get(offer.site)
+    if not (team and site and site.guest):
+        return offer
+
+    def resolved(it: StartSpec) -> StartSpec:
+        version = state.versions.get(it.version)
+        return it.with_defaults(version.gpus, version.terms.machines) if version else it
+
+    given = (each.start.spec for each in state.remote_starts_at.get(site.name, {}).values())
+    used = sum(
+        resolved(s).replica_gpus for s in given if team_asking(s, state.teams) == team and not s.preemptible
+    )
+    left, reason = state.quotas.fit(team, resolved(spec), sum(tier.replicas for tier in offer.tiers), used)
+    return replace(offer, tiers=tuple(first_of(offer.tiers, left)), reason=reason) if reason else offer
 
 
 def shortage(offers: Sequence[Offer]) -> Reason:

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from weightline.controller.api.across.own_site import OwnSite
-from weightline.policy.sites.splitting import eligible, is_sane, shortlist, worth_waiting_s
+from weightline.policy.sites.splitting import eligible, held_to_quota, is_sane, shortlist, worth_waiting_s
 from weightline.records.anywhere import SITE_UNREACHABLE, Offer
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.names import shown
@@ -88,4 +88,5 @@ class Offers:
             return Offer(site, reason=Reason(Code.NO_CAPACITY, str(error)[:300], SITE_UNREACHABLE))
         if not is_sane(offer):
             return Offer(site, reason=Reason(Code.NO_CAPACITY, "its offer makes no sense", SITE_UNREACHABLE))
-        return replace(offer, site=site, round_trip_s=self._sites.round_trip_s(site) or 0.0)
+        offer = replace(offer, site=site, round_trip_s=self._sites.round_trip_s(site) or 0.0)
+        return held_to_quota(offer, spec, self._core.catalog.state)

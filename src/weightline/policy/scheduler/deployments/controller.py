@@ -174,9 +174,9 @@ class Deployments:
 
     def _without_unaffordable_fallback(self, deployment: Deployment) -> Deployment:
         """Gives up a good release of which not one replica fits the quota, if one of the new release does."""
-        if deployment.canary or self._quotas.count_for(deployment)[0]:
+        if deployment.canary or deployment.halted or self._quotas.count_for(deployment)[0]:
             return deployment
-        alone = replace(without_halt(deployment), last_good=None)
+        alone = replace(deployment, last_good=None)
         return alone if self._quotas.count_for(alone)[0] else deployment
 
     def _with_grant(self, changed: Deployment, known: Deployment | None) -> Deployment:
