@@ -35,6 +35,6 @@ def test_a_replica_outlasts_a_crash_behind_a_long_cut_and_the_healing(up, tmp_pa
         assert eventually(answer) == second_run
         assert {first_run, second_run} <= set(client.logs(adopted.id).text.split())
 
-        client.delete_deployment("chat")
+        client.stop(first.id)  # The only id that its server knows.
         eventually(lambda: client.get_start(adopted.id).state is State.STOPPED)
         assert not answer()

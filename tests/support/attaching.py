@@ -64,7 +64,7 @@ class AttachingFleet(Fleet):
         }
 
     def _holding(self, start: Start) -> Holding:
-        held, loads = super()._holding(start), self.held.setdefault(start.name, {})
+        held, loads = super()._holding(start), self.held.setdefault(start.server_id, {})
         if held.phase is not Phase.READY:
             return held
         wanted = orders_for(self.catalog, self.catalog.machines[start.machine], 1, 1).wanted_by(start)
@@ -83,5 +83,5 @@ class AttachingFleet(Fleet):
         if load.step is Step.WAITING:
             return replace(load, step=Step.STAGED)
         if load.step is Step.STAGED:
-            return load if load.name in self.loaded(start.name) else replace(load, step=Step.LOADING)
+            return load if load.name in self.loaded(start.server_id) else replace(load, step=Step.LOADING)
         return Load(*load.key, Step.GONE, REFUSAL) if self.refuses(start, wanted) else Load(*load.key)

@@ -43,7 +43,7 @@ class Fleet:
         self._checker = CommitChecker()
         self.catalog, self.ended = self._checker.state, self._checker.ended
         self.now = 1_000_000.0
-        self.revision = 1
+        self.generation = self.revision = 1
         self.epoch = 1
         self.stuck: set[str] = set()
         self.silent: set[str] = set()
@@ -60,7 +60,7 @@ class Fleet:
         self._launched_under: dict[str, str | None] = {}
         self._sequence = itertools.count(1)
         self._copies: dict[str, dict[str, None]] = {}
-        self.scheduler.committed(1, self.revision, self.now)
+        self.scheduler.committed(self.generation, self.revision, self.now)
         self.scheduler.lead(self.epoch, self.now)
         for index in range(machines):
             self.spec = replace(self.spec, rack=f"r{index % racks}")
@@ -102,7 +102,7 @@ class Fleet:
         earlier = self.scheduler
         self.epoch += 1
         self.scheduler = Scheduler(self.settings, Random(self.epoch))
-        self.scheduler.committed(1, self.revision, self.now)
+        self.scheduler.committed(self.generation, self.revision, self.now)
         self.scheduler.follow(self.catalog, self.now)
         if rebuilt:
             self.scheduler.continue_drains_of(earlier)
@@ -144,7 +144,7 @@ class Fleet:
 
     def report(self, name: str, *holdings: Holding, incarnation: int | None = None) -> None:
         incarnation = incarnation or self.catalog.machines[name].incarnation
-        report = Report(name, incarnation, next(self._sequence), 1, self.revision, holdings)
+        report = Report(name, incarnation, next(self._sequence), self.generation, self.revision, holdings)
         self.scheduler.hear(report, self.now)
 
     def commit(self) -> list[Change]:
@@ -152,7 +152,7 @@ class Fleet:
         self.guidance |= step.guidance
         self._checker.committed(changes)
         self.revision += 1
-        self.scheduler.committed(1, self.revision, self.now)
+        self.scheduler.committed(self.generation, self.revision, self.now)
         return changes
 
     def run(self, seconds: float, each_tick: Callable[[], None] = lambda: None) -> None:

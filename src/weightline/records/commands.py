@@ -37,6 +37,8 @@ class StopStarts(Data, tag=True):
     version: str | None = None
     team: str = ""
     """Of the version's starts, only this team's."""
+    lost: dict[str, tuple[str, ...]] = {}
+    """Lost replicas, whose servers may run on: the machines of each, by its `server_id`."""
 
 
 class SaveVersion(Data, tag=True):

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.support.deployments import change
-from tests.support.scheduling import Fleet
+from tests.support.deployments import change, chat
+from tests.support.scheduling import TICK_S, Fleet
 from weightline.records import commands
 from weightline.records.starts import Start, StartSpec, State
 
@@ -134,3 +134,41 @@ def test_a_member_whose_peers_were_stopped_gets_no_drain(is_heard):
     heal(fleet)
     fleet.run(0.5)
     assert not reprieved(fleet)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("is_back", [False, True])
+def test_the_stop_of_a_lost_replica_reaches_its_server(size, is_back):
+    fleet, (stopped, other) = cut_off(size=size)
+    if is_back:
+        heal(fleet)
+    fleet.submit(commands.StopStarts(lost={stopped.server_id: stopped.machines}))
+    fleet.fail_over()
+    heal(fleet)
+    fleet.run(30)
+    assert adopted(fleet) == {other.name: State.RUNNING} and len(fleet.running()) == 2 * (size + (size > 1))
+
+
+def test_a_release_that_a_finished_roll_has_replaced_is_never_offered_again():
+    fleet, _ = cut_off(spare=2)
+    change(fleet, version="a:2", max_unavailable=1)
+    fleet.run(60)
+    fleet.unhealthy = {start.name for start in fleet.running("a:2")}
+    heal(fleet)
+    assert not fleet.running("a:1") and reprieved(fleet) == 2
+
+
+def test_a_release_that_has_halted_meanwhile_is_not_adopted():
+    fleet, _ = cut_off(spare=3)
+    change(fleet, version="a:2")
+    while not fleet.running("a:2"):
+        fleet.run(TICK_S)
+    (bad,) = fleet.running("a:2")
+    fleet.silence(bad.machine)
+    fleet.submit(commands.DeclareDead((bad.machine,)))
+    fleet.join("late")
+    fleet.breaks = lambda start: start.spec.version == "a:2" and start.server_id != bad.name
+    while not chat(fleet).halted:
+        fleet.run(TICK_S)
+    heal(fleet)
+    assert bad.name not in adopted(fleet)

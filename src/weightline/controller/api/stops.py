@@ -1,7 +1,7 @@
 """Calls that stop starts. The leader gets a slice at a time, so that no stop holds it up."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, count, repeat
 
 from weightline.controller.api.context import Api, check_could_exist
@@ -27,7 +27,7 @@ routes = Routes()
 
 @routes("DELETE /v1/starts/{id}", "start", Lane.WRITE)
 async def stop_start(api: Api, id: str, key: str | None) -> StartView:
-    """Stop or cancel a start. One that has ended stays as it is."""
+    """Stop or cancel a start. One that has ended stays as it is, but a lost one's server is stopped."""
     return (await stop_starts(api, views.StopBody((id,)), key)).items[0]
 
 
@@ -43,6 +43,7 @@ async def stop_starts(
         starts = {start.name: start for start in await known_starts(api, body.ids)}
         if body.version is not None:
             check_could_exist(body.version)
+    await _stop_lost_servers(api, starts.values())
     live = [name for name, start in starts.items() if start.state not in ENDED_STATES]
     keys: Iterator[str | None] = repeat(None)
     if body.version is not None:
@@ -66,6 +67,13 @@ async def stop_starts(
         task.add_done_callback(_forget)
         starts |= await asyncio.shield(task)
     return await page_of(api, starts.values())
+
+
+async def _stop_lost_servers(api: Api, starts: Iterable[Start]) -> None:
+    """A lost replica's server would be adopted. This needs no key, since a late copy stops the same ones."""
+    lost = [(s.server_id, s.machines) for s in starts if s.state is State.LOST and s.deployment]
+    for first in range(0, len(lost), STOP_SLICE):
+        await api.core.submit(StopStarts(lost=dict(lost[first : first + STOP_SLICE])))
 
 
 async def _stop_newest(

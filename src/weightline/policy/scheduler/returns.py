@@ -5,6 +5,8 @@ deployment's is adopted, and the deployment then drains whatever it has too much
 An end is final, so an adopted server gets a new start. The machine takes work once no lost server is left.
 """
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from weightline.policy.scheduler import roster
@@ -12,10 +14,11 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.lifecycle import DRAIN_S, Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
+from weightline.records.deployments import Deployment
 from weightline.records.machines import Reprieve
 from weightline.records.names import version_of
 from weightline.records.reports import Holding, Phase
-from weightline.records.starts import Member, State, member_id
+from weightline.records.starts import Member, StartSpec, State, member_id
 
 AWAIT_MEMBERS_S = 8.0
 """How long a group's server waits for the group's other machines to come back too."""
@@ -59,6 +62,17 @@ class Returns:
         if reprieves:
             self._back_since[name] = since_s
 
+    def stop(self, server_id: str, machines: tuple[str, ...]) -> None:
+        """Stops a lost replica's servers if they were adopted, and otherwise sees that they never are."""
+        for rank, name in enumerate(machines):
+            if (machine := self._machines.get(name)) is None:
+                continue
+            server = member_id(server_id, rank) if machines[1:] else server_id
+            if server in machine.reprieves:
+                self._cache.write(replace(machine, reprieves=machine.reprieves | {server: Reprieve.DRAIN}))
+            for start in [s for s in self._cache.state.starts_on[name].values() if s.launched_as == server]:
+                self._starts.stop(start)
+
     def _lost_servers(self, name: str) -> dict[str, Holding] | None:
         """None until the machine is heard, and its agent knows that it was declared dead."""
         if (machine := self._machines.get(name)) is None or self._liveness.is_silent(name):
@@ -97,13 +111,12 @@ class Returns:
         return replica
 
     def _is_of_use(self, held: Holding) -> bool:
-        """Its deployment may have been deleted meanwhile, and the name used for something else."""
+        """Its deployment may have been deleted meanwhile, or have given its release up."""
         state = self._cache.state
         if (deployment := state.deployments.get(held.deployment or "")) is None:
             return False
         versions = [state.versions.get(version_of(name)) for name in held.spec.versions]
-        releases = (deployment.spec, *(release.spec for release in deployment.history))
-        is_known = deployment.restored or held.spec.whole.ranked_as(deployment.spec) in releases
+        is_known = deployment.restored or held.spec.whole.ranked_as(deployment.spec) in _in_use(deployment)
         return is_known and all(each and not (each.purged or each.barred) for each in versions)
 
     def _adopt(self, servers: dict[str, Holding]) -> None:
@@ -140,6 +153,14 @@ class Returns:
                 self._lifecycle.run(replace(start, reason=held.reason), held)
         if head.member:
             roster.form(cache, replica)
+
+
+def _in_use(deployment: Deployment) -> Iterator[StartSpec]:
+    """The releases that may still get traffic: the last that served in full, and those of a roll from it."""
+    for spec in (deployment.target, *(release.spec for release in reversed(deployment.history))):
+        yield spec
+        if spec == deployment.last_good:
+            return
 
 
 def _servers_of(member: Member) -> dict[str, str]:

@@ -388,6 +388,8 @@ class Scheduler:
             raise WeightlineError.of(refusal)
 
     def _stop(self, command: commands.StopStarts) -> list[Start]:
+        for server_id, its_machines in command.lost.items():
+            self._returns.stop(server_id, its_machines)
         remotes = self.state.remote_starts
         chosen = {s.name: s for s in map(self.state.live_start, command.ids) if s and not s.member}
         if command.version is not None:
