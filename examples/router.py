@@ -13,7 +13,9 @@ import socket
 import threading
 import time
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
+from contextlib import suppress
+from itertools import chain
 
 import aiohttp
 from aiohttp import web
@@ -33,6 +35,8 @@ class Router:
     def __init__(self, client: Client) -> None:
         self._client = client
         self._replicas: dict[str, list[StartView]] = {}
+        self._lost: dict[str, StartView] = {}
+        """By endpoint, those whose machines were declared dead, and that have failed no request since."""
         self._busy: Counter[str] = Counter()
         self._shunned_until: dict[str, float] = {}
         self._open: Counter[str] = Counter()
@@ -43,14 +47,34 @@ class Router:
         while True:
             try:
                 with self._client.follow_endpoints() as stream:
-                    for endpoints in stream:
-                        replicas: dict[str, list[StartView]] = {name: [] for name in self._replicas}
-                        for start in (*endpoints, *endpoints.unconfirmed):
-                            replicas.setdefault(start.deployment or "", []).append(start)
-                        self._replicas = replicas
+                    for number, endpoints in enumerate(stream):
+                        self._take([*endpoints, *endpoints.unconfirmed], after_gap=not number)
             except WeightlineError as error:
                 log.warning("keeping the last list: %s", error)
                 time.sleep(random.uniform(0.2, 1))
+
+    def watch_lost(self) -> None:
+        """A machine gets no new server while it is dead. Afterwards its ports may go to other models."""
+        while True:
+            time.sleep(1)
+            with suppress(WeightlineError):
+                lost = self._lost.copy()
+                for endpoint in lost.keys() - self._on_dead_machines(list(lost.values())).keys():
+                    self._lost.pop(endpoint, None)
+
+    def _take(self, listed: list[StartView], after_gap: bool) -> None:
+        replicas: dict[str, list[StartView]] = {}
+        for start in listed:
+            replicas.setdefault(start.deployment or "", []).append(start)
+        ids, before = {start.id for start in listed}, chain(*self._replicas.values())
+        gone = [each for each in before if each.id not in ids and (each.reason or after_gap)]
+        with suppress(WeightlineError):
+            self._lost |= self._on_dead_machines(gone)
+        self._replicas = replicas
+
+    def _on_dead_machines(self, starts: list[StartView]) -> dict[str, StartView]:
+        dead = {machine.name for machine in self._client.machines(state="dead")} if starts else ()
+        return {each.endpoint: each for each in starts if each.endpoint and each.machine in dead}
 
     async def connections(self, _: web.Application) -> AsyncIterator[None]:
         timeout = aiohttp.ClientTimeout(sock_connect=CONNECT_S, sock_read=300)
@@ -75,6 +99,7 @@ class Router:
                 tried.add(replica.id)
                 if (response := await self._pass_on(request, body, replica)) is not None:
                     return response
+                self._lost.pop(replica.endpoint or "", None)
                 now = time.monotonic()
                 self._shunned_until = {id: at for id, at in self._shunned_until.items() if at > now}
                 self._shunned_until[replica.id] = now + SHUN_S
@@ -85,7 +110,10 @@ class Router:
             self._open -= Counter([name])
 
     def _choose(self, name: str, adapter: str | None, tried: set[str]) -> StartView | None:
-        """One that is unconfirmed gets its share, since it may be cut off only from the controllers."""
+        """One that is unconfirmed gets its share, since it may be cut off only from the controllers.
+
+        A lost one is the last resort, since it may have missed a roll.
+        """
 
         def has_adapter(start: StartView) -> bool:
             return not adapter or (
@@ -96,8 +124,12 @@ class Router:
             is_shunned = self._shunned_until.get(start.id, 0) > time.monotonic()
             return is_shunned, self._busy[start.id], start.reason is not None, random.random()
 
-        replicas = (each for each in self._replicas.get(name, ()) if each.id not in tried and each.endpoint)
-        return min(filter(has_adapter, replicas), key=cost, default=None)
+        def best(replicas: Iterable[StartView]) -> StartView | None:
+            untried = (each for each in replicas if each.id not in tried and each.endpoint)
+            return min(filter(has_adapter, untried), key=cost, default=None)
+
+        lost = (each for each in self._lost.copy().values() if each.deployment == name)
+        return best(self._replicas.get(name, ())) or best(lost)
 
     async def _pass_on(self, request: web.Request, body: bytes, to: StartView) -> web.StreamResponse | None:
         """None if nothing of an answer has been sent, so that another replica can be tried."""
@@ -136,7 +168,8 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=8000, help="0 takes any free one")
     options = parser.parse_args()
     router = Router(Client.from_file())
-    threading.Thread(target=router.follow, daemon=True).start()
+    for task in (router.follow, router.watch_lost):
+        threading.Thread(target=task, daemon=True).start()
     app = web.Application(client_max_size=64 << 20, handler_args={"auto_decompress": False})
     app.cleanup_ctx.append(router.connections)
     app.add_routes([web.get("/", router.demand), web.route("*", "/{deployment}/{path:.*}", router.route)])

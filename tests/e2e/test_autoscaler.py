@@ -116,6 +116,10 @@ def test_they_serve_through_every_failure(up: Up, tmp_path: Path) -> None:
         cluster.fault("cut", *MACHINES)
         eventually(lambda: not (found := client.endpoints()) and len(found.unconfirmed) >= REPLICAS)
         traffic.flows(hosts)
+        # The cut outlasts `dead_after_s`.
+        client.manage("declare-dead", MACHINES)
+        assert not (found := client.endpoints()) and not found.unconfirmed
+        traffic.flows(hosts)
         cluster.fault("heal", *MACHINES)
 
         lost = sorted(settled())[:2]
