@@ -300,6 +300,8 @@ BROKEN = [
     ("start_lost", [call(135, LIVE)]),
     ("key_broken", [call(150, "POST /v1/starts", start("queued", id="t"), body=BODY)]),
     ("launched_twice", [launch(135)]),
+    ("stop_ignored", [call(150, LIVE, start("running", id="t", launched_as="s"))]),
+    ("adopted_wrongly", [call(150, LIVE, start("running", id="t", launched_as="s", deployment="d"))]),
     ("gpu_used_twice", [launch(135, start="t", clashes=["s"])]),
     ("gpu_booked_twice", [event(133, start("running")), event(134, start("placed", id="t"))]),
     ("stream_broken", [event(133, start("running")), event(134, start("placed"))]),
@@ -474,3 +476,28 @@ def test_a_controller_that_is_cut_off_excuses_no_machine():
 def test_a_start_is_stuck_only_within_one_generation(lost_at, stuck):
     shown = [call(at, LIVE, start("stopping", id="t")) for at in (150, 180)]
     assert ("stuck_start" in reported([*shown, loss(lost_at - 1, lost_at)])) == stuck
+
+
+REPLICA = call(133, LIVE, start("running", deployment="d", running_at=131))
+KILLED = fault(134, 134.1, "kill_child") | {"starts": ["s"]}
+NO_CATALOG = fault(133, 137, "pause", "c0")
+
+
+@pytest.mark.parametrize(
+    ("extra", "is_allowed"),
+    [
+        ([REPLICA, KILLED, NO_CATALOG], True),
+        ([REPLICA, KILLED, fault(133, 137, "cut")], True),
+        ([REPLICA, KILLED, call(135.5, "POST /v1/stops", sent=134, body={"ids": []})], True),
+        ([REPLICA, KILLED], False),
+        ([KILLED, NO_CATALOG], False),
+        ([REPLICA, NO_CATALOG], False),
+        ([REPLICA, fault(134, 135, "crash")], False),
+        ([REPLICA, KILLED | {"starts": ["t"]}, NO_CATALOG], False),
+        ([REPLICA, KILLED, NO_CATALOG, launch(137)], False),
+        ([REPLICA, KILLED, NO_CATALOG, fault(134.5, 135, "kill")], False),
+        ([call(137, LIVE, start("running", deployment="d", running_at=136.5)), KILLED, NO_CATALOG], False),
+    ],
+)
+def test_only_a_running_replica_that_was_killed_with_no_catalog_is_launched_again(extra, is_allowed):
+    assert ("launched_twice" not in reported([*extra, launch(136)])) == is_allowed

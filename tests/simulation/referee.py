@@ -95,11 +95,9 @@ class Referee(CommitChecker):
     def _check_adoption(self, start: Start) -> None:
         before = self.ended[self.adopted.get(start.server_id, start.server_id)]
         assert before.state is State.LOST and before.name not in self._stopping, f"{before.name} was to stop"
-        assert (before.machine, before.gpus, before.deployment) == (
-            start.machine,
-            start.gpus,
-            start.deployment,
-        )
+        for field in ("machine", "attempt", "gpus", "deployment"):
+            assert getattr(before, field) == getattr(start, field), f"{start.name} has another {field}"
+        assert start.server_id in self.agents[start.machine].launches, f"{start.name} adopted no server"
         self.adopted[start.server_id] = start.name
 
     def check_end(self, start: Start) -> None:

@@ -169,6 +169,8 @@ class FakeAgent:
         self._squeezed: set[File] = set()
         """Files that lost their pages while they were fetched."""
         self._scans: list[int] = []
+        self._crashed: dict[str, Start] = {}
+        """The servers that have ended under this process, and whose GPUs it has yet to report as free."""
         self.tell(events.RuntimesLoaded(LOADINGS, frozenset({None}), CACHE_ONLY, frozenset({"prestart"})))
         self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted(), self.deleted_under_mounts))
         adopted = tuple(map(_adoption, self.servers.values()))
@@ -264,6 +266,8 @@ class FakeAgent:
         for message in self.state.messages(self.clock()):
             if isinstance(message, Report):
                 self._assert_shielded(message)
+                for held in (held for held in message.holdings if held.phase is Phase.EXITED):
+                    self._crashed.pop(held.start_id, None)
             self.send(message)
         for follow_up in launched:
             self.tell(follow_up)
@@ -384,7 +388,7 @@ class FakeAgent:
         self.tell(events.PagesLocked(order.job, numbers))
 
     def end_server(self, start_id: str) -> None:
-        del self.servers[start_id]
+        self._crashed[start_id] = self.servers.pop(start_id).start
         self.hooks = [run for run in self.hooks if run[0] != start_id]
         self.tell(events.ServerExited(start_id, Reason(Code.SERVER_EXITED, "it exited")))
 
@@ -476,8 +480,11 @@ class FakeAgent:
         self.tell(events.ServerReady(start_id))
 
     def _launch(self, start: Start) -> events.ServerLaunched:
-        is_restart = start.state is State.RUNNING and start.deployment and not start.member
-        assert start.name not in (self.servers if is_restart else self.launches), "launched twice"
+        if start.name in self.launches:
+            last = self._crashed.pop(start.name, None)
+            assert last and start.state is State.RUNNING, "launched twice"
+            assert start.deployment and not start.member, "only a deployment's single server may run again"
+            assert (last.attempt, last.gpus) == (start.attempt, start.gpus), "restarted elsewhere"
         assert start.spec.runtime != "prestart" or self.prestarted.pop(start.name).ready
         self._assert_gpus_free(start)
         files = self._files_of(start)

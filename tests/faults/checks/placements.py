@@ -2,10 +2,12 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
 from tests.faults.checks.history import (
+    CLOCK_ERROR_S,
     ENDED,
     SETTLING_S,
     STAGE,
@@ -21,6 +23,8 @@ from tests.faults.record import Entry
 
 LIVE = "GET /v1/starts?state=live"
 MOST_RESTARTS = 5
+STALL_S = 0.5
+WRONG_CLOCKS = {"clock_jump", "set_clock"}
 
 
 def _may_follow(earlier: Sighting, later: Sighting) -> bool:
@@ -129,27 +133,45 @@ def launched_twice(history: History) -> Iterator[Violation]:
 
 
 def _may_restart(history: History, before: Entry, launch: Entry) -> bool:
-    """Only a replica that ran, in its place, with no catalog to ask. `gpu_used_twice` finds an overlap."""
+    """Only a running replica that was killed, in its place. `gpu_used_twice` finds an overlap."""
+    server, machine = launch["start"], launch["machine"]
     seen = (
-        one
+        one.start
         for start, sightings in history.sightings.items()
-        if history.server_of(start) == launch["start"]
+        if history.server_of(start) == server
         for one in sightings
     )
-    reads = (read["at"] for read in history.reads[launch["start"]] if read["at"] < launch["at"])
-    span = max(reads, default=before["at"]) - SETTLING_S, launch["at"]
-    return (
-        any(one.start["deployment"] and one.start.get("running_at") for one in seen)
-        and all(before[key] == launch[key] for key in ("machine", "gpus", "version"))
-        and (
-            history.had_trouble([*history.controllers, "catalog"], *span)
-            or history.suffered(launch["machine"], *span, UNHEARD | {"delay", "spoil-link"})
-            or any(
-                span[0] < stall["at"] and stall["at"] - stall["seconds"] < span[1]
-                for stall in history.of["stall"]
-            )
-        )
+    clocks = (one["action"] for node in history.controllers for one in history.troubles[node])
+    ran_by = launch["at"] + CLOCK_ERROR_S if WRONG_CLOCKS.isdisjoint(clocks) else math.inf
+    kills = (
+        fault["began"]
+        for fault in history.troubles[machine]
+        # On separate machines the record does not say which servers a kill hit.
+        if fault["action"] == "kill_child" and (server in fault.get("starts", ()) or history.of["boot"])
+        if before["at"] < fault["at"] and fault["began"] < launch["at"]
     )
+    reboots = (one for one in history.troubles[machine] if one["action"] in ("kill", "wipe", "old_disk"))
+    return (
+        any(one["deployment"] and (one.get("running_at") or math.inf) < ran_by for one in seen)
+        and all(before[key] == launch[key] for key in ("machine", "gpus", "version"))
+        and not any(before["at"] < one["began"] < launch["at"] for one in reboots)
+        and any(_may_have_had_no_answer(history, machine, began, launch["at"]) for began in kills)
+    )
+
+
+def _may_have_had_no_answer(history: History, machine: str, begin: float, end: float) -> bool:
+    """A busy host stalls the catalog with no fault, which the clients then notice too."""
+    stalls = [(one["at"] - one["seconds"], one["at"]) for one in history.of["stall"]]
+    stalls += [(c["sent"], c["at"]) for c in history.of["call"] if c["method"] != "GET" and _has_stalled(c)]
+    return (
+        history.had_trouble([*history.controllers, "catalog"], begin - SETTLING_S, end)
+        or history.suffered(machine, begin - SETTLING_S, end, UNHEARD | {"delay", "spoil-link"})
+        or any(since < end and begin - SETTLING_S < until for since, until in stalls)
+    )
+
+
+def _has_stalled(write: Entry) -> bool:
+    return write["path"].startswith(("/v1/starts", "/v1/stops")) and write["at"] - write["sent"] > STALL_S
 
 
 def adopted_wrongly(history: History) -> Iterator[Violation]:
@@ -232,10 +254,19 @@ def _came_after(history: History, shown: Sighting, moment: float) -> bool:
 
 
 def stop_ignored(history: History) -> Iterator[Violation]:
+    """A stop holds for the server, so also under any start that adopts it."""
+    stopped_at: dict[str, float] = {}
     for call in history.calls("DELETE /v1/starts/", 200) + history.calls("POST /v1/stops", 200):
         for start in starts_in(call):
             if start["state"] in ("queued", "placed", "running"):
                 yield Violation("stop_ignored", str(call))
+            elif start["id"] in history.certain:
+                stopped_at.setdefault(history.server_of(start["id"]), call["at"])
+    for start, sightings in history.certain.items():
+        if (server := history.server_of(start)) != start:
+            later = (one for one in sightings if one.sent > stopped_at.get(server, math.inf))
+            if undone := next((one for one in later if one.stage < STAGE["stopping"]), None):
+                yield Violation("stop_ignored", f"{undone} has the server of {server}, which was stopped")
 
 
 def deployment_reverted(history: History) -> Iterator[Violation]:

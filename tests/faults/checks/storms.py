@@ -54,7 +54,8 @@ def dropped_after_cut(history: History) -> Iterator[Violation]:
             declared = history.suffered(
                 end.start["machine"], cut["began"], cut["at"] + DRAIN_S, {"declare-dead"}
             )
-            if deployment == STEADY and server not in adopted and not declared:
+            is_given_up = declared or end.start["id"] in history.stop_sent
+            if deployment == STEADY and server not in adopted and not is_given_up:
                 yield Violation("not_adopted", str(end))
 
 
