@@ -12,6 +12,7 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import aiohttp
@@ -42,28 +43,33 @@ def show(what: str, seconds: list[float]) -> None:
     print(f"{what:52} p50 {p50:7.1f}  p99 {p99:7.1f} ms, of {len(seconds)}", flush=True)
 
 
-def flood(url: str, tokens: list[str], connections: int) -> None:
-    async def ask(session: aiohttp.ClientSession, token: str) -> None:
-        body, headers = (
-            {"version": VERSION, "replicas": 5, "gpus": TOO_MANY},
-            {"Authorization": f"Bearer {token}"},
-        )
-        while True:
+def flood(url: str, groups: list[list[str]], connections: int, seconds: float) -> list[int]:
+    """How many calls were served for each group of tokens. All groups have as many connections."""
+    served, until = [0] * len(groups), time.monotonic() + seconds
+
+    async def ask(session: aiohttp.ClientSession, group: int, number: int) -> None:
+        body = {"version": VERSION, "replicas": 5, "gpus": TOO_MANY}
+        headers = {"Authorization": f"Bearer {groups[group][number % len(groups[group])]}"}
+        while time.monotonic() < until:
             async with session.post(f"{url}/v1/starts", json=body, headers=headers) as reply:
                 await reply.read()
+                served[group] += reply.status == 200 and time.monotonic() < until
 
     async def run() -> None:
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
-            await asyncio.gather(*(ask(session, tokens[n % len(tokens)]) for n in range(connections)))
+            await asyncio.gather(
+                *(ask(session, g, n) for n in range(connections) for g in range(len(groups)))
+            )
 
     asyncio.run(run())
+    return served
 
 
 def measure(cluster: LocalCluster, model: Path, options: argparse.Namespace) -> None:
     admin, urls = cluster.client(), ClusterFile.load(cluster.layout.cluster_file).api
     for version in (VERSION, "a/m:1", "public/m:1"):
         admin.publish(version, model, warm=0)
-    for name in "ab":
+    for name in "abc":
         admin.set_team(name)
     member = Client(urls, admin.make_token("member", "start", team="a").token)
     for what, (runs, call) in CALLS.items():
@@ -73,22 +79,23 @@ def measure(cluster: LocalCluster, model: Path, options: argparse.Namespace) -> 
                 seconds[who].append(timed(call, client))
         for who, taken in seconds.items():
             show(f"{what}, by {who}", taken)
+    lone = admin.make_token("lone", "start", team="c").token
     for team in (None, "b"):
         tokens = [admin.make_token(f"{team}-{n}", "start", team=team).token for n in range(options.tokens)]
-        flooder = multiprocessing.get_context("spawn").Process(
-            target=flood, args=(urls[0], tokens, options.connections)
-        )
-        flooder.start()
-        try:
-            time.sleep(4)
-            taken, until = [], time.monotonic() + options.seconds
-            while time.monotonic() < until:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+            flooding, taken = (
+                pool.submit(flood, urls[0], [tokens, [lone]], options.connections, options.seconds),
+                [],
+            )
+            time.sleep(options.seconds / 3)
+            while not flooding.done():
                 taken.append(timed(CALLS["a start of its own version"][1], member))
-            assert flooder.is_alive(), "the flood broke off"
-        finally:
-            flooder.kill()
-            flooder.join()
-        show(f"a start, beside a flood of {'one' if team else 'no'} team's tokens", taken)
+                time.sleep(0.1)
+        many, one = flooding.result()
+        print(
+            f"{len(tokens)} tokens of {'one' if team else 'no'} team got {many} calls, and a lone token {one}"
+        )
+        show("a modest team's start meanwhile", taken)
 
 
 def main() -> None:
@@ -96,8 +103,8 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--tokens", type=int, default=200)
-    parser.add_argument("--connections", type=int, default=2000)
-    parser.add_argument("--seconds", type=float, default=8)
+    parser.add_argument("--connections", type=int, default=1000)
+    parser.add_argument("--seconds", type=float, default=15)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         (model := Path(folder, "model")).mkdir()

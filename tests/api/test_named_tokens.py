@@ -124,3 +124,16 @@ def test_a_site_that_is_cut_off_keeps_its_tokens_and_no_restore_brings_a_revoked
     )
     lab.fault("heal", "site:s1")
     eventually(lambda: there("GET", "/v1/deployments").status == 401)
+
+
+def test_a_controller_that_is_cut_off_serves_a_named_token_nothing_but_metrics(up):
+    cluster = up(controllers=3, machines=1)
+    with cluster.client() as admin:
+        doomed, kept = (Http(cluster, 2, admin.make_token(name, "read").token) for name in ("doomed", "kept"))
+        eventually(lambda: kept("GET", "/v1/openapi.json").status == 200)
+        cluster.fault("cut", "c2")
+        eventually(lambda: Http(cluster)("DELETE", "/v1/tokens/doomed").status == 200)
+    assert doomed("GET", "/v1/openapi.json").status in (401, 503)
+    assert kept("GET", "/metrics").status == 200
+    cluster.fault("heal", "c2")
+    eventually(lambda: doomed("GET", "/v1/openapi.json").status == 401)

@@ -305,7 +305,8 @@ class _Front:
         try:
             with self._places[route.lane].held_by(caller or _caller(request, "")) as backlog:
                 async with asyncio.timeout_at(until) as deadline:
-                    if principal.name:
+                    # Metrics matter most while the catalog is away.
+                    if principal.name and route.role != "metrics":
                         await self._api.principals.confirm(request)
                     if principal.team:
                         request[_VIEWER] = self._api.principals.viewer(request, principal.team)
