@@ -9,6 +9,7 @@ from tests.support.confined import shell
 from tests.support.launcher import kill_servers, launcher, until
 from weightline.agent.launcher.caches import Caches
 from weightline.policy.agent.events import CachesFound, ServerExited, ServerLaunched
+from weightline.records.loads import MAIN, Wanted
 
 
 @pytest.fixture
@@ -17,7 +18,7 @@ def home(tmp_path):
     kill_servers(tmp_path)
 
 
-def engine(**keys: bool) -> dict:
+def engine(**keys: object) -> dict:
     """It lists its cache, fails on a `poison` that it did not write, and adds an entry."""
     script = 'ls "$0"; [ ! -e "$0/poison" ] || exit 1; touch "$0/$1"'
     return {"r": shell(script, "{cache_dir}", "{entry}", params={"entry": "first"}, **keys)}
@@ -65,3 +66,15 @@ async def test_a_copy_keeps_times_and_links_reads_nothing_outside_and_obeys_the_
     caches.bequeath(str(old), str(third))
     await caches.prepare(str(third), None)
     assert not list(third.iterdir())
+
+
+async def test_what_a_reload_writes_reaches_no_other_release_even_after_the_agents_restart(home):
+    on_load = {"command": ["touch", "{cache_dir}/{version}"]}
+    async with launcher(home, runtimes := engine(inherit_cache=True, on_load=on_load)) as agent:
+        agent.add_copy("m:2", w="new")
+        await agent.move(await agent.run("r"), Wanted(MAIN, "m:2", 1))
+    async with launcher(home, runtimes) as agent:
+        assert await agent.output(await agent.run("r", "m:3", cache_from="m:1")) == "ready\n"
+        assert await agent.output(await agent.run("r")) == "ready\n"
+        assert await agent.output(await agent.run("r")) == "first\nready\n"
+        assert await agent.output(await agent.run("r", "m:2", cache_from="m:1")) == "first\nm:2\nready\n"

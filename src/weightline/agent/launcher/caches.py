@@ -1,7 +1,8 @@
 """The folders that servers see as `{cache_dir}`: one for each runtime, version and version that fills it.
 
 A new one may begin as a copy of an earlier release's. No folder is shared between releases, so nothing that
-a release writes reaches the one that it is rolled back to.
+a release writes reaches the one that it is rolled back to. A server that reloads does take its folder into
+another release, so no further start is given that one.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 from hashlib import sha256
-from itertools import chain
+from itertools import chain, count
 from math import inf
 from pathlib import Path
 from urllib.parse import quote, unquote
@@ -24,13 +25,15 @@ from weightline.agent import trees
 from weightline.common.threads import in_thread
 from weightline.policy.agent.layout import version_in
 from weightline.records.machines import copy_folder
-from weightline.records.names import model_of
+from weightline.records.names import model_of, version_of
 
 log = logging.getLogger(__name__)
 
 _DELETED = "@deleted-"
 _FILLED_FROM = "~"
 """No version's name has this character."""
+RELOADS = "~reloads"
+"""Ends the name of the file, beside a folder, that lists the copies which its servers have reloaded."""
 
 
 class Caches:
@@ -52,6 +55,18 @@ class Caches:
         """What one release's cache version holds must not reach the release that it is rolled back to."""
         suffix = _FILLED_FROM + sha256(filling.encode()).hexdigest()[:12] if filling else ""
         return f"{self.root}/cache-of-{quote(runtime, safe='')}/{copy_folder(version)}{suffix}"
+
+    async def unmixed(self, folder: str) -> str:
+        """The folder, or what takes its place once a server has reloaded on it."""
+        return (await in_thread("cache", _succession, folder))[-1][0]
+
+    async def fit_for(self, heir: str, ancestor: str) -> str:
+        """Of a folder and those that took its place, the one that a release may begin with a copy of.
+
+        One that servers have reloaded on passes only to the newest release that wrote to it.
+        """
+        found = await in_thread("cache", _succession, ancestor)
+        return next(folder for folder, newest in found if newest in (heir, None))
 
     def hold(self, folder: str) -> None:
         self._users[folder] += 1
@@ -86,13 +101,16 @@ class Caches:
         """`Report.caches`, given the runtimes whose caches are inherited. It blocks."""
         found = set()
         with suppress(OSError):
-            for folder in self.root.glob("cache-of-*/*"):
+            for folder in self._folders():
                 with suppress(OSError):
                     if not folder.name.startswith(_DELETED) and any(folder.iterdir()):
                         runtime = unquote(folder.parent.name.removeprefix("cache-of-"))
                         found.add((runtime, version_in(folder.name.partition(_FILLED_FROM)[0])))
         found |= {(runtime, model_of(version)) for runtime, version in found if runtime in inheriting}
         return tuple(sorted(found))
+
+    def _folders(self) -> list[Path]:
+        return [path for path in self.root.glob("cache-of-*/*") if not path.name.endswith(RELOADS)]
 
     def _inherit(self, ancestor: Path, folder: Path) -> None:
         if folder.exists() or not ancestor.exists():
@@ -114,7 +132,7 @@ class Caches:
             _fill(folder, contents)
 
     def _trim(self, in_use: set[str], doubted: set[str]) -> None:
-        sizes = {folder: _disk_bytes(folder) for folder in self.root.glob("cache-of-*/*")}
+        sizes = {folder: _disk_bytes(folder) for folder in self._folders()}
         room: float = self._cap_bytes
         # The newest that fit stay, so one that is over the cap by itself does not push the others out.
         for folder in sorted(sizes, key=lambda path: (str(path) not in in_use, -path.lstat().st_mtime)):
@@ -124,9 +142,23 @@ class Caches:
                 try:
                     # Moved aside first, so that a crash cannot leave half a cache to be used.
                     doomed = folder.rename(folder.with_name(f"{_DELETED}{os.urandom(8).hex()}"))
+                    Path(f"{folder}{RELOADS}").unlink(missing_ok=True)
                     trees.remove(str(doomed))
                 except OSError as error:
                     log.warning("cannot delete a cache, which stays on the disk: %s", error)
+
+
+def _succession(first: str) -> list[tuple[str, str | None]]:
+    """Each folder with the newest version that was reloaded on it, up to the first that has none."""
+    found: list[tuple[str, str | None]] = []
+    for number in count():
+        folder = f"{first}{_FILLED_FROM}{number}" if number else first
+        try:
+            versions = dict.fromkeys(map(version_of, Path(folder + RELOADS).read_text("latin-1").split()))
+        except (FileNotFoundError, NotADirectoryError):
+            break
+        found.append((folder, next(reversed(versions), "")))
+    return [*found, (folder, None)]
 
 
 def _fill(folder: Path, contents: Path) -> None:

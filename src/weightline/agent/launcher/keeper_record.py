@@ -61,6 +61,8 @@ class Request(SimpleNamespace):
     copy: Mount
     unwritten: "tuple[str, list[Entry]] | None" = None
     """Where the copy lies and its files, if its write-back has not ended. The server gets a private one."""
+    cache_note: str | None = None
+    """The file in which a reload first notes its version, since that may write to the server's cache."""
     load: "Call | None" = None
     unload: "Call | None" = None
     failure: bytes = b"null"

@@ -149,6 +149,9 @@ class Loader:
             return 0.0
         self._note(key, stage)
         try:
+            if request.cache_note:
+                with open(request.cache_note, "ab") as note:
+                    note.write(f"{key[1]}\n".encode())
             # A member that takes no calls acts when rank 0 does.
             return 0.0 if self._hooks.call(call) else float(call["timeout_s"])
         except (Refusal, OSError) as error:

@@ -415,13 +415,7 @@ class Servers:
             if "host" in runtime.placeholders or any(hook.http for hook in runtime.hooks.values()):
                 preparation.addresses = await self._host.addresses()
             if "cache_dir" in runtime.placeholders:
-                filling = start.spec.with_versions.get(CACHE)
-                cache = preparation.cache = self._caches.folder(name, start.spec.version, filling)
-                self._hold_cache(cache, preparation.held)
-                contents = self._copies_of(start).get(filling or "")
-                if runtime.inherit_cache and start.cache_from:
-                    self._caches.bequeath(self._caches.folder(name, start.cache_from, filling), cache)
-                await self._prepare_cache(start.name, cache, contents, runtime.ready_timeout_s)
+                await self._prepare_cache(start, name, runtime, preparation)
         except (WeightlineError, OSError) as error:
             return _cannot_launch(error)
         return None
@@ -498,21 +492,35 @@ class Servers:
         log.info("%s %s: %s with the runtime %s", verb, start.name, start.spec.copy, name)
         return launched
 
-    async def _prepare_cache(self, start_id: str, cache: str, contents: str | None, limit_s: float) -> None:
+    async def _prepare_cache(
+        self, start: Start, name: str, runtime: Runtime, preparation: _Preparation
+    ) -> None:
         if self._caches.root.is_relative_to(self._root):
             raise WeightlineError(
                 Code.BAD_CONFIG, "set the agent's `cache_dir` to a folder outside its `dir`"
             )
-        slow = Reason(Code.NOT_READY, f"its cache folder {cache} is still being prepared", "filling_cache")
-        trouble = events.ServerTrouble(start_id, slow)
+        message = f"its cache folder in {self._caches.root} is still being prepared"
+        slow = Reason(Code.NOT_READY, message, "filling_cache")
+        trouble = events.ServerTrouble(start.name, slow)
         timer = asyncio.get_running_loop().call_later(EXPLAIN_AFTER_S, self._emit, trouble)
         try:
-            async with asyncio.timeout(limit_s):
-                await self._caches.prepare(cache, contents)
+            async with asyncio.timeout(runtime.ready_timeout_s):
+                await self._make_cache(start, name, runtime, preparation)
         except TimeoutError:
             raise WeightlineError.of(slow) from None
         finally:
             timer.cancel()
+
+    async def _make_cache(self, start: Start, name: str, runtime: Runtime, preparation: _Preparation) -> None:
+        filling = start.spec.with_versions.get(CACHE)
+        own = self._caches.folder(name, start.spec.version, filling)
+        cache = preparation.cache = await self._caches.unmixed(own)
+        self._hold_cache(cache, preparation.held)
+        contents = self._copies_of(start).get(filling or "")
+        if runtime.inherit_cache and start.cache_from:
+            ancestor = self._caches.folder(name, start.cache_from, filling)
+            self._caches.bequeath(await self._caches.fit_for(start.spec.version, ancestor), cache)
+        await self._caches.prepare(cache, contents)
 
     async def _review_caches(self, trim: bool) -> None:
         if trim:
