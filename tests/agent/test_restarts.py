@@ -7,7 +7,7 @@ from tests.support.fake_agent import manifest_of
 from weightline.policy.agent import events
 from weightline.policy.agent.restarts import MOST_RESTARTS
 from weightline.records.custody import CustodyOrders
-from weightline.records.loads import Step, Wanted
+from weightline.records.loads import MAIN, Goal, Step, Wanted
 from weightline.records.reasons import Code
 from weightline.records.reports import Phase
 from weightline.records.starts import Member, State
@@ -75,6 +75,7 @@ def test_none_runs_on_a_copy_that_was_damaged_since(silently):
     [
         {"deployment": None},
         {"member": Member("group", 0)},
+        {"has_turn": True},
         {"yields_to": "another"},
         {"state": State.STOPPING, "stop_at": 1e9},
     ],
@@ -97,3 +98,26 @@ def test_its_attachments_are_asked_for_again_with_no_new_orders():
     tick(scene, 2)
     scene.settle()
     assert [(load.name, load.step) for load in scene.holding(name).loads] == [("lora", Step.LOADED)]
+
+
+def test_it_runs_again_while_it_waits_for_its_turn_to_reload():
+    scene, name = crashed(reload=Wanted(MAIN, "lora:1", 1, Goal.STAGED))
+    tick(scene, 2)
+    scene.settle()
+    assert (scene.phase(name), scene.holding(name).loads[0].step) == (Phase.READY, Step.STAGED)
+
+
+def test_the_attachment_in_whose_hook_it_ended_is_blamed_and_not_given_to_it_again():
+    scene, name = crashed()
+    agent = scene.agent
+    tick(scene, 2)
+    scene.settle()
+    scene.attachments[name] = Wanted("first", "lora:1", 1), Wanted("next", "lora:1", 2)
+    scene.send_orders()
+    scene.settle(lambda: [*agent.disk_chores(), *agent.fetch_chores(), *agent.read_chores()])
+    assert [load.step for load in scene.holding(name).loads] == [Step.LOADING] * 2
+    agent.end_server(name)
+    tick(scene, 2)
+    scene.settle()
+    first, other = scene.holding(name).loads
+    assert (first.step, first.reason.cause, other.step) == (Step.GONE, "hook_failed", Step.LOADED)

@@ -78,6 +78,11 @@ class Load(Data):
         return self.name, self.version, self.serial
 
 
+def ended_while_loading(replica: str, why: Reason) -> Reason:
+    """Why an attachment has failed whose server ended in its hook."""
+    return Reason(why.code, f"{replica} ended while loading it: {why.message}", HOOK_FAILED)
+
+
 class Prestart(Data):
     """A process that was begun with no weights. The agent does that by itself for a queued start."""
 

@@ -14,7 +14,7 @@ from weightline.records.catalog import Deletion
 from weightline.records.limits import MAX_SERVER_ATTACHMENTS
 from weightline.records.loads import Load, Step
 from weightline.records.machines import Duty
-from weightline.records.starts import StartSpec
+from weightline.records.starts import Start, StartSpec
 
 
 def serving(replicas: int, machines: int = 0, **limits: float) -> AttachingFleet:
@@ -325,3 +325,27 @@ def test_another_leaders_binding_of_the_same_name_leaves_nothing_in_the_indexes(
     state.apply(replace(binding, attachment=Target(binding.start, True).attachment("sql")))
     state.apply(Deletion(Binding, binding.name))
     assert not (state.bindings_of or state.bindings_on or state.bound_on or state.wanted_by)
+
+
+def test_a_server_that_answers_no_probe_while_it_loads_one_is_left_to_finish() -> None:
+    fleet, since = serving(3), {}
+
+    def is_busy(start: Start, load: Load) -> bool:
+        busy = (
+            load.step is Step.LOADING and fleet.elapsed_s < since.setdefault(load.key, fleet.elapsed_s) + 10
+        )
+        (fleet.unhealthy.add if busy else fleet.unhealthy.discard)(start.name)
+        return busy
+
+    fleet.delays = is_busy
+    fleet.attach("sql", "a:1", 1)
+    fleet.run(15)
+    assert len(since) == len(fleet.routed("sql")) == 1
+
+
+def test_one_that_hangs_a_server_is_not_tried_on_the_next_meanwhile() -> None:
+    fleet = serving(4)
+    fleet.delays = lambda start, load: load.step is Step.LOADING and not fleet.unhealthy.add(start.name)
+    fleet.attach("sql", "a:1")
+    fleet.run(20)
+    assert len(fleet.unhealthy) == 1

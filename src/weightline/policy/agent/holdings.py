@@ -32,7 +32,7 @@ from weightline.policy.agent.events import (
 )
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.layout import copy_path
-from weightline.policy.agent.loads import Loads, reloading, reported
+from weightline.policy.agent.loads import Loads, reloading, reported, to_blame
 from weightline.policy.agent.pins import UNLAUNCHED, Hold, LoadHold
 from weightline.policy.agent.pods import Pods
 from weightline.policy.agent.prestarts import Prestarts
@@ -283,13 +283,14 @@ class Holdings:
         hold = self.holds[event.start_id]
         if hold.phase is not Phase.STOPPING:
             hold.reason = event.reason
-        hold.phase, hold.trouble, hold.damage = Phase.EXITED, None, None
+        hold.phase, hold.trouble, hold.damage, hold.blamed = Phase.EXITED, None, None, to_blame(hold)
         self.loads.review(hold)
         orders, ordered = self._orders, self._ordered.get(event.start_id)
         if not (orders and orders.custody and ordered and ordered.spec == hold.start.spec):
             return
         if restart := restarts.after(ordered, hold.reason, hold.restart):
             self.holds[event.start_id] = Hold(ordered, Phase.PINNED, restart=restart)
+            self.loads.rule_out(self.holds[event.start_id], hold.blamed)
             self.loads.obey(replace(orders, starts=(ordered,)))
 
     def advance(

@@ -6,6 +6,7 @@ STOPPING until no process has its files. Its hook, like a launch, directly follo
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator
+from itertools import count
 from math import inf
 
 from msgspec.structs import replace
@@ -13,7 +14,16 @@ from msgspec.structs import replace
 from weightline.policy.agent.actions import ActionQueue, ForgetLoad, MoveLoad
 from weightline.policy.agent.events import FoundLoad, LoadMoved
 from weightline.policy.agent.pins import Hold, LoadHold
-from weightline.records.loads import HOOK_FAILED, MAIN, STILL_IN_USE, Goal, Load, Step, Wanted
+from weightline.records.loads import (
+    HOOK_FAILED,
+    MAIN,
+    STILL_IN_USE,
+    Goal,
+    Load,
+    Step,
+    Wanted,
+    ended_while_loading,
+)
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
@@ -35,6 +45,7 @@ class Loads:
         self._holds = holds
         self._actions_due = actions_due
         self._give_up = give_up
+        self._turns = count(1)
 
     def adopt(self, server: Hold, found: Iterable[FoundLoad]) -> None:
         for each in found:
@@ -59,6 +70,13 @@ class Loads:
                 if each.goal is not Goal.STAGED and hold.goal is not Goal.GONE:
                     hold.goal = each.goal
             self.review(server)
+
+    def rule_out(self, server: Hold, failed: Iterable[Load]) -> None:
+        """A server that is run again is not given what ended the one before."""
+        for load in failed:
+            hold = self._add(server, Wanted(*load.key))
+            hold.failure = load.reason
+            self._end(hold)
 
     def review(self, server: Hold) -> None:
         """Call it when the orders have changed, and when the server has been launched or has ended."""
@@ -155,6 +173,7 @@ class Loads:
 
     def _ask(self, hold: LoadHold, goal: Goal) -> None:
         hold.asked, hold.step, hold.due = goal, _ONCE_ASKED[goal], False
+        hold.turn = next(self._turns)
         facts = bool(hold.unconfirmed), hold.failure, bool(hold.private_bytes)
         self._actions_due.add(MoveLoad(hold.server.start.name, Wanted(*hold.key, goal), *facts))
 
@@ -178,7 +197,21 @@ class Loads:
             self._actions_due.add(ForgetLoad(hold.server.start.name, hold.key))
 
 
+def to_blame(server: Hold) -> tuple[Load, ...]:
+    """The attachment in whose hook a server has failed, and any that it refused but did not let go of."""
+    if server.reason is None:
+        return ()
+    begun = [hold for hold in server.loads.values() if hold.is_begun and hold.phase in ALIVE]
+    first = min((hold.turn for hold in begun if hold.step is Step.LOADING), default=None)
+    return tuple(
+        Load(*hold.key, Step.GONE, ended_while_loading(server.start.replica_id, server.reason))
+        for hold in begun
+        if hold.key[0] and (hold.step is Step.UNLOADING or (hold.step, hold.turn) == (Step.LOADING, first))
+    )
+
+
 def reported(server: Hold) -> Iterator[Load]:
+    yield from server.blamed
     for hold in server.loads.values() if server.phase is not Phase.EXITED else ():
         if hold.step is not Step.LOADED:
             yield Load(*hold.key, hold.step, hold.trouble or hold.failure or hold.reason)

@@ -5,7 +5,7 @@ from math import inf
 from typing import NamedTuple
 
 from weightline.policy.agent.restarts import Restart
-from weightline.records.loads import Goal, LoadKey, Prestart, Step
+from weightline.records.loads import Goal, Load, LoadKey, Prestart, Step
 from weightline.records.reasons import Reason
 from weightline.records.reports import Meeting, Phase
 from weightline.records.starts import Owner, Start
@@ -73,6 +73,8 @@ class Hold:
     private_bytes: int = 0
     """The memory of its server's private copy, if that was launched before the write-back."""
     loads: "dict[LoadKey, LoadHold]" = field(default_factory=dict)
+    blamed: tuple[Load, ...] = ()
+    """The attachments over which its server has ended."""
     prestart: Prestart | None = None
     """Once it is launched, if that was by `on_load`."""
     prestart_failed: bool = False
@@ -109,6 +111,8 @@ class LoadHold(Hold):
     """The latest orders name it, or none have come yet."""
     asked: Goal | None = None
     """What the keeper was last told."""
+    turn: int = 0
+    """The keeper takes what it is told in this order."""
     step: Step = Step.WAITING
     failure: Reason | None = None
     """Why it has gone or is going, although it was wanted."""

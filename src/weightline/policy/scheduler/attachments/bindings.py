@@ -5,11 +5,13 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler.attachments.group_hooks import GroupHooks
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import note_use
+from weightline.policy.telemetry import holding_of
 from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, Target, binding_name
 from weightline.records.catalog import Deletion
-from weightline.records.loads import MAIN, Ability, Load, LoadKey, Step
+from weightline.records.loads import HOOK_FAILED, MAIN, Ability, Load, LoadKey, Step, ended_while_loading
 from weightline.records.machines import Machine
 from weightline.records.names import part_of, version_of
 from weightline.records.reasons import Code, Reason
@@ -36,6 +38,7 @@ class Bindings:
     def __init__(self, cache: SchedulerCache, on_staged: Callable[[Binding], None]) -> None:
         self._on_staged = on_staged
         self._cache, self._state = cache, cache.state
+        self.group_hooks = GroupHooks(cache)
         self._heard: dict[str, _Heard] = {}
         self._serial = 0
         self._pauses_end_s: dict[str, float] = {}
@@ -82,7 +85,16 @@ class Bindings:
             self.delete(binding)
         elif binding.stage is Stage.ATTACHED and drain_s:
             self._write(replace(binding, stage=Stage.DRAINING, pause_s=drain_s))
+        elif binding.stage is Stage.ATTACHED and not self.group_hooks.admit(binding):
+            self._write(replace(binding, stage=Stage.DRAINING, pause_s=0.0))
+        elif binding.stage is Stage.LOADING and len(binding.machines) > 1:
+            return  # A member that has begun the hook would wait for one that skips it.
         elif binding.stage not in (Stage.DRAINING, Stage.DETACHING):
+            self.move(binding, Stage.DETACHING)
+
+    def end_drain(self, binding: Binding) -> None:
+        is_over = binding.stage is Stage.DRAINING and binding.name not in self._pauses_end_s
+        if is_over and self.group_hooks.admit(binding):
             self.move(binding, Stage.DETACHING)
 
     def delete(self, binding: Binding) -> None:
@@ -93,6 +105,15 @@ class Bindings:
     def is_staged(self, binding: Binding) -> bool:
         return all(load.step is Step.STAGED for load in self._loads_of(binding))
 
+    def is_in_hook(self, binding: Binding) -> bool:
+        """Its server is loading it, and may answer no probe meanwhile."""
+        reason = self._state.starts[binding.start].reason
+        return (
+            binding.stage is Stage.LOADING
+            and not (reason and reason.code is Code.MACHINE_SILENT)
+            and any(load.step in (Step.LOADING, Step.UNLOADING) for load in self._loads_of(binding))
+        )
+
     def may_retry(self, binding: Binding) -> bool:
         return binding.stage is Stage.FAILED and binding.name not in self._pauses_end_s
 
@@ -100,9 +121,7 @@ class Bindings:
         """Ends the pauses that are over, and yields their attachments."""
         for name in [name for name, at_s in self._pauses_end_s.items() if at_s <= self._cache.working_s]:
             del self._pauses_end_s[name]
-            if (binding := self._state.bindings[name]).stage is Stage.DRAINING:
-                self.move(binding, Stage.DETACHING)
-            yield binding.attachment
+            yield self._state.bindings[name].attachment
 
     def review(self, machine: Machine) -> None:
         """Looks only at the loads that have changed, since a server may have hundreds."""
@@ -116,12 +135,21 @@ class Bindings:
     def ended(self, start: Start) -> None:
         """A server that fails inside a hook counts against the attachment, which could end them all."""
         heard = self._heard.pop(start.name, None)
-        for load in heard.loads if heard and start.state is State.FAILED else ():
+        if start.state is not State.FAILED or start.replica_id not in self._state.bindings_on:
+            return
+        machine = self._state.machines.get(start.machine or "")
+        held = holding_of(self._cache.report_of(machine), start) if machine else None
+        blamed = list(filter(_has_ended_its_server, held.loads)) if held else []
+        # An agent that has died with the server blames none.
+        for load in blamed or [each for each in (heard.loads if heard else ()) if each.step is Step.LOADING]:
             binding = self._state.bindings.get(binding_name(start.replica_id, load.name, load.serial))
-            if load.step is Step.LOADING and binding and (known := self._attachment_of(binding)):
+            if binding and not binding.has_failed:
                 why = start.reason or Reason(Code.SERVER_EXITED, "it exited")
-                why = replace(why, message=f"{start.replica_id} ended while loading it: {why.message}")
-                self._cache.write(replace(known, proven=False, kills=known.kills + 1, reason=why))
+                self._blame(binding, ended_while_loading(start.replica_id, why))
+
+    def _blame(self, binding: Binding, why: Reason) -> None:
+        if known := self._attachment_of(binding):
+            self._cache.write(replace(known, proven=False, kills=known.kills + 1, reason=why))
 
     def _hear(self, start: Start, held: Holding, revision: int) -> None:
         state, replica = self._state, self._state.replica_of(start)
@@ -168,6 +196,8 @@ class Bindings:
                 self.delete(binding)
         elif gone:
             reason = gone[0].reason or Reason(Code.STALLED, "its machine gave it up")
+            if _has_ended_its_server(gone[0]):
+                self._blame(binding, reason)
             self._follow(self._write(replace(binding, stage=Stage.DETACHING, reason=reason)))
         elif all(load.step is Step.LOADED for load in loads):
             if not binding.is_loaded:
@@ -229,13 +259,17 @@ class Bindings:
             self._pauses_end_s.pop(old.name, None)
         if new:
             self._serial = max(self._serial, new.serial)
-            if new.stage in (Stage.DRAINING, Stage.FAILED):
+            if new.stage is Stage.FAILED or (new.stage is Stage.DRAINING and new.pause_s):
                 self._pauses_end_s[new.name] = self._cache.working_now_s + new.pause_s
         elif old and old.start in self._state.starts:
             self._deleted_at.pop(old.start, None)
             self._deleted_at[old.start] = self._cache.revision
             if len(self._deleted_at) > _REMEMBERED_REPLICAS:
                 del self._deleted_at[next(iter(self._deleted_at))]
+
+
+def _has_ended_its_server(load: Load) -> bool:
+    return load.reason is not None and load.reason.cause == HOOK_FAILED
 
 
 def inability(cache: SchedulerCache, replica: Start) -> Reason | None:

@@ -35,8 +35,9 @@ class Attachments:
         self._cache, self._state = cache, cache.state
         self._bindings = Bindings(cache, self._touch)
         self.review = self._bindings.review
+        self.may_reload = self._bindings.group_hooks.admit_reload
         self.on_handover: Callable[[Start], None] = lambda _: None
-        """It is worth asking `may_stop` again."""
+        """It is worth asking `may_stop` or `may_reload` again."""
         self._moves = Moves()
         self._due: dict[str, None] = {}
         self._open: defaultdict[Target, dict[str, None]] = defaultdict(dict)
@@ -101,6 +102,9 @@ class Attachments:
             self._due |= {binding.attachment: None for binding in self._movable(replica)}
         return self._is_handed_over(replica)
 
+    def is_handing_over(self, replica: Start) -> bool:
+        return replica.name in self._moves.replicas
+
     def sweep(self) -> None:
         now_s, leaving = self._cache.working_s, self._moves.replicas
         self._due |= dict.fromkeys(self._bindings.sweep())
@@ -120,6 +124,11 @@ class Attachments:
             self._even_out(self._grown.popitem()[0])
 
     def step(self) -> None:
+        for name in self._bindings.group_hooks.next_in_line():
+            if binding := self._state.bindings.get(name):
+                self._advance(binding.attachment)
+            elif replica := self._state.starts.get(name):
+                self.on_handover(replica)
         work = 0
         for name in list(islice(self._due, WORK_PER_STEP)):
             if (work := work + self._advance(name)) >= WORK_PER_STEP:
@@ -135,6 +144,8 @@ class Attachments:
         for binding in before:
             if binding.start not in state.starts:
                 self._bindings.delete(binding)
+            elif binding.stage is Stage.DRAINING:
+                self._bindings.end_drain(binding)
             elif wish is None:
                 self._bindings.release(binding)
         if wish:
@@ -234,6 +245,8 @@ class Attachments:
         state = self._state
         if not (state.attachments or state.bindings) or not self._leading or not (start := new or old):
             return
+        if old and new and old.has_turn and not new.has_turn:
+            self._moves.replicas.pop(new.name, None)
         if old and new and (old.state, old.is_serving) == (new.state, new.is_serving):
             return
         self._due |= dict.fromkeys(state.attachments_of.get(Target(start.name, True), ()))

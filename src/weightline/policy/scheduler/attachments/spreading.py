@@ -40,6 +40,8 @@ class Spreading:
         self._outdated: dict[str, Binding] = {}
         """Attached, with the version that the name had before."""
         self._failed: dict[str, Binding] = {}
+        self._leaving: set[str] = set()
+        """The replicas on which an earlier binding has yet to go."""
         self._paused_s = 0.0
 
     def advance(self, may_try: bool) -> bool:
@@ -72,6 +74,7 @@ class Spreading:
         elif not is_current and binding.stage is Stage.ATTACHED:
             self._outdated[binding.start] = binding
         else:
+            self._leaving.add(binding.start)
             self._bindings.release(binding)
 
     def _count(self, replica: Start) -> int:
@@ -97,7 +100,7 @@ class Spreading:
 
         shed = {id for id, binding in held.items() if binding.name in moves.bindings}
         staying = (state.starts[id] for id in held if id not in shed and id not in moves.replicas)
-        keepers = [each for each in staying if each.is_serving]
+        keepers = [each for each in staying if each.is_serving or self._bindings.is_in_hook(held[each.name])]
         keepers.sort(key=lambda each: (not self._has_it(each.name), held[each.name].serial))
         if (lack := wanted - len(keepers) - max(0, len(self._failed) - SPARE_TRIES)) <= 0:
             return keepers[:wanted]
@@ -123,6 +126,7 @@ class Spreading:
         serving = [each.name for each in chosen if each.is_serving]
         having = sum(map(self._has_it, serving))
         is_tried = any(current[id].stage is Stage.LOADING for id in serving)
+        is_tried = is_tried or any(map(self._bindings.is_in_hook, current.values()))
         refusals = sum(
             bool(each.reason and each.reason.cause == HOOK_REFUSED) for each in self._failed.values()
         )
@@ -136,11 +140,20 @@ class Spreading:
                     continue
                 if not self._wish.proven and (is_tried or not may_try or not replica.is_serving):
                     continue
+                if replica.group and not self._may_load_in_group(binding, having):
+                    swaps, having = swaps - bool(old), having - bool(old)
+                    continue
                 current[replica.name], is_tried = self._bindings.move(binding, Stage.LOADING), True
             if old:
                 swaps, having = swaps - 1, having - 1
                 # With nobody to take its requests, a drain would only make the gap longer.
                 self._bindings.release(outdated.pop(replica.name), drains=having > 0)
+
+    def _may_load_in_group(self, binding: Binding, having: int) -> bool:
+        """A group runs one hook at a time, so the name's earlier version must have gone first."""
+        if old := self._outdated.pop(binding.start, None):
+            self._bindings.release(old, drains=having > 1)
+        return not (old or binding.start in self._leaving) and self._bindings.group_hooks.admit(binding)
 
     def _trim(self, chosen: set[str]) -> None:
         are_ready = all(self._has_it(id) and self._state.starts[id].is_serving for id in chosen)

@@ -91,10 +91,12 @@ class Reloading:
     def give_turns(self, paused: set[str]) -> None:
         """`paused` has the versions whose servers have just failed."""
         census, reloads, limits = self._census, self._reloads, self._deployment.limits
+        attachments = self._context.attachments
         spare = census.available + census.just_reloaded - self._deployment.replicas + limits.max_unavailable
         waiting = [s for s in census.old if s.name in census.moving and s.reload and not s.is_loading]
         # If releases come faster than a roll ends, every replica still gets its share of them.
-        waiting.sort(key=lambda s: (not s.has_turn, s.reloaded.position if s.reloaded else (0, 0), s.name))
+        waiting.sort(key=lambda s: (s.reloaded.position if s.reloaded else (0, 0), s.name))
+        waiting.sort(key=lambda s: (not s.has_turn, not attachments.is_handing_over(s)))
         spare += sum(start.has_turn for start in waiting)
         for start in waiting:
             version = census.moving[start.name].version
@@ -110,7 +112,10 @@ class Reloading:
                 and reloads.is_staged(start)
             )
             spare -= goes or (start.has_turn and not is_fit)
-            if goes and (reloads.has_drained(start) or not limits.drain_s):
+            if goes and not attachments.may_stop(start):
+                continue
+            has_drained = reloads.has_drained(start) or not limits.drain_s
+            if goes and has_drained and attachments.may_reload(start.name):
                 if self._may_write(start):
                     reloads.load(start)
             elif goes != start.has_turn and self._may_write(start):
