@@ -103,7 +103,7 @@ class Bindings:
         self._cache.announce(binding.start)
 
     def is_staged(self, binding: Binding) -> bool:
-        return all(load.step is Step.STAGED for load in self._loads_of(binding))
+        return all(load.step in (Step.STAGED, Step.LOADING, Step.LOADED) for load in self._loads_of(binding))
 
     def is_in_hook(self, binding: Binding) -> bool:
         """Its server is loading it, and may answer no probe meanwhile."""
@@ -205,8 +205,9 @@ class Bindings:
                 if (known := self._attachment_of(binding)) and not known.proven:
                     self._cache.write(replace(known, proven=True, kills=0, reason=None))
         elif binding.is_loaded:
-            # Its agent has restarted the server.
-            self.move(binding, Stage.LOADING if stage is Stage.ATTACHED else Stage.DETACHING)
+            # Its agent has restarted the server, or the record is a backup's.
+            again = Stage.LOADING if len(loads) == 1 else Stage.STAGING
+            self.move(binding, again if stage is Stage.ATTACHED else Stage.DETACHING)
         else:
             why, was = next((load.reason for load in loads if load.reason), None), binding.reason
             if (why and (why.code, why.cause)) != (was and (was.code, was.cause)):

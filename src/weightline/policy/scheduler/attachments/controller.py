@@ -278,6 +278,10 @@ class Attachments:
             self._arriving.setdefault(new.attachment, {})[new.name] = new.start
         if binding := new or old:
             self._touch(binding)
+        if old and old.stage is Stage.DETACHING and len(old.machines) > 1:
+            for other in self._state.bindings_on.get(old.start, {}).values():
+                if other.alias == old.alias:
+                    self._touch(other)
         if old and not new:
             self._moves.bindings.discard(old.name)
             was_full = len(self._state.bindings_on.get(old.start, ())) == MAX_SERVER_ATTACHMENTS - 1

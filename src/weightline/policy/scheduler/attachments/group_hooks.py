@@ -23,9 +23,11 @@ class GroupHooks:
         cache.listen(Binding, self._changed)
 
     def admit(self, binding: Binding) -> bool:
-        """Whether its hook may run now. If not, it joins the line."""
-        if len(binding.machines) == 1 or self._is_free(binding.start):
+        """Whether its hook may run now. If another runs, it joins the line."""
+        if len(binding.machines) == 1:
             return True
+        if self._is_free(binding.start):
+            return binding.stage is not Stage.STAGING or not self._is_name_in_use(binding)
         self._lines.setdefault(binding.start, {})[binding.name] = None
         return False
 
@@ -45,6 +47,10 @@ class GroupHooks:
                 yield name
             if not line:
                 del self._lines[group]
+
+    def _is_name_in_use(self, binding: Binding) -> bool:
+        others = self._state.bindings_on[binding.start].values()
+        return any(x.alias == binding.alias and x.stage not in (Stage.STAGING, Stage.FAILED) for x in others)
 
     def _is_free(self, group: str) -> bool:
         replica = self._state.starts.get(group)

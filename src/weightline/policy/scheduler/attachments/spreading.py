@@ -40,8 +40,6 @@ class Spreading:
         self._outdated: dict[str, Binding] = {}
         """Attached, with the version that the name had before."""
         self._failed: dict[str, Binding] = {}
-        self._leaving: set[str] = set()
-        """The replicas on which an earlier binding has yet to go."""
         self._paused_s = 0.0
 
     def advance(self, may_try: bool) -> bool:
@@ -74,7 +72,6 @@ class Spreading:
         elif not is_current and binding.stage is Stage.ATTACHED:
             self._outdated[binding.start] = binding
         else:
-            self._leaving.add(binding.start)
             self._bindings.release(binding)
 
     def _count(self, replica: Start) -> int:
@@ -153,7 +150,7 @@ class Spreading:
         """A group runs one hook at a time, so the name's earlier version must have gone first."""
         if old := self._outdated.pop(binding.start, None):
             self._bindings.release(old, drains=having > 1)
-        return not (old or binding.start in self._leaving) and self._bindings.group_hooks.admit(binding)
+        return self._bindings.group_hooks.admit(binding)
 
     def _trim(self, chosen: set[str]) -> None:
         are_ready = all(self._has_it(id) and self._state.starts[id].is_serving for id in chosen)
