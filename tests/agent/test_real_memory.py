@@ -311,7 +311,8 @@ def test_no_private_copy_is_made_of_wrong_bytes(tmp_path):
     (staged := tmp_path / "staging/m@1").mkdir(parents=True)
     (staged / "weights").write_bytes(bytes(5_000_000))
     entry = "weights", 5_000_000, 65_536, digest_of(hash_chunks(bytes(4_999_999) + b"!", 65_536))
-    program = f"from {PrivateCopy.__module__} import *; PrivateCopy('{staged}', '', [{entry}]).make()"
+    program = f"from {PrivateCopy.__module__} import *; mounting.begin_mounts()\n"
+    program += f"PrivateCopy('{staged}', '', [{entry}]).make()"
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert "[Errno 5] weights did not read back" in result.stderr
 
