@@ -3,6 +3,7 @@
 import errno
 import os
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -17,7 +18,9 @@ from weightline.policy.agent.actions import BeginFlush
 
 STEP_BYTES = 8 * 1024 * 1024
 STEPS_AHEAD = 16
-"""How many steps the disk is given, over all files, before the first is waited for."""
+"""The most steps that the disk is given, over all files, before the first is waited for."""
+AHEAD_S = 0.25
+"""Nor is it given more work than this, since the end of any other fetch waits behind it."""
 THREADS = 16
 """Syncs that overlap share the file system's journal commits."""
 FEW_FILES, MANY_FILES = 4, 256
@@ -67,8 +70,8 @@ class Flush:
         self._sizes = {
             f"{order.folder}/{f.path}": f.bytes for f in sorted(order.files, key=lambda f: -f.bytes)
         }
-        large = sum(size > STEP_BYTES for size in self._sizes.values())
-        self._steps_ahead = max(1, STEPS_AHEAD // max(1, large))
+        self._large_files = sum(size > STEP_BYTES for size in self._sizes.values())
+        self._began_at = time.monotonic()
         self._written_bytes = 0
         self._reading = Pass(RateLimiter(None), from_disk=True)
 
@@ -116,13 +119,19 @@ class Flush:
         for offset in steps:
             if self.cancelled:
                 return
-            kernel.write_back(descriptor, offset, (1 + self._steps_ahead) * STEP_BYTES, kernel.START_WRITING)
+            kernel.write_back(
+                descriptor, offset, (1 + self._steps_ahead()) * STEP_BYTES, kernel.START_WRITING
+            )
             with _FAILED_WRITES.noting(descriptor), self._disk.delays.timing():
                 kernel.write_back(descriptor, offset, STEP_BYTES, kernel.WRITE_AND_WAIT)
             self._written_bytes += STEP_BYTES
         with _FAILED_WRITES.noting(descriptor), self._disk.delays.timing():
             os.fsync(descriptor)
         self._written_bytes += size - len(steps) * STEP_BYTES
+
+    def _steps_ahead(self) -> int:
+        steps_per_s = self._written_bytes / STEP_BYTES / max(time.monotonic() - self._began_at, 1e-6)
+        return max(1, min(STEPS_AHEAD, int(steps_per_s * AHEAD_S)) // self._large_files)
 
     def _sync_many(self, small: list[tuple[str, int]]) -> None:
         """One sync of the file system does for them all, but also waits for what others have written."""
