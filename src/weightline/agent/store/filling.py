@@ -30,7 +30,8 @@ log = logging.getLogger(__name__)
 EARLY_PIN_BACKLOG = (64 * 1024 * 1024, 0.5)
 """A pin comes before the write-back only if the disk has at least so many bytes and seconds of work left.
 
-Otherwise there is little to gain.
+Otherwise there is little to gain. The bytes stand in for a rate that a short fetch cannot measure, so fewer
+will do on a disk that is known to be slow.
 """
 MIN_ALLOCATED_BYTES = 8 * 1024 * 1024
 START_MAPPER_AFTER_S = 0.2
@@ -49,11 +50,13 @@ class Filling:
         residency: Residency,
         import_dirs: Sequence[str],
         order: BeginFetch,
+        disk_bytes_per_s: int | None = None,
     ) -> None:
         self.order = order
         self._disk = disk
         self._transfers = transfers
         self._import_dirs = import_dirs
+        self._disk_bytes_per_s = disk_bytes_per_s
         self._steering: BeginFetch | SteerFetch = order
         self._firsts = {file.digest: file for file in reversed(order.files)}
         """Each digest is fetched into one file, and copied from there to any others."""
@@ -99,8 +102,7 @@ class Filling:
             asyncio.get_running_loop().call_later(START_MAPPER_AFTER_S, try_to_start, "memory", start)
         chunk_lists = await fetch.wait()
         log.info("fetched %s", self.order.manifest.version)
-        unwritten_bytes, disk_bytes_per_s = fetch.backlog()
-        behind = unwritten_bytes >= max(EARLY_PIN_BACKLOG[0], EARLY_PIN_BACKLOG[1] * disk_bytes_per_s)
+        behind = is_behind(*fetch.backlog(), self._disk_bytes_per_s)
         stamps, resident = await self._in_thread(partial(self._finish, chunk_lists, behind))
         if len(self.order.files) > len(self._firsts):
             repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
@@ -230,6 +232,14 @@ class Filling:
         with files.open_first(sources) as source, files.open_file(target, os.O_RDWR) as copy:
             files.copy_bytes(source, copy, size, self._go_on)
             files.settle_mode(copy.fileno())
+
+
+def is_behind(unwritten_bytes: int, measured_bytes_per_s: float, known_bytes_per_s: int | None) -> bool:
+    """Whether a pin should come before the write-back."""
+    least_bytes, least_s = EARLY_PIN_BACKLOG
+    if known_bytes_per_s:
+        least_bytes = min(least_bytes, round(least_s * known_bytes_per_s))
+    return unwritten_bytes >= max(least_bytes, least_s * measured_bytes_per_s)
 
 
 def _let_go(leases: list[Lease]) -> None:

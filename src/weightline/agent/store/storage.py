@@ -59,6 +59,7 @@ class Storage:
         emit: Callable[[events.Event], None],
     ) -> None:
         self._import_dirs = config.import_dirs
+        self._disk_rate = config.disk_bytes_per_s
         self._disk = disk
         self._transfers = transfers
         transfers.context.take_blocks = disk.reclaimer.take
@@ -102,7 +103,7 @@ class Storage:
     def enqueue(self, action: actions.StoreAction) -> None:
         if isinstance(action, actions.BeginFetch):
             self._fillings[action.job] = Filling(
-                self._disk, self._transfers, self._residency, self._import_dirs, action
+                self._disk, self._transfers, self._residency, self._import_dirs, action, self._disk_rate
             )
         elif isinstance(action, actions.BeginFlush):
             self._flushes[action.job] = Flush(self._disk, action)
