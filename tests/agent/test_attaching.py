@@ -189,7 +189,7 @@ if not (server := os.fork()):
     show()
     os._exit(0)
 os.read(begun[0], 1)
-private.give_up_once_committed()
+private.give_up_once_committed(lambda **notes: None)
 os.read(begun[0], 1)
 while not private._covered:
     time.sleep(0.01)

@@ -157,6 +157,18 @@ def test_a_private_copy_counts_for_as_long_as_its_server_lives(flushing):
     assert scene.phase(later) is Phase.FETCHING
 
 
+@pytest.mark.parametrize(("folder", "phase"), [("m@1", Phase.PINNED), ("other@1", Phase.FETCHING)])
+def test_or_until_its_keeper_has_freed_it(flushing, folder, phase):
+    scene, start = flushing
+    scene.place(start)
+    without_flushes(scene)
+    scene.settle()
+    scene.agent.tell(events.PrivateCopyFreed(start, folder))
+    later = scene.queue(SECOND)
+    without_flushes(scene)
+    assert scene.phase(later) is phase
+
+
 @pytest.mark.parametrize("launched", [False, True])
 def test_a_failed_write_back_lists_nothing_and_leaves_a_servers_folder_alone(flushing, launched):
     scene, start = flushing

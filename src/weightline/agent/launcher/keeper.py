@@ -224,11 +224,12 @@ class _Parent:
             return _become(call["command"], environment, (call["stdin"], output, output), self._confine)
 
         self._hooks = HookCaller(become, self._stderr)
-        mounts = Mounts(self._root[2] if self._root else None, self._private)
-        self._loader = Loader(
-            self._launch_spec, mounts, self._hooks, self._record, lambda **notes: _tell(self._record, **notes)
-        )
+        mounts = Mounts(self._root[2] if self._root else None, self._private, self._note)
+        self._loader = Loader(self._launch_spec, mounts, self._hooks, self._record, self._note)
         self._loader.run()
+
+    def _note(self, **notes: object) -> None:
+        _tell(self._record, **notes)
 
     def _wait(self) -> None:
         log = self._log
@@ -308,7 +309,7 @@ class _Parent:
         if upkeep := os.pread(self._upkeep, os.fstat(self._upkeep).st_size, 0):
             root = self._root = marshal.loads(upkeep)
             if self._private:
-                self._private.give_up_once_committed()
+                self._private.give_up_once_committed(self._note)
             self._in_thread(lambda: keep_up(*root[:2]), "cannot keep the server confined")
         self._needs_loader = True
         self._heed_agent()

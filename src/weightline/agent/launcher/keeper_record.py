@@ -154,6 +154,8 @@ class Notes(SimpleNamespace):
     """The arguments of each load's `Progress`. An agent deletes it along with the request."""
     serves: str | None = None
     """The copy that the latest `on_load` has left the server with."""
+    freed: str | None = None
+    """The name of the folder whose private copy was the latest to leave memory."""
     reads_wait: bool = False
     """A direct read of the server's is being held."""
     pins: "dict[str, tuple[bytes, bool, bool] | None]"

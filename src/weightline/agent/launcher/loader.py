@@ -30,7 +30,10 @@ _LATE_RETRY_S = 0.5
 class Mounts:
     """The copies in a server's root. A server that is not confined reads them where they lie."""
 
-    def __init__(self, twins: dict[str, str] | None, private: "PrivateCopy | None") -> None:
+    def __init__(
+        self, twins: dict[str, str] | None, private: "PrivateCopy | None", tell: "Callable[..., None]"
+    ) -> None:
+        self._tell = tell
         self._twins = twins
         self._private = {private.committed: private} if private else {}
 
@@ -53,7 +56,7 @@ class Mounts:
             private.close()
             raise
         self._private[copy[1]] = private
-        private.give_up_once_committed()
+        private.give_up_once_committed(self._tell)
 
     def remove(self, copy: "Mount") -> None:
         """Raises EBUSY while the server has any of its files."""

@@ -16,6 +16,8 @@ from weightline.common.chunks import digest_of, hash_chunks
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
     from weightline.agent.launcher.checksum import Entry
 
 _THREADS = 8
@@ -63,11 +65,11 @@ class PrivateCopy:
             os.chmod(folder, 0o755)
         _copy([_File(self._on_disk(entry), self._in_memory(entry), entry) for entry in self._files])
 
-    def give_up_once_committed(self) -> None:
+    def give_up_once_committed(self, tell: "Callable[..., None]") -> None:
         """The server then finds the disk's files, and the memory is freed as it closes the private ones."""
         if self._folder >= 0:
             try:
-                _thread.start_new_thread(self._give_up, ())
+                _thread.start_new_thread(self._give_up, (tell,))
             except RuntimeError:
                 return  # The memory is freed when the server ends.
 
@@ -86,7 +88,7 @@ class PrivateCopy:
             mounting.detach(f"/proc/self/fd/{descriptor}")
             os.close(descriptor)
 
-    def _give_up(self) -> None:
+    def _give_up(self, tell: "Callable[..., None]") -> None:
         """The folder stays, since the server may have it open."""
         while not (self.is_withdrawn or self._is_committed()):
             time.sleep(_POLL_S)
@@ -100,6 +102,7 @@ class PrivateCopy:
         while private:
             time.sleep(_FREE_EVERY_S)
             private = [descriptor for descriptor in private if not _free(descriptor)]
+        tell(freed=os.path.basename(self.committed))
 
     def _open(self) -> int:
         """Opens what is on top of the folder, which may be renamed at any moment."""

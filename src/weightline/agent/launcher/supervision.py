@@ -74,6 +74,7 @@ class Supervisor:
         self._ending = asyncio.Event()
         self._has_weights = asyncio.Event()
         self._has_ended = False
+        self._freed: str | None = None
         self._held_for: object = None
         self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
         self._stop_reason = json.decode(noted, type=Reason) if (noted := keeper.notes.stop_reason) else None
@@ -158,6 +159,9 @@ class Supervisor:
         self._held_for = held_for
         if held_for and held_for != before:
             self._emit(events.ReadsWaiting(self._id))
+        if notes.freed and notes.freed != self._freed:
+            self._freed = notes.freed
+            self._emit(events.PrivateCopyFreed(self._id, notes.freed))
         if notes.serves:
             self._has_weights.set()
         if notes.ready:

@@ -310,6 +310,13 @@ class ReadsWaiting(Data):
     start_id: str
 
 
+class PrivateCopyFreed(Data):
+    """A server has let go of the private copy that it was given before a write-back."""
+
+    start_id: str
+    folder: str
+
+
 class LoadMoved(Data):
     start_id: str
     load: Load
@@ -473,6 +480,7 @@ Event = (
     | LaunchPrepared
     | ServerLaunched
     | ReadsWaiting
+    | PrivateCopyFreed
     | LoadMoved
     | Prestarted
     | PrestartEnded

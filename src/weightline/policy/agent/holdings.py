@@ -26,6 +26,7 @@ from weightline.policy.agent.events import (
     LaunchPrepared,
     MeetingChosen,
     PrestartEnded,
+    PrivateCopyFreed,
     ServerExited,
     ServerLaunched,
     ServerTrouble,
@@ -36,6 +37,7 @@ from weightline.policy.agent.loads import Loads, reloading, reported, to_blame
 from weightline.policy.agent.pins import UNLAUNCHED, Hold, LoadHold
 from weightline.policy.agent.pods import Pods
 from weightline.policy.agent.prestarts import Prestarts
+from weightline.records.machines import copy_folder
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
@@ -262,6 +264,12 @@ class Holdings:
         for hold in (server, *server.loads.values()) if server else ():
             if hold.unconfirmed:
                 hold.held_since = min(hold.held_since, now)
+
+    def private_copy_freed(self, event: PrivateCopyFreed) -> None:
+        server = self.holds.get(event.start_id)
+        for hold in (server, *server.loads.values()) if server else ():
+            if copy_folder(hold.version) == event.folder:
+                hold.private_bytes = 0
 
     def ready(self, start_id: str, unchecked: bool, now: float) -> None:
         if (hold := self.holds.get(start_id)) and hold.phase is Phase.STARTING:

@@ -319,6 +319,8 @@ class AgentState:
                 self.memory.locks.lose(event.jobs)
             case events.ReadsWaiting():
                 self.holdings.reads_waiting(event.start_id, now)
+            case events.PrivateCopyFreed():
+                self.holdings.private_copy_freed(event)
             case events.RuntimesLoaded():
                 self._loadings = event.loadings
                 self._beneath.self_checking, self._beneath.cache_only = event.self_checking, event.cache_only
