@@ -32,6 +32,13 @@ Placement still books the release's room on the disk. Any release may have to be
 | A chain is sound if its files are there | After a wrong delta, later releases stayed in memory although the disk could not make them | A release that needed whole chunks ends the chain |
 | Drop a release once a later one is there | Warming an earlier one made and dropped it for ever | One that is asked for beside a later one stays |
 
+## What independent tests found
+
+| First rule | What went wrong | Now |
+|---|---|---|
+| A copy in memory can be kept like any other | Its base yielded to a start, or a reboot made only the latest release again. The kept copy was then gone, even as the last of what the origin had lost | Kept copies are sought on disks. The base of one in memory never yields, and a reboot makes them all again |
+| A release for which the tmpfs has no room goes to the disk | In a tmpfs below the budget, one idle release sent all later ones to the disk for an hour | The idle ones go first |
+
 ## What it gains
 
 `python -m bench.drive_wear` has the method, and [the manual](../docs/reference/performance.md#the-agent-and-its-servers) the share that is written.

@@ -11,9 +11,10 @@ import tomli_w
 from tests.support import engine
 from tests.support.clusters import PATIENCE_S, eventually, publish, restart_agent, weightline
 from tests.support.deltas import next_release
+from tests.support.launcher import launcher
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
-from weightline.policy.agent import durable
+from weightline.policy.agent import durable, layout
 from weightline.policy.agent.actions import DiskJob, MakeInMemory, Write
 
 MAKE = DiskJob(1, (MakeInMemory("staging/m@1", 1), Write("staging/m@1/a", b"x"), *durable.commit("m:1")))
@@ -40,6 +41,18 @@ def test_a_folder_that_somebody_has_put_there_since_a_reboot_is_neither_used_nor
 def test_a_release_that_would_not_fit_is_refused_before_any_write(disk):
     with pytest.raises(OSError, match="too little memory"):
         disk.perform(DiskJob(1, (MakeInMemory("staging/m@1", 1 << 50),)))
+
+
+def test_a_copy_on_the_disk_is_not_taken_for_what_its_name_has_left_in_memory(disk):
+    disk.perform(MAKE)
+    os.unlink(disk.path("copies/m@1"))
+    os.mkdir(disk.path("copies/m@1"))
+    assert not disk.survey(2).in_memory and not disk.memory.names()
+
+
+async def test_a_folder_that_a_runtime_could_expose_is_there_to_be_covered_at_the_first_launch(tmp_path):
+    async with launcher(tmp_path, {}, memory_dir=str(tmp_path)):
+        assert os.path.isdir(layout.memory_folder(str(tmp_path / "store"), str(tmp_path)))
 
 
 def test_a_confined_server_starts_and_reloads_from_memory_through_a_restart_of_its_agent(up, tmp_path):

@@ -11,6 +11,7 @@ from weightline.policy.agent import actions
 from weightline.policy.agent.in_memory import IDLE_S, MOST_DELTAS
 from weightline.records import commands
 from weightline.records.starts import State
+from weightline.records.versions import Damage
 
 SIZE = release(0).bytes
 COLD = [manifest_of(f"cold:{n}", **{f"cold{n}": 200 * MB}) for n in range(4)]
@@ -46,7 +47,7 @@ def test_every_seventeenth_release_is_written_and_frees_the_purged_ones_before_i
 
 
 @pytest.mark.parametrize("part", ["", "~1"])
-def test_a_reboot_rebuilds_the_latest_from_a_purged_base_that_other_copies_have_not_displaced(part):
+def test_a_reboot_rebuilds_them_from_a_purged_base_that_other_copies_have_not_displaced(part):
     cluster = Releases(1, *COLD, cap_bytes=720 * MB, memory_bytes=4 * SIZE, parts=bool(part))
     assert [roll(cluster, f"hot:{number}{part}") for number in range(4)] == [False, True, True, True]
     for number in range(2):
@@ -57,7 +58,7 @@ def test_a_reboot_rebuilds_the_latest_from_a_purged_base_that_other_copies_have_
     cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
     cluster.restart("m0")
     cluster.run(2)
-    assert cluster.state.inventories["m0"].in_memory == (f"hot:3{part}",)
+    assert cluster.state.inventories["m0"].in_memory == (f"hot:2{part}", f"hot:3{part}")
     assert not cluster.downloaded("m0") & weights_of(3)
 
 
@@ -126,3 +127,59 @@ def test_an_idle_release_gives_its_memory_back():
     cluster.now += IDLE_S
     cluster.run(1)
     assert not cluster.nodes["m0"].agent.disk.memory
+
+
+def keep(cluster: Releases, version: str, why: str) -> None:
+    if why == "lost":
+        file = cluster.models[version].files[0]
+        cluster.lost.add(file.sha256)
+        command = commands.RecordDamage(version, (), (Damage(file.path, file.sha256),))
+    else:
+        command = commands.WarmVersion(version, 1, True)
+    assert not cluster.submit(command).refusal
+    cluster.run(5)
+
+
+@pytest.mark.parametrize("why", ["asked", "lost"])
+@pytest.mark.parametrize("other", ["hot:2", "cold:0"])
+def test_a_kept_release_outlasts_a_reboot_after_a_later_one_or_a_start_that_wants_its_bases_room(why, other):
+    cluster = Releases(1, *COLD, cap_bytes=720 * MB, memory_bytes=3 * SIZE)
+    cluster.cache("hot:0", "m0")
+    cluster.cache("hot:1", "m0")
+    keep(cluster, "hot:1", why)
+    cluster.start(other, "m0")
+    cluster.run(5)
+    cluster.nodes["m0"].agent.state.store.usage.capacity_bytes = 300 * MB
+    cluster.run(15)
+    cluster.nodes["m0"].agent.state.store.usage.capacity_bytes = 720 * MB
+    cluster.origin_is_away = True
+    cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+    cluster.restart("m0")
+    cluster.run(5)
+    assert "hot:1" in cluster.nodes["m0"].held
+
+
+@pytest.mark.parametrize(("why", "copies"), [("asked", 1), ("lost", 3)])
+def test_copies_are_kept_on_disks_where_other_machines_can_take_them(why, copies):
+    cluster = Releases(6, memory_bytes=2 * SIZE)
+    cluster.cache("hot:0", *cluster.nodes)
+    cluster.cache("hot:1", "m0", "m1", "m2")
+    keep(cluster, "hot:1", why)
+    kept = [each.machine for each in cluster.state.leases.values()]
+    assert len(kept) == copies and not any(cluster.state.inventories[name].in_memory for name in kept)
+
+
+def test_an_idle_release_gives_way_in_a_tmpfs_that_is_smaller_than_the_budget():
+    cluster = Releases(1, memory_bytes=10 * SIZE)
+    take = (disk := cluster.nodes["m0"].agent.disk).take
+
+    def with_room_for_one(step: actions.Step) -> None:
+        if isinstance(step, actions.MakeInMemory) and disk.memory:
+            raise OSError("full")
+        take(step)
+
+    disk.take = with_room_for_one
+    for number in range(4):
+        cluster.cache(f"hot:{number}", "m0")
+    assert cluster.state.inventories["m0"].in_memory == ("hot:3",)
+    assert cluster.reports["m0"].written_bytes < 1.1 * SIZE

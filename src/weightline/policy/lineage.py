@@ -46,7 +46,7 @@ class Lineage:
             return None
         records = self._records.setdefault(version_of(delta), {})
         if delta not in records:
-            in_memory = target.terms.in_memory and not target.origin_broken
+            in_memory = target.terms.in_memory and not (target.origin_broken or target.keep)
             manifest = replace(delta_manifest(target.manifest, target.delta), in_memory=in_memory)
             terms = Terms(only_in=target.terms.only_in, guests=target.terms.guests)
             record = Version(delta, manifest, 0, target.published_at, purged=target.purged, terms=terms)

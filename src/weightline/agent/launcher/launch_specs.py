@@ -18,6 +18,7 @@ from weightline.agent.launcher.keeper_record import (
     DIR_VARIABLE,
     SCRATCH,
     SERVER_HOME,
+    SHARED_MEMORY,
     Bind,
     Exposure,
     LaunchSpec,
@@ -147,6 +148,10 @@ class LaunchSpecBuilder:
         join_token = config_file and config_file.with_name(JOIN_TOKEN_NAME)
         neighbours = [credentials.parent.parent / name for name in _NEIGHBOURS]
         in_memory = layout.memory_folder(str(root), config.memory_dir)
+        if config.memory_dir != SHARED_MEMORY:
+            # As for the caches. Each server has a /dev/shm of its own.
+            with suppress(OSError):
+                os.mkdir(in_memory, 0o700)
         own = (config_file, join_token, config.runtimes_file, key, self.caches, in_memory, *neighbours)
         # A local cluster hides its cluster file, and beside that what all its nodes keep.
         labs = [os.path.dirname(path) for path in config.hide if os.path.basename(path) == _CLUSTER_FILE]

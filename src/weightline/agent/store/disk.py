@@ -146,6 +146,9 @@ class Disk:
                 stamps[path] = stamps[path]._replace(bytes=_foreign_bytes(status))
             if path.startswith(f"{layout.MANIFESTS}/") and stat.S_ISREG(status.st_mode):
                 manifests.append(self._read_manifest(path))
+        for name in [name for name in in_memory if self._is_on_disk(f"{layout.COPIES}/{name}")]:
+            in_memory.remove(name)
+            self.memory.free(name)
         return DiskScanned(job, stamps, tuple(folders), tuple(filter(None, manifests)), frozenset(in_memory))
 
     def _walk(self, in_memory: set[str]) -> Iterator[tuple[str, os.stat_result]]:
@@ -154,6 +157,9 @@ class Disk:
             if self._leads_to_memory(path, status) and os.path.basename(path) in in_memory:
                 inside = trees.walk(self.path(path), lambda *_: True)
                 yield from ((f"{path}/{below}", each) for below, each in inside)
+
+    def _is_on_disk(self, path: str) -> bool:
+        return os.path.isdir(self.path(path)) and not os.path.islink(self.path(path))
 
     def _leads_to_memory(self, path: str, status: os.stat_result) -> bool:
         is_link = stat.S_ISLNK(status.st_mode) and os.path.dirname(path) in (layout.COPIES, layout.STAGING)

@@ -36,6 +36,8 @@ class Evictor:
         self.stuck: dict[str, float] = {}
         """By name: folders that could not be removed, and when to try again."""
         self.cramped_until = -inf
+        self.beneath_kept: set[str] = set()
+        """The bases and deltas that are all that the disk has of a kept copy."""
         self._stages = stages
         self._leases = leases
         self._last_copies = last_copies
@@ -57,7 +59,10 @@ class Evictor:
         A start's lease lasts until its server has gone. `wants.protect` stands in during an upgrade.
         """
         of_start = version in needs.pinned or version in needs.awaited
-        return of_start or version in self._leases.versions or version in needs.wants.protect
+        return of_start or self.is_kept(version, needs) or version in self.beneath_kept
+
+    def is_kept(self, version: str, needs: Needs) -> bool:
+        return version in self._leases.versions or version in needs.wants.protect
 
     def has_launch_room(self, free: Room | None, now: float) -> bool:
         """Whether the file system has room for a server's log.

@@ -26,6 +26,8 @@ class InMemory:
     def __init__(self, evictor: Evictor, capacity_bytes: int) -> None:
         self.refused: set[str] = set()
         """Wanted versions that must go to the disk after all."""
+        self.crowded: set[str] = set()
+        """Those for which the tmpfs had no room. Each gets one more try, in place of all that are idle."""
         self.locked_bytes: Callable[[], int] = int
         self._evictor = evictor
         self._capacity_bytes = capacity_bytes
@@ -33,13 +35,15 @@ class InMemory:
         """Releases that were asked for beside a later one. Dropped early, they would be asked for again."""
         self._sources: dict[str, list[Copy]] = {}
 
-    def sources(self, usage: DiskUsage) -> set[str]:
+    def sources(self, usage: DiskUsage, needs: Needs) -> set[str]:
         """The bases and deltas that the releases in memory lease."""
         before, self._sources = self._sources, {}
         for version, copy in usage.in_memory.items():
             known = before.get(version, [])
             is_current = known and all(usage.copies.get(each.version) is each for each in known)
             self._sources[version] = known if is_current else _sources_of(usage, copy.manifest)
+        kept = (each for version, each in self._sources.items() if self._evictor.is_kept(version, needs))
+        self._evictor.beneath_kept = {copy.version for copy in chain(*kept)}
         return {copy.version for copy in chain(*self._sources.values())}
 
     def place(self, manifest: Manifest, stages: Stages, needs: Needs, now: float) -> bool:
@@ -60,6 +64,10 @@ class InMemory:
             # Or two that are being warmed would displace each other for ever.
             earlier = _made_into_others(usage, [manifest], delta.hops)
             idle = [copy for copy in idle if _has_any(copy.manifest, earlier)]
+        if version in self.crowded:
+            if not idle:
+                return False
+            victims, idle = idle, []
         room_bytes = self._capacity_bytes - self.locked_bytes() - usage.memory_bytes
         while room_bytes + _bytes(victims) < manifest.bytes:
             if not idle:
@@ -101,11 +109,6 @@ class InMemory:
         copies = (c for v, c in usage.in_memory.items() if c.committed and v not in needs.ahead)
         idle = (copy for copy in copies if not self._evictor.has_lease(copy.version, needs))
         return sorted(idle, key=lambda copy: -copy.used_at)
-
-
-def latest_among(usage: DiskUsage, releases: list[Manifest]) -> list[Manifest]:
-    earlier = _made_into_others(usage, releases)
-    return [each for each in releases if not _has_any(each, earlier)]
 
 
 def _has_any(manifest: Manifest, digests: set[str]) -> bool:

@@ -23,7 +23,7 @@ from weightline.policy.agent.events import (
 )
 from weightline.policy.agent.eviction import CRAMPED_S, Evictor
 from weightline.policy.agent.health import DiskHealth
-from weightline.policy.agent.in_memory import InMemory, latest_among
+from weightline.policy.agent.in_memory import InMemory
 from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
@@ -313,18 +313,19 @@ class Store:
 
     def _use_memory(self, needs: Needs, now: float) -> Needs:
         """Gives the needs with the leases of the releases in memory."""
-        if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory):
+        if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory or self.evictor.beneath_kept):
             return needs
         memory, wanted = self.in_memory, {**needs.awaited, **needs.ahead, **self._repairs}
         memory.refused &= wanted.keys()
+        memory.crowded &= wanted.keys()
         for manifest in wanted.values():
             memory.place(manifest, self._stages, needs, now)
         lost, self._lost_from_memory = self._lost_from_memory, []
-        for manifest in latest_among(self.usage, lost) if lost else ():
+        for manifest in lost:
             if memory.place(manifest, self._stages, needs, now):
                 self._repairs[manifest.version] = manifest
         memory.tidy(self._stages, needs, now)
-        return needs._replace(sources=memory.sources(self.usage))
+        return needs._replace(sources=memory.sources(self.usage, needs))
 
     def obey(self, orders: Orders, now: float) -> None:
         before = self.leases.orders
@@ -351,7 +352,8 @@ class Store:
         self.withdraw(copy, event.reason.message)
         self._distrust(unsaved, event.reason.message)
         if copy.in_memory and event.reason.code in (Code.NO_DISK_SPACE, Code.DISK_ERROR):
-            self.in_memory.refused.add(copy.version)
+            memory = self.in_memory
+            (memory.refused if copy.version in memory.crowded else memory.crowded).add(copy.version)
         elif event.reason.code is Code.NO_DISK_SPACE:
             lack = needed.minus(event.available or needed)
             if not lack.fits_in(Room()):

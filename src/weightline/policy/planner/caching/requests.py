@@ -144,12 +144,13 @@ class Requests:
         if asked:
             self._asks[version].met |= held >= asked
         wanted = asked if asked and not self._asks[version].met else 0
-        kept = (version.holders & fleet.staying & keeping).bit_count()
-        coming = (version.holders | version.incoming) & fleet.staying
+        on_disk = self._index.on_disk(version)
+        kept = (on_disk & fleet.staying & keeping).bit_count()
+        coming, lasting = ((each | version.incoming) & fleet.staying for each in (version.holders, on_disk))
         missing, among = max(
-            (wanted - (coming & among).bit_count(), among), (keep - (coming & keeping).bit_count(), keeping)
+            (wanted - (coming & among).bit_count(), among), (keep - (lasting & keeping).bit_count(), keeping)
         )
-        unrescued = self._rescued(version, last) - (version.holders & fleet.dependable).bit_count()
+        unrescued = self._rescued(version, last) - (on_disk & fleet.dependable).bit_count()
         unsought = unrescued - (version.incoming & fleet.dependable).bit_count()
         yielding = self._asks[version] if asked and not last and kept >= keep else None
         self._fetch(version, max(missing, unsought) if last else missing, unsought, now, yielding, among)
@@ -167,6 +168,8 @@ class Requests:
         groups = [without(staying, silent), leaving & fleet.alive, silent, without(leaving, fleet.alive)]
         keeping = self._labelled(version)[0]
         groups = [group & keeping for group in groups] + [without(group, keeping) for group in groups if last]
+        if (keep or last) and (on_disk := self._index.on_disk(version)) != version.holders:
+            groups = [part for group in groups for part in (group & on_disk, without(group, on_disk))]
         # Those that are protected already stay so.
         order = (part for group in groups for part in (group & protected, without(group, protected)))
         chosen = sum(1 << i for i in islice(chain.from_iterable(map(members, order)), max(keep, last)))

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, Spread, VersionState
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
-from weightline.policy.planner.index.masks import Mask, assign, sample, without
+from weightline.policy.planner.index.masks import Mask, assign, members, sample, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
 from weightline.policy.planner.index.shared_files import SharedFiles
 from weightline.policy.state import CatalogState
@@ -114,6 +114,13 @@ class CopyIndex:
             for start in starts_of.get(version.name, ()):
                 self._await_copy(host, version, start, now)
         self.set_load(host, host.load if host.load in host.held else None)
+
+    def on_disk(self, version: VersionState) -> Mask:
+        """Its holders, but for those that have it in memory alone."""
+        if not (version.record and version.record.terms.in_memory):
+            return version.holders
+        inventories, hosts = self._state.inventories, (self.fleet.hosts[i] for i in members(version.holders))
+        return sum(host.bit for host in hosts if version.name not in inventories[host.name].in_memory)
 
     def custody_on(self, host: MachineEntry) -> Collection[str]:
         return self._state.custody_on.get(host.name, ())
