@@ -27,6 +27,24 @@ We first ordered them by the time of their claims. The seeded simulation then re
 A counter would put a release last in line if its site had missed the ones before. So a claim's time is now the clock's, but later than every tag of that name that the site has heard of.
 Clocks decide only between two sites that could not hear each other.
 
+Tags of earlier releases have only the time of their commit. We first sorted all of those before the rest, which made old the newest tag that a controller of 0.6.0 had saved during an upgrade.
+A restore also saves them again in the order of their hashes, and a claim of 0.5.0 leaves no trace of that in the catalog. So a tag's age is now an interval, and one that was committed well after the origin got its claim may be of any age.
+
+## What a rule cannot know
+
+Independent tests on real clusters lost files in two ways. A restore dropped a deployment with no replicas, and the rule, which had outlasted it, purged that deployment's version. And a cluster that joined brought its rule, which purged the fleet's tags of that name.
+
+| Option | Why not |
+|---|---|
+| Put each deployment's versions and attachments among the lasting facts | They are lost too while the origin is away, and it does nothing for joins |
+| Suspend the rule | The stream would fill the origin while nobody looked |
+| **Spare what was saved before the event, until the rule is set again** | Chosen. It costs the few tags that were left at the time |
+
+Clocks compare the event with the rule. In 2 of 30 seeds a rule that was set a second after a restore counted as earlier, so the simulation's operator now sets it again when told to.
+
+Three races were closed too. A version that was retired already needed no site's consent under the rule, so `--off` elsewhere did not save it. `warm --keep` was accepted between a consent and its ruling.
+And a rule that was raised between a retirement and its purge left those files at the origin, so a ruling now says that a rule made it.
+
 ## Last uses
 
 | Option | Why not |

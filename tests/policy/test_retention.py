@@ -13,7 +13,7 @@ RULE = Retention("m", 1.0, last=2, used_within_s=60)
 
 
 def tag(number: int, **changes) -> Tag:
-    return replace(Tag(f"m:{number}", (2, number), False, False, idle_s=100), **changes)
+    return replace(Tag(f"m:{number}", (number, number), False, False, idle_s=100), **changes)
 
 
 def test_retired_tags_do_not_count_and_any_site_can_spare_an_older_one():
@@ -70,3 +70,29 @@ def test_a_commit_is_refused_for_a_start_a_recent_use_or_a_later_rule():
     fleet.submit(commands.SetRetention("m", 2, 60))
     assert refusals() == {"its rule has changed"}
     assert not fleet.submit(commands.RetireVersion("m:1", rule=fleet.scheduler.state.retention["m"])).refusal
+
+
+def test_a_tag_that_an_earlier_rule_has_retired_is_due_whatever_its_age():
+    assert judge(RULE, {"": [tag(1), tag(2, retired=True, let_go=True), tag(3)]}) == {"m:2": ""}
+
+
+def test_a_tag_that_the_origin_has_lost_is_not_among_the_last():
+    assert judge(RULE, {"": [tag(1), tag(2), tag(3)], "b": [tag(4, damaged=True)]}) == {"m:1": ""}
+
+
+def test_a_tag_that_a_controller_of_the_last_release_saved_during_the_upgrade_is_not_older_for_that():
+    fleet = Fleet(1)
+    fleet.submit(commands.SaveVersion(manifest("m:1"), 1, claimant=Claimant("c", at=fleet.now)))
+    fleet.run(1)
+    fleet.submit(commands.SaveVersion(manifest("m:2"), 1))
+    tags = tags_in(fleet.scheduler.state, ["m:1", "m:2"], fleet.now)
+    assert judge(Retention("m", 1.0, last=1), {"": tags}) == {"m:1": ""}
+
+
+def test_copies_cannot_come_to_be_kept_between_a_consent_and_its_ruling():
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    assert not fleet.submit(commands.GiveConsent("m:1", "x", rule=Retention("m", 1.0, last=1))).refusal
+    assert fleet.submit(keep := commands.WarmVersion("m:1", 1, True)).refusal.cause == "being_retired"
+    fleet.submit(commands.HearRulings((), "x"))
+    assert not fleet.submit(keep).refusal

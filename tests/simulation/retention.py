@@ -10,11 +10,13 @@ from tests.simulation.clusters import simulate_surroundings
 from tests.simulation.fleets import SimulatedSite
 from tests.simulation.names import GUEST, REGIONS, SharedNames
 from tests.simulation.world import play
+from weightline.controller import purging
 from weightline.controller.api import retention, versions
+from weightline.controller.api.paging import PageQuery
 from weightline.origin import layout
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
-from weightline.records.retention import RetentionBody
+from weightline.records.retention import Retention, RetentionBody
 from weightline.records.starts import StartSpec
 from weightline.records.views import VersionBody
 
@@ -40,9 +42,22 @@ class Stream(SharedNames):
             self.until = self.now() + ROUND_S
             await asyncio.gather(self._disturb(backups), self._keep_calling())
             await self._insist(lambda site: self.set_rule(site, 2))
-            await self._until(self._backlog)
+            await self._until(self._backlog, lambda: self._try(self._set_again_if_told(), "looked"))
             self._check_catalogs()
         self.counts["purged by a rule"] += len(self.saved) - len(self._unpurged())
+        await self._withdraw_unheard()
+
+    async def _withdraw_unheard(self) -> None:
+        """One site acts on a rule that another has just withdrawn. The version is retired already."""
+        a, c, name = self.fleet.sites["a"], self.fleet.sites["c"], "other:1"
+        body = VersionBody((self._upload("weights", b"other"),), warm=0)
+        await self._insist(lambda _: a.call(lambda api: versions.save_version(api, name, body, None)))
+        await self._insist(lambda _: a.call(lambda api: purging.retire(api.core, name, False)))
+        await self._insist(lambda _: c.command(commands.SetRetention("other", 0)))
+        await self._try(
+            a.call(lambda api: api.core.retainer._withdraw(name, Retention("other", 1.0, 1))), "late"
+        )
+        assert not a.state.versions[name].purged, "a rule takes too much once it has been withdrawn"
 
     async def _insist(self, step) -> None:
         before = self.counts["done"]
@@ -89,6 +104,13 @@ class Stream(SharedNames):
         else:
             await site.call(lambda api: retention.set_retention(api, "policy", RetentionBody(last), None))
         self.kept = last
+
+    async def _set_again_if_told(self) -> None:
+        """By the sites' clocks, a rule that was set just after a restore may be from before it."""
+        site = self.fleet.sites["a"]
+        rules = await site.call(lambda api: retention.list_retention(api, PageQuery()))
+        if any("set the rule again" in why for rule in rules.items for why in rule.spared.values()):
+            await self.set_rule(site, 2)
 
     def _allow(self) -> None:
         if self.kept < math.inf:

@@ -4,19 +4,23 @@ import asyncio
 import logging
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from weightline.controller import purging
 from weightline.origin import layout
+from weightline.origin.bucket import Gone
 from weightline.origin.listing import whole_sizes
+from weightline.origin.tasks import in_parallel
 from weightline.policy.retention import Tag, judge, reason_to_keep, tags_in
 from weightline.policy.sites.places import is_guest
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import NoteCleared
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention, RetentionView
+from weightline.records.versions import Version
 from weightline.sites import Call
 from weightline.sites.peers import ask_each, listed, nearest_trusted
 
@@ -29,6 +33,8 @@ REST = (9.0, 600.0)
 RECHECK_S = 3600.0
 MOST_AT_ONCE = 64
 ANSWER_S = 3.0
+SAVE_S = 3.0
+"""A version that was committed longer than this after its claim was written may have been saved again."""
 
 TAGS = Call("tags", list[str], list[Tag])
 
@@ -43,6 +49,7 @@ class Retainer:
         self._state = core.catalog.state
         self._turn = asyncio.Lock()
         self._rechecked: object = None
+        self._claimed_at: dict[str, float] = {}
         core.sites.serve(TAGS, lambda _, names: self._own_tags(names))
 
     async def run(self, leads: Callable[[], bool]) -> None:
@@ -170,7 +177,20 @@ class Retainer:
         await core.await_fleet()
         if core.catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
-        return tags_in(self._state, names, core.now())
+        known = filter(None, map(self._state.versions.get, names))
+        undated = [each for each in known if not (each.claimant.at or is_guest(self._state.sites))]
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ANSWER_S / 2):
+                await in_parallel(self._date, [each for each in undated if each.name not in self._claimed_at])
+        # An earlier release's restore saved them again in any order, and left no other trace of that.
+        late = {v.name for v in undated if v.published_at > self._claimed_at.get(v.name, 0.0) + SAVE_S}
+        tags = tags_in(self._state, names, core.now())
+        return [replace(tag, age=(tag.age[0], 0.0)) if tag.name in late else tag for tag in tags]
+
+    async def _date(self, version: Version) -> None:
+        with suppress(WeightlineError, Gone):
+            claim = await self._core.origin.bucket.head(layout.version_key(version.name))
+            self._claimed_at[version.name] = claim["last_modified"].timestamp()
 
     async def _withdraw(self, name: str, rule: Retention) -> str | None:
         """Gives the problem, if there is one."""

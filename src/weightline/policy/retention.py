@@ -2,11 +2,12 @@
 
 from collections.abc import Iterable, Mapping
 
+from weightline.policy.sites.membership import own_site
 from weightline.policy.state import CatalogState
 from weightline.records.attachments import Stage
 from weightline.records.base import Data
 from weightline.records.names import version_of
-from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, Retention
+from weightline.records.retention import EVERY_VERSION, RESTORE, USE_GRAIN_S, Retention
 from weightline.records.versions import Version
 
 
@@ -14,14 +15,19 @@ class Tag(Data):
     """What one site knows of one version."""
 
     name: str
-    age: tuple[int, float]
-    """The newest sorts last. It is the same in every site."""
+    age: tuple[float, float]
+    """The latest and the earliest time at which it may have been saved."""
     retired: bool
     purged: bool
     idle_s: float
     """Since it was saved or last used, at least."""
     need: str = ""
     guests: tuple[str, ...] = ()
+    damaged: bool = False
+    doubted_at: float = 0.0
+    """Only a rule that was set after this may take it."""
+    let_go: bool = False
+    """A rule has retired it, and was interrupted."""
 
 
 def in_use(state: CatalogState) -> set[str]:
@@ -32,7 +38,9 @@ def in_use(state: CatalogState) -> set[str]:
     return set(map(version_of, copies))
 
 
-def tags_in(state: CatalogState, names: Iterable[str], now: float) -> list[Tag]:
+def tags_in(
+    state: CatalogState, names: Iterable[str], now: float, rule: Retention | None = None
+) -> list[Tag]:
     needs = dict.fromkeys(in_use(state), "a start has it")
     needs |= {each.version: f"it is attached to {each.target}" for each in state.attachments.values()}
     for each in state.deployments.values():
@@ -44,8 +52,13 @@ def tags_in(state: CatalogState, names: Iterable[str], now: float) -> list[Tag]:
         uses = filter(None, map(state.last_uses.get, (version.name, EVERY_VERSION)))
         used_at = max([version.published_at, *(use.at + USE_GRAIN_S for use in uses)])
         need = needs.get(version.name, "its copies are kept" if version.keep else "")
-        fate = version.retired, version.purged
-        return Tag(version.name, _age(version), *fate, now - used_at, need, version.terms.guests)
+        fate, guests = (version.retired, version.purged), version.terms.guests
+        doubts = (
+            version.origin_broken,
+            _doubted_at(state, version, rule or state.retention.get(version.model)),
+        )
+        let_go = version.name in state.rulings and state.rulings[version.name].by_rule
+        return Tag(version.name, _age(version), *fate, now - used_at, need, guests, *doubts, let_go)
 
     return [tag_of(version) for version in map(state.versions.get, names) if version]
 
@@ -53,35 +66,48 @@ def tags_in(state: CatalogState, names: Iterable[str], now: float) -> list[Tag]:
 def time_of_save(state: CatalogState, version: str, now: float) -> float:
     """After every tag of its name that this site has heard of, so that no clock makes the newest look old."""
     tags = state.tags.get(version.rpartition(":")[0], ())
-    times = [each.claimant.at for each in map(state.versions.get, tags) if each]
+    times = [_age(each)[0] for each in map(state.versions.get, tags) if each]
     times += [each.at for each in map(state.taken.get, tags) if each]
     return max(now, max(times, default=0.0) + 0.001)
 
 
-def _age(version: Version) -> tuple[int, float]:
-    """A claim of 0.6.0 has no time, so of those that a restore has saved again, none is known to be older."""
-    if version.claimant.at:
-        return 2, version.claimant.at
-    return (1, 0.0) if version.claimant.cluster else (0, version.published_at)
+def _age(version: Version) -> tuple[float, float]:
+    """A claim of 0.6.0 has no time, so one that a restore has saved again may be of any age."""
+    at = version.claimant.at or version.published_at
+    return at, 0.0 if version.claimant.cluster and not version.claimant.at else at
+
+
+def _doubted_at(state: CatalogState, version: Version, rule: Retention | None) -> float:
+    """A restore may have lost what needs it. A join may have brought a rule that was meant for other tags."""
+    events = [lost.at] if (lost := state.last_uses.get(RESTORE)) else []
+    if (own := own_site(state.sites)) and len(state.sites) > 1 and version.claimant.site in ("", own.name):
+        setter = state.sites.get(rule.site) if rule else None
+        events += [
+            site.since for site in ((own, setter) if setter else state.sites.values()) if not site.guest
+        ]
+    return max((at for at in events if at > _age(version)[1]), default=0.0)
 
 
 def reason_to_keep(rule: Retention, tag: Tag) -> str:
+    if rule.set_at < tag.doubted_at:
+        return tag.need or "it is from before a restore or a join; set the rule again to let it go"
     is_recent = rule.used_within_s and tag.idle_s < rule.used_within_s
     return tag.need or ("it was saved or used lately" if is_recent else "")
 
 
-def judge(rule: Retention, by_site: Mapping[str, Iterable[Tag]]) -> dict[str, str]:
+def judge(rule: Retention, by_site: Mapping[str, list[Tag]]) -> dict[str, str]:
     """The older tags, oldest first, each with why it stays, if it does. This site's are under no name."""
-    ages, retired, purged, reasons = dict[str, tuple[int, float]](), set[str](), set[str](), dict[str, str]()
+    ages, unfit, purged, reasons = dict[str, tuple[float, float]](), set[str](), set[str](), dict[str, str]()
     for site, tags in by_site.items():
         for tag in tags:
             ages[tag.name] = min(tag.age, ages.get(tag.name, tag.age))
-            retired.update([tag.name] * tag.retired)
+            unfit.update([tag.name] * (tag.retired or tag.damaged))
             purged.update([tag.name] * tag.purged)
             if reason := reason_to_keep(rule, tag):
                 reasons.setdefault(tag.name, f"in site {site}, {reason}" if site else reason)
-    usable = sorted(age for name, age in ages.items() if name not in retired)
-    if len(usable) < rule.last:
-        return {}
-    older = (name for name in ages if ages[name] < usable[-rule.last] and name not in purged)
-    return {name: reasons.get(name, "") for name in sorted(older, key=lambda name: (ages[name], name))}
+    usable = sorted(earliest for name, (_, earliest) in ages.items() if name not in unfit)
+    older = {name for name in ages if len(usable) >= rule.last and ages[name][0] < usable[-rule.last]}
+    older.update(tag.name for tags in by_site.values() for tag in tags if tag.let_go)
+    return {
+        name: reasons.get(name, "") for name in sorted(older - purged, key=lambda name: (ages[name], name))
+    }

@@ -10,6 +10,8 @@ from weightline.records.views import Body, ItsSite, View
 USE_GRAIN_S = 5.0
 """A version's `LastUse` is written at most once in this time, so it may be early by that much."""
 EVERY_VERSION = "*"
+RESTORE = "restore"
+"""Names the `LastUse` that says when the catalog last lost writes."""
 
 
 class Retention(Data, tag="retention", order=True):

@@ -28,6 +28,8 @@ class Ruling(Data, tag="ruling"):
     purged: bool = False
     guests: tuple[str, ...] = ()
     """Those that may hear of it."""
+    by_rule: bool = False
+    """A rule of `retain` has let it go, so its purge is due even if that rule has changed since."""
 
     def merged(self, other: "Ruling | None") -> "Ruling":
         if other is None:
@@ -38,6 +40,7 @@ class Ruling(Data, tag="ruling"):
             self.forced or other.forced,
             self.purged or other.purged,
             tuple(sorted({*self.guests, *other.guests})),
+            self.by_rule or other.by_rule,
         )
 
 

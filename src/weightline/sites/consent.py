@@ -67,7 +67,7 @@ class Consents:
         motion, assents = self._home.rng.randbytes(12).hex(), dict[str, Assent]()
 
         async def collect() -> None:
-            if not self._ruling(version).binding:
+            if rule or not self._ruling(version).binding:
                 asked = Motion(consent=GiveConsent(version, motion, rule=rule))
                 _require_all(await self._put(asked, assents), f"{version} was not retired")
 

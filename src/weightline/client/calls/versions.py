@@ -176,7 +176,7 @@ class VersionCalls(Caller):
         after = self._long_call(path, RetentionView, None)
         # The leader may have been quicker.
         gone = {*before.due, *after.purged} - {*after.due, *after.spared}
-        return after if after.problem else replace(after, purged=tuple(sorted(gone)))
+        return after if after.problem or after.last != last else replace(after, purged=tuple(sorted(gone)))
 
     def retention(self) -> Iterator[RetentionView]:
         return self._pages("/v1/retention", Page[RetentionView], {})

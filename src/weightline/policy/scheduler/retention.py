@@ -26,7 +26,7 @@ def refuse_if_spared(cache: SchedulerCache, version: str, rule: Retention) -> No
     """The rule's own look is out of date by the time of the commit, so each site looks again in it."""
     note_gap(cache)
     is_current = rule.merged(cache.state.retention.get(rule.name)) == rule
-    reasons = [reason_to_keep(rule, tag) for tag in tags_in(cache.state, [version], cache.now)]
+    reasons = [reason_to_keep(rule, tag) for tag in tags_in(cache.state, [version], cache.now, rule)]
     if reason := "".join(reasons) if is_current else "its rule has changed":
         raise WeightlineError(Code.CONFLICT, f"{version} stays, since {reason}", "version_in_use")
 

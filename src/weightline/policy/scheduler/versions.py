@@ -83,6 +83,8 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
     version = cache.version(command.version)
     if version.retired:
         raise WeightlineError(Code.VERSION_RETIRED, f"version {version.name} is retired")
+    if command.keep and command.copies:
+        refuse_if_retired(cache, StartSpec(version.name))
     if version.barred and command.copies:
         raise WeightlineError.of(not_allowed(version.name, version.terms))
     sized = (part_names(version) or [version.name]) if command.copies and not command.was_accepted else ()
@@ -108,7 +110,9 @@ def retire(cache: SchedulerCache, command: RetireVersion) -> None:
         refuse_to_retire(cache, version.name)
     cache.write(replace(version, retired=True, warm=0, keep=0))
     if command.everywhere:
-        rule(cache, Ruling(version.name, True, command.force, guests=version.terms.guests))
+        rule(
+            cache, Ruling(version.name, True, command.force, False, version.terms.guests, bool(command.rule))
+        )
 
 
 def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
