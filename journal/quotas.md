@@ -25,3 +25,13 @@ A stopping start counts until it has ended, as it does on a full fleet. Otherwis
 - A deployment with no replicas was priced by its wide good release, which no longer fitted, so its narrow new one never started. It now gives that fallback up.
 - Such a deployment was not looked at again when quota came free. Capped deployments now get a pass whenever their team's use falls.
 - Ending `preemptible` together with a narrow release made wide running replicas count without a check. They are now priced as they are.
+
+It has since passed 1,000 seeds.
+
+## Cost
+
+A request for one replica took the scheduler these µs of CPU, in three alternating runs of 3,000 requests on 500 scripted machines. The host was busy, and the differences are within its noise.
+
+| No team | One team | With 1,000 deployments, half of them held back by another team's quota |
+|---|---|---|
+| 95, 140, 114 | 123, 107, 106 | 109, 107, 105 |

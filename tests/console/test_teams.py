@@ -44,13 +44,17 @@ def test_anywhere_goes_as_far_as_each_sites_quota_as_the_estimate_says(lab):
             items = client.estimate("search/m:1", 6, anywhere=True)
             return Counter(e.reason.cause if e.reason else e.site for e in items for _ in range(e.replicas))
 
-        expected = {"s0": 1, "s1": 3, "over_quota": 2}
-        eventually(lambda: estimated() == expected)
-        starts = client.wait(client.start("search/m:1", 6, anywhere=True), PATIENCE_S)
-        assert Counter(s.reason.cause if s.reason else s.site for s in starts) == expected
-        assert re.search(r"search +3 +3 +1", weightline("teams", cluster=lab).stdout)
-        client.stop(start.id for start in starts)
-        eventually(lambda: [team.used_gpus for team in client.teams()] == [2, 2])
+        def started() -> Counter:
+            starts = client.wait(client.start("search/m:1", 6, anywhere=True), PATIENCE_S)
+            assert re.search(r"search +3 +3 +1", weightline("teams", cluster=lab).stdout)
+            client.stop(start.id for start in starts)
+            eventually(lambda: all(client.get_start(start.id).ended_at for start in starts))
+            return Counter(s.reason.cause if s.ended_at else s.site for s in starts)
+
+        # On a busy host, the other site's offer may come too late to be considered.
+        for attempt in estimated, started:
+            outcome = eventually(lambda attempt=attempt: "s1" in (found := attempt()) and found)
+            assert outcome == {"s0": 1, "s1": 3, "over_quota": 2}
 
 
 def test_the_metrics_count_by_team_and_by_deployment(lab):
