@@ -9,11 +9,12 @@ from functools import partial
 
 from blake3 import blake3
 
-from weightline.common.chunks import HASH_BYTES, Buffer
+from weightline.common.chunks import HASH_BYTES, Buffer, digest_of, hash_chunks
 from weightline.origin.layout import Claim
 from weightline.origin.store import Origin
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.publish.deltas.coding import Workers
+from weightline.records.manifests import FileEntry
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.delta_batch import BatchMaker, Excerpt, Records, WrongChunk
@@ -43,6 +44,13 @@ class Base:
         """By digest, the files in the folder that have not been found wrong."""
         for digest, file in self.files.items() if folder else ():
             self._paths[digest] = f"{folder}/{file.path}" if os.path.isdir(str(folder)) else str(folder)
+
+    def hash_in_folder(self, files: list[FileEntry]) -> None:
+        """For small files, that is quicker than asking the origin for their chunk lists."""
+        for file in files:
+            chunk_list = hash_chunks(self._from_folder(Span(file.digest, 0, file.bytes)), file.chunk_bytes)
+            if digest_of(chunk_list) == file.digest:
+                self._chunk_lists.setdefault(file.digest, memoryview(chunk_list))
 
     async def records(self, counterpart: Counterpart, start: int, data: Buffer, step: int) -> Records:
         """For the chunks in `data`, which lies at `start` in its file."""
@@ -84,15 +92,15 @@ class Base:
                 "--base-dir does not have %s as saved in %s, so the origin was read.", named, self.name
             )
 
-    async def _verified(self, chunk: Span) -> Buffer:
-        def from_folder() -> bytes:
-            with ExitStack() as closing, suppress(OSError, KeyError):
-                return os.pread(self._open([chunk], closing)[chunk.digest], chunk.length, chunk.offset)
-            return b""
+    def _from_folder(self, span: Span) -> bytes:
+        with ExitStack() as closing, suppress(OSError, KeyError):
+            return os.pread(self._open([span], closing)[span.digest], span.length, span.offset)
+        return b""
 
+    async def _verified(self, chunk: Span) -> Buffer:
         while True:
             fetched = await self._fetch([chunk])
-            data: Buffer = fetched[chunk] if chunk in fetched else await asyncio.to_thread(from_folder)
+            data: Buffer = fetched.get(chunk) or await asyncio.to_thread(self._from_folder, chunk)
             if blake3(data).digest() == self._hash_of(chunk):
                 return data
             self._distrust(chunk, fetched)

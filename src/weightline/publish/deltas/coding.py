@@ -3,7 +3,7 @@
 import asyncio
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from tempfile import SpooledTemporaryFile
 from typing import TypeVar
@@ -36,15 +36,13 @@ class Workers:
         self._threads.shutdown(wait=False, cancel_futures=True)
 
 
-class DeltaFile(Source):
-    """It collects the records, and is then a source of one file. A large one waits in a temporary file."""
-
-    local = True
+class DeltaFile:
+    """It collects the records. A large one waits in a temporary file."""
 
     def __init__(self, path: str, counterpart: Counterpart) -> None:
-        self.counterpart = counterpart
+        self.path, self.counterpart = path, counterpart
         self.bytes = 0
-        self._path, self._head = path, b""
+        self._head = b""
         self._lengths: list[int] = []
         self._records = SpooledTemporaryFile(_IN_MEMORY_BYTES)  # noqa: SIM115
 
@@ -57,13 +55,23 @@ class DeltaFile(Source):
         self._head = head_of(self.counterpart, self._lengths, chunk_list)
         self.bytes += len(self._head)
 
-    async def files(self) -> list[SourceFile]:
-        return [SourceFile(self._path, self.bytes)]
-
-    async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
+    def read(self, start: int, end: int) -> Buffer:
         head = self._head[start:end]
         self._records.seek(max(0, start - len(self._head)))
         return head + self._records.read(end - start - len(head))
 
-    async def close(self) -> None:
+    def close(self) -> None:
         self._records.close()
+
+
+class DeltaSource(Source):
+    local = True
+
+    def __init__(self, deltas: Iterable[DeltaFile]) -> None:
+        self._deltas = {delta.path: delta for delta in deltas}
+
+    async def files(self) -> list[SourceFile]:
+        return [SourceFile(path, delta.bytes) for path, delta in self._deltas.items()]
+
+    async def read(self, file: SourceFile, start: int, end: int) -> Buffer:
+        return self._deltas[file.path].read(start, end)

@@ -16,13 +16,13 @@ from weightline.origin.layout import Claim
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
 from weightline.publish.deltas.base import Base, BaseUnreadable
-from weightline.publish.deltas.coding import DeltaFile, Workers
+from weightline.publish.deltas.coding import DeltaFile, DeltaSource, Workers
 from weightline.publish.deltas.matching import Matcher
 from weightline.publish.deltas.options import BaseOption
 from weightline.publish.formats.base import Tensor
 from weightline.publish.formats.tensors import tensors_in
 from weightline.publish.sources.base import Source, SourceFile, changed
-from weightline.publish.storing import PART_BYTES, Storing
+from weightline.publish.storing import PART_BYTES, SMALL_BYTES, Storing
 from weightline.publish.threads import LoopCaller
 from weightline.records.deltas import LARGEST_SHARE
 from weightline.records.manifests import FileEntry
@@ -67,8 +67,10 @@ class Deltas:
         self._matcher = asyncio.create_task(self._survey(base, parts))
         self._coded: dict[str, DeltaFile | None] = {}
         """By path, for the files that have gone by whole."""
+        self._unstored: dict[str, DeltaFile] = {}
+        """By the digest of the file that it rebuilds. Small ones are looked up at the origin together."""
         self._stored: dict[str, tuple[FileEntry, set[str]]] = {}
-        """By the digest of the file that it rebuilds, a delta file and the digests that it reads."""
+        """Likewise, a delta file and the digests that it reads."""
         self._problems: dict[str, str] = {}
 
     async def tap(self, file: SourceFile, parts: AsyncGenerator[Buffer]) -> AsyncGenerator[Buffer]:
@@ -86,18 +88,20 @@ class Deltas:
     async def stored(self, entry: FileEntry, chunk_list: bytes) -> None:
         if not (delta := self._coded.get(entry.path)):
             return
-        if self._lacks(entry):
-            delta.finish(chunk_list)
-            storing = Storing(delta, self._origin, lambda *_: None, in_place=False, repair=self._repair)
-            bases = {span.digest for span in delta.counterpart.spans} - {ZEROS}
-            self._stored[entry.digest] = (await storing.store(await delta.files()))[0], bases
-        await delta.close()
+        if not self._lacks(entry):
+            delta.close()
+            return
+        delta.finish(chunk_list)
+        self._unstored[entry.digest] = delta
+        if sum(each.bytes for each in self._unstored.values()) >= SMALL_BYTES:
+            await self._store()
 
     async def finish(self, files: Sequence[SourceFile], entries: Sequence[FileEntry]) -> list[PatchBody]:
         """Also makes the deltas of files that did not go by: small ones, and those that the origin had."""
         pairs = zip(files, entries, strict=True)
         left = {e.digest: (f, e) for f, e in pairs if self._lacks(e) and f.path not in self._coded}
         await in_parallel(lambda pair: self._read_again(*pair), left.values(), _FILES_AT_ONCE)
+        await self._store()
         matcher = await self._matcher
         for entry in entries:
             # Two ranks' files have the same bytes, but not the same base.
@@ -122,12 +126,25 @@ class Deltas:
         self._matcher.cancel()
         await asyncio.gather(self._matcher, return_exceptions=True)
         self._workers.close()
-        for delta in filter(None, self._coded.values()):
-            await delta.close()
+        for delta in filter(None, (*self._coded.values(), *self._unstored.values())):
+            delta.close()
+
+    async def _store(self) -> None:
+        deltas, self._unstored = self._unstored, {}
+        source = DeltaSource(deltas.values())
+        storing = Storing(source, self._origin, lambda *_: None, in_place=False, repair=self._repair)
+        try:
+            entries = await storing.store(await source.files())
+        except BaseException:
+            self._unstored |= deltas  # The caller may try again.
+            raise
+        for (digest, delta), entry in zip(deltas.items(), entries, strict=True):
+            self._stored[digest] = entry, {span.digest for span in delta.counterpart.spans} - {ZEROS}
+            delta.close()
 
     def _lacks(self, entry: FileEntry) -> bool:
         """Whether it needs a delta file, and has none yet."""
-        is_known = entry.digest in self._base.files or entry.digest in self._stored
+        is_known = any(entry.digest in each for each in (self._base.files, self._unstored, self._stored))
         # An earlier release may have stored these bytes in chunks of another size.
         is_codable = entry.bytes >= MIN_CHUNK_BYTES and entry.chunk_bytes == chunk_bytes_for(entry.bytes)
         return is_codable and not is_known
@@ -148,6 +165,7 @@ class Deltas:
             return file.digest, []
 
         large = [file for file in self._base.files.values() if file.bytes >= MIN_CHUNK_BYTES]
+        await asyncio.to_thread(self._base.hash_in_folder, [f for f in large if f.bytes <= SMALL_BYTES])
         tensors = dict(await in_parallel(tensors_of, large, _FILES_AT_ONCE))
         return Matcher(base.manifest, tensors, base.terms.parts, parts)
 
@@ -204,7 +222,7 @@ class _Coding:
         delta, *_ = await asyncio.gather(self._begun, *self._pending, return_exceptions=True)
         if isinstance(delta, DeltaFile) and not self._is_taken:
             with suppress(OSError):
-                await delta.close()
+                delta.close()
 
     async def _code(self, start: int, part: Buffer) -> Records:
         counterpart = (await asyncio.shield(self._begun)).counterpart
@@ -222,5 +240,9 @@ class _Coding:
 
 
 async def _tensors(size: int, read: Callable[[int, int], Coroutine[None, None, Buffer]]) -> list[Tensor]:
+    if size <= SMALL_BYTES:
+        # Each trip between a thread and the loop costs more than reading all of it.
+        whole = memoryview(await read(0, size))
+        return tensors_in(size, lambda start, end: whole[start:end])
     with LoopCaller() as caller:
         return await in_thread("header", tensors_in, size, lambda *ends: caller.wait_for(read(*ends)))
