@@ -144,6 +144,15 @@ def test_a_load_waits_for_the_write_back_only_if_a_launch_would(runtime, step):
     assert agent.flushes and load_of(scene, start, wanted).step is step
 
 
+def test_a_newer_release_gets_the_room_of_the_staged_one_that_it_replaces():
+    start = serving(scene := Scene(500 * MB))
+    order(scene, start, MAIN, NEW, Goal.STAGED)
+    scene.settle()
+    wanted = order(scene, start, MAIN, LARGE, Goal.STAGED, serial=2)
+    scene.settle()
+    assert load_of(scene, start, wanted) == Load(*wanted.key, Step.STAGED)
+
+
 def test_a_copy_that_goes_wrong_while_it_is_staged_never_reaches_the_hook():
     start = serving(scene := Scene())
     order(scene, start, MAIN, NEW, Goal.STAGED)

@@ -99,7 +99,7 @@ class Loads:
                 self.take_back(hold, _IS_A_POD)
             elif hold.goal is Goal.GONE:
                 self.take_back(hold, None)
-            elif server.phase in ALIVE:
+            elif server.phase in ALIVE and not _awaits_room(hold):
                 self._holds[hold.start.name] = hold
 
     def checked(self, hold: LoadHold, unread: list[str], private_bytes: int) -> None:
@@ -126,6 +126,8 @@ class Loads:
             hold.failure = hold.failure or load.reason
         if load.step is Step.GONE:
             self._end(hold)
+            if load.name == MAIN:
+                self.review(server)
         elif load.step is Step.UNLOADING:
             hold.phase, hold.due = Phase.STOPPING, False
         elif hold.step is Step.LOADED and hold.ready_at == inf:
@@ -227,6 +229,12 @@ def reloading(server: Hold) -> Reason | None:
         if hold.key[0] == MAIN and hold.is_begun and (hold.phase is Phase.STARTING or hold.reason):
             return hold.reason or _RELOADING
     return None
+
+
+def _awaits_room(hold: LoadHold) -> bool:
+    """A staged release that this one replaces is pinned until its unmount, and the disk may hold only two."""
+    others = hold.server.loads.values() if hold.key[0] == MAIN else ()
+    return any(other.key[0] == MAIN and other.phase is Phase.STOPPING for other in others)
 
 
 def _may_load(hold: LoadHold) -> bool:
