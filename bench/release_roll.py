@@ -87,6 +87,11 @@ def received(clients: list[Client]) -> int:
     return sum(machine.wire_bytes for client in clients for machine in client.machines())
 
 
+def entered(client: Client) -> int:
+    """Unlike a machine's `wire_bytes`, it includes what custody reads at the origin."""
+    return sum(site.received_bytes for site in client.sites())
+
+
 def measure(folder: Path, clients: list[Client], given: argparse.Namespace) -> None:
     machines, cores = given.sites * given.machines, len(os.sched_getaffinity(0))
     limit_s = machines * given.bytes / bare_rate(folder, given.drift) / cores
@@ -107,6 +112,7 @@ def measure(folder: Path, clients: list[Client], given: argparse.Namespace) -> N
             continue
         if given.retain:
             clients[0].retain("chat", last=2)
+        entered_before = entered(clients[0])
         rested_s = rest(clients, given.pause)
         options = {} if way == "whole" else {"base": f"chat:{number - 1}", "base_dir": base}
         options |= {"in_memory": True} if options and given.in_memory else {}
@@ -124,7 +130,8 @@ def measure(folder: Path, clients: list[Client], given: argparse.Namespace) -> N
         share = (received(clients) - before) / machines / given.bytes
         print(
             f"{way:8} rest {rested_s:.0f} s, publish {saved_at - began:.2f} s; "
-            f"then {stages}; a machine received {share:.2%}",
+            f"then {stages}; a machine received {share:.2%}, "
+            f"and all sites {(entered(clients[0]) - entered_before) / given.bytes:.2f} copies",
             flush=True,
         )
         seconds.get(way, []).append(last["served"])

@@ -57,6 +57,10 @@ would misjudge a file that starts with a retrained embedding.
 
 - Publishing with a base took 1.7 times as long on 32 busy cores, where four files' SHA-256 should have set the pace. That run was not profiled.
   Elsewhere the sample ended only 0.1 to 0.2 s into the publish, and the upload can run only a few parts ahead of it, so look there first.
-- Each small file costs about 5 ms more, for its own requests and its own delta file. Publishing 1,500 files of 100 kB took 2.6 times as long with a base.
+  On four cores shared with the origin, 1.07 GB in four files took 1.56 s without a base, 1.96 s with `--base-dir` (1.26 times) and 2.24 s from the origin (1.44), as medians of three.
+  There the sample ended at 0.15 s and the deltas were stored 0.03 s after the last part, so the rest is processor time.
+- Each small file still has its own delta file, which doubles the uploads. With 400 files of 100 kB and `--base-dir`, on four busy cores, the ratio fell from 2.5 to 1.5 in three steps. The publisher's processor time was
+  3.4 s at first, 2.6 s once their headers were parsed without a thread, 2.3 s once their deltas were looked up together, and 1.5 s once the base's chunk lists were hashed from the folder. Without a base it is 0.7 s.
+  Taking those lists from a listing gained nothing, since it shows them only for files of one chunk.
 - A rank's delta uses only that rank's part of the base, so a tensor that moves between ranks travels packed.
 - There is no NEON path, and `pdep` is slow on AMD's processors before Zen 3. Neither was timed.

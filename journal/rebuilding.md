@@ -60,3 +60,20 @@ The seeded simulation found the first three within its first few dozen seeds.
 - **`wire_bytes` showed 93 to 161 MB for a delta of 0.7 MB.** The first guess was that an agent of 0.6.0 had turned deltas off. The bytes were proofs of the origin for custody, which are now left out.
 - **One run of the fault suite failed a plain fetch with a division by zero.** Its log was gone. By reading, the only divisor that can be zero is the packed share, if a chunk's bytes on the link are counted a sample before the chunk.
 - **Deltas are too small to be chosen as victims,** because a large victim makes them needless. They would have gathered until they filled a release's room.
+- **On a full disk every rebuild gave its delta up at once.** The guidance overtook the orders, the release found no room as warming, and that setback counted for good. A whole fetch then ran until the delta took over,
+  so the waits looked right. Only the logs of `bench` showed it: 13 to 30 times in each run of five releases. A copy with no room now keeps no history.
+- **`bench` filed a delta from another site under `m:1~d`, and one from the origin under no version,** so each release seemed to cost nothing.
+- **A group was restarted instead of reloaded,** on disks that hold two releases. Its staged release was superseded, and was still pinned when the next asked for room.
+- **The simulated rivals failed any fetch of over 100 s.** A machine reported five times a fetch, and a start moves after 20 s without progress. Of the named workloads only `world` and `no-history` have such a version.
+
+## The simulator beside live runs
+
+Each row is five releases of 60 MB with 1% changed, 8 s apart, onto full disks that hold two and take 60 MB/s. They are single runs on a busy host, before the fixes above.
+
+| Live; simulated | Fetched, MB | From the origin, MB | Mean wait, s |
+|---|---|---|---|
+| Three replicas reload | 9.9; 10.2 | 291; 271 | 3.3; 5.4 |
+| Two reload in each of three sites | 19.9; 20.5 | 367; 344 | 5.4; 6.6 |
+| Two new starts in each of two sites | 347; 16 | 230; 141 | 2.8; 4.0 |
+
+Nearly all of the origin's bytes are custody's reads of old releases. In the last row real agents give up a base when another victim's read is late, and take the release from a neighbour. The simulator seldom does.

@@ -43,6 +43,7 @@ def samples(state: AgentState, transfers: Transfers, connected: bool) -> Iterato
     yield "fetched_bytes_total", "Received from peers and the origin", transfers.fetched_bytes
     yield "wire_bytes_total", "What those bytes took on the link", state.wire_bytes
     context = transfers.context
+    yield "proof_bytes_total", "Read at the origin before last copies go", context.origin_reader.proof_bytes
     yield "rebuilt_bytes_total", "Made from a base and deltas, and found right", context.rebuilt_bytes
     yield "unrebuilt_bytes_total", "What a rebuild got wrong, and left to a fetch", context.unrebuilt_bytes
     yield "written_bytes_total", "Of copies and deltas, written to the disk", state.store.written_bytes
