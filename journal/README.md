@@ -107,6 +107,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [drills-and-takeovers](drills-and-takeovers.md) | Restoring another cluster's backup, and clusters that share an origin | |
 | [control-plane-scale](control-plane-scale.md) | 10,000 machines | |
 | [free-leader](free-leader.md) | Spreading agents over the standbys | |
+| [overload](overload.md) | Bounding the leader's steps, shedding reports and advice, and the cost of a placement | |
 | [starvation](starvation.md) | A controller that is short of CPU | |
 | [trust](trust.md) | Certificates, tokens and enrolment | |
 | [machine-identity](machine-identity.md) | Clones, and ends that stay final | |
