@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.attaching import CHAT, AttachingFleet
 from tests.support.deployments import change, chat
 from tests.support.scheduling import TICK_S, Fleet
 from weightline.records import commands
@@ -172,3 +173,33 @@ def test_a_release_that_has_halted_meanwhile_is_not_adopted():
         fleet.run(TICK_S)
     heal(fleet)
     assert bad.name not in adopted(fleet)
+
+
+def attached_and_lost(size: int = 1) -> AttachingFleet:
+    fleet = AttachingFleet(size)
+    fleet.scale(StartSpec("m:1", machines=size), 1)
+    fleet.run(2)
+    fleet.attach("sql", "a:1")
+    fleet.run(5)
+    fleet.silence(*fleet.catalog.machines)
+    fleet.submit(commands.DeclareDead(tuple(fleet.catalog.machines)))
+    return fleet
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_an_adopted_server_keeps_what_it_has_loaded(size):
+    fleet = attached_and_lost(size)
+    before, routed = {server: dict(loads) for server, loads in fleet.held.items()}, []
+    heal(fleet)
+    fleet.run(20, lambda: routed.append(len(fleet.routed("sql"))))
+    assert set(routed) == {1} and fleet.held == before
+
+
+@pytest.mark.parametrize("generation", [1, 2])
+def test_a_detach_is_not_undone_even_if_the_attach_was_before_a_restore(generation):
+    fleet = attached_and_lost()
+    fleet.generation = generation
+    fleet.submit(commands.Detach(CHAT, "sql"))
+    heal(fleet)
+    fleet.run(20)
+    assert adopted(fleet) and not fleet.catalog.attachments and not any(map(fleet.loaded, fleet.held))

@@ -128,7 +128,7 @@ class Bindings:
         report = self._cache.report_of(machine)
         for held in report.holdings if report else ():
             if report and (held.loads or machine.name in self._state.bound_on):
-                start = self._state.starts_on[machine.name].get(held.start_id)
+                start = self._start_of(machine.name, held.start_id)
                 if start and start.attempt == held.attempt and held.phase in _SERVING:
                     self._hear(start, held, report.revision)
 
@@ -150,6 +150,11 @@ class Bindings:
     def _blame(self, binding: Binding, why: Reason) -> None:
         if known := self._attachment_of(binding):
             self._cache.write(replace(known, proven=False, kills=known.kills + 1, reason=why))
+
+    def _start_of(self, machine: str, server: str) -> Start | None:
+        """The report from which a lost server is adopted has its earlier id."""
+        live = self._state.starts_on[machine]
+        return live.get(server) or next((each for each in live.values() if each.launched_as == server), None)
 
     def _hear(self, start: Start, held: Holding, revision: int) -> None:
         state, replica = self._state, self._state.replica_of(start)
@@ -223,7 +228,8 @@ class Bindings:
             target = Target(replica.deployment)
         name = target.attachment(load.name)
         known = self._state.attachments.get(name)
-        if (load.serial - cache.generation) % _GENERATIONS:
+        came_back_with_it = replica.launched_as and load.serial // _GENERATIONS < replica.created_at * 1000
+        if (load.serial - cache.generation) % _GENERATIONS and not came_back_with_it:
             if known is None:
                 cache.write(Attachment(name, target, load.name, version, load.serial, 1, True, adopted=True))
             else:
