@@ -18,7 +18,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Holding, Meeting, Phase, Presence, Report
+from weightline.records.reports import CopyWork, Holding, Meeting, Phase, Presence, Report
 from weightline.records.starts import Start, StartSpec, State
 
 TICK_S = 0.25
@@ -49,6 +49,7 @@ class Fleet:
         self.silent: set[str] = set()
         self.breaks: Callable[[Start], bool] = lambda _: False
         self.loads: Callable[[Start], bool] = lambda _: False
+        self.work: Callable[[str], tuple[CopyWork, ...]] = lambda _: ()
         self.unhealthy: set[str] = set()
         self.guidance: dict[str, Guidance] = {}
         self.elapsed_s = 0.0
@@ -131,10 +132,13 @@ class Fleet:
         self.silent.remove(name)
         self.scheduler.set_presence(name, Presence.HEARD, self.now)
 
-    def reboot(self, name: str) -> None:
+    def reboot(self, name: str, wiped: bool = False) -> None:
         """A silent machine comes back without its servers."""
         self.silent.remove(name)
         self.join(name, f"process {next(self._sequence)}")
+        if wiped:
+            self._copies[name] = {}
+            self._list_copies(name)
         gone = Reason(Code.MACHINE_RESTARTED, "it is not running")
         self.report(name, *(holding(s, Phase.EXITED, gone) for s in self.catalog.starts_on[name].values()))
         self.commit()
@@ -145,7 +149,7 @@ class Fleet:
     def report(self, name: str, *holdings: Holding, incarnation: int | None = None) -> None:
         incarnation = incarnation or self.catalog.machines[name].incarnation
         report = Report(name, incarnation, next(self._sequence), self.generation, self.revision, holdings)
-        self.scheduler.hear(report, self.now)
+        self.scheduler.hear(replace(report, work=self.work(name)), self.now)
 
     def commit(self) -> list[Change]:
         changes = (step := self.scheduler.step(self.now)).changes
@@ -174,11 +178,12 @@ class Fleet:
             for idle in [version for version in copies if version not in pinned]:
                 if sum(self.catalog.versions[each].manifest.bytes for each in copies) > self.spec.disk_bytes:
                     del copies[idle]
-            incarnation = self.catalog.machines[name].incarnation
-            self.scheduler.hear(
-                Inventory(name, incarnation, next(self._sequence), tuple(copies), "/"), self.now
-            )
+            self._list_copies(name)
         self.report(name, *holdings, *self._reprieved(name))
+
+    def _list_copies(self, name: str) -> None:
+        incarnation, copies = self.catalog.machines[name].incarnation, tuple(self._copies[name])
+        self.scheduler.hear(Inventory(name, incarnation, next(self._sequence), copies, "/"), self.now)
 
     def _reprieved(self, machine: str) -> list[Holding]:
         """The lost servers that it has yet to be told to stop."""

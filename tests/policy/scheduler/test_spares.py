@@ -7,7 +7,10 @@ from tests.support.scheduling import Fleet, manifest
 from weightline.controller.sessions.agents import SILENT_AFTER_S
 from weightline.policy.planner.settings import PlannerSettings
 from weightline.records import commands
-from weightline.records.deployments import RollLimits
+from weightline.records.deployments import DeploymentChanges, RollLimits
+from weightline.records.plans import FetchDetail
+from weightline.records.reports import CopyWork, Phase
+from weightline.records.sites import Site
 from weightline.records.starts import Start, StartSpec
 
 FETCH_S = 10
@@ -15,7 +18,8 @@ FETCH_S = 10
 
 def serving(machines: int, gpus: int = 1, **deployments: tuple[int, int, int]) -> Fleet:
     """Each deployment has its replicas, GPUs and machines. Only spares are warmed."""
-    fleet = Fleet(0, gpus, planner=PlannerSettings(link_bytes_per_s=1e6, warming_share=0))
+    settings = PlannerSettings(link_bytes_per_s=1e6, origin_bytes_per_s=1e6, warming_share=0)
+    fleet = Fleet(0, gpus, planner=settings)
     fleet.upgrade_agents()
     for index in range(machines):
         fleet.join(f"m{index}")
@@ -104,3 +108,30 @@ def test_other_starts_keep_off_a_spare_while_they_have_a_choice():
     fleet.run(1)
     ((spare, _),) = fleet.fetches()
     assert [start.machine == spare for start in fleet.start("other:1", 7)] == [False] * 6 + [True]
+
+
+def turns_after_a_wipe(sites: int) -> dict[str, str]:
+    """What each version waits for, once all machines but that of `high` are back with empty disks."""
+    fleet = serving(3, high=(1, 1, 1), low=(1, 1, 1))
+    fleet.submit(commands.MergeSites(tuple(Site(f"s{n}", "us", own=not n) for n in range(sites))))
+    fleet.submit(commands.ChangeDeployment("high", DeploymentChanges(priority=1)))
+    late = next(start.machine for start in well(fleet) if start.deployment == "high")
+    fleet.silence(*fleet.catalog.machines)
+    fleet.run(1)
+    for name in sorted(fleet.silent - {late}):
+        fleet.reboot(name, wiped=True)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.work = lambda name: tuple(
+        CopyWork(version, Phase.FETCHING, 0, FETCH_S * 10**6, detail=FetchDetail(("origin",)))
+        for machine, version in fleet.fetches()
+        if machine == name
+    )
+    fleet.run(2.5)
+    return {tree: plan.behind for each in fleet.guidance.values() for tree, plan in each.plans.items()}
+
+
+@pytest.mark.parametrize(
+    "sites", [1, pytest.param(2, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="the origin is shared evenly"))]
+)
+def test_after_a_wipe_the_highest_priority_reads_the_origin_first_even_if_its_machine_is_late(sites):
+    assert turns_after_a_wipe(sites) == {"high:1": "", "low:1": "high:1"}

@@ -21,7 +21,7 @@ WORTH_A_TRIAL_S = 30.0
 
 
 class Cold(NamedTuple):
-    """A version that starts wait for, and that no machine can feed."""
+    """A version that starts or spares wait for, and that no machine can feed."""
 
     version: str
     priority: int

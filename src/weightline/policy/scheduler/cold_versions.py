@@ -10,6 +10,7 @@ from weightline.policy.planner import Planner
 from weightline.policy.planner.index.entities import VersionState
 from weightline.policy.planner.settings import PlannerSettings
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deployments.spares import Spares
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance
 from weightline.records.names import version_of
@@ -18,8 +19,10 @@ from weightline.records.names import version_of
 class ColdVersions:
     """It lasts for one term. Nothing waits in a fleet of sites, where other sites may be fed from here."""
 
-    def __init__(self, cache: SchedulerCache, planner: Planner, settings: PlannerSettings) -> None:
-        self._cache, self._planner = cache, planner
+    def __init__(
+        self, cache: SchedulerCache, planner: Planner, spares: Spares, settings: PlannerSettings
+    ) -> None:
+        self._cache, self._planner, self._spares = cache, planner, spares
         self._turns = OriginTurns(settings.link_bytes_per_s, settings.origin_bytes_per_s)
         self._behind: dict[str, str] = {}
 
@@ -44,14 +47,16 @@ class ColdVersions:
     def _cold(self, by_version: dict[str, list[VersionState]]) -> Iterator[Cold]:
         for version, copies in by_version.items():
             starts = [s for copy in copies for fetch in copy.fetches.values() for s in fetch.waiting.values()]
+            priorities = [each for copy in copies for each in self._spares.priorities.get(copy.name, ())]
+            priorities += (start.spec.priority for start in starts)
             works = [[w for h in copy.fetches if (w := work_on(h.report, copy.name))] for copy in copies]
             is_read = any(w.detail and "origin" in w.detail.sources for each in works for w in each)
             delta = copies[0].record and copies[0].record.delta
             is_rebuilt = delta and self._cache.state.holding_any(delta.base)
-            if starts and (is_read or self._turns.knows(version)) and not is_rebuilt:
+            if priorities and (is_read or self._turns.knows(version)) and not is_rebuilt:
                 yield Cold(
                     version,
-                    max(start.spec.priority for start in starts),
+                    max(priorities),
                     all(start.deployment for start in starts),
                     len(copies),
                     sum(min(w.total_bytes - w.done_bytes for w in each) for each in works if each),

@@ -16,6 +16,8 @@ class PowerCuts:
         self._went_s: dict[str, int] = {}
         """When each machine was last missed. A controller that starts misses them all."""
         self._cuts: set[int] = set()
+        self._kept = 0
+        """How many more of the servers that a restart has ended left their copy behind than did not."""
         cache.listen(Machine, self._changed)
         cache.end_listeners.append(self._ended)
 
@@ -24,12 +26,13 @@ class PowerCuts:
             self._away.discard(machine)
         elif machine not in self._away:
             if not self._away:
-                self._cuts.clear()
+                self._cuts, self._kept = set(), 0
             self._away.add(machine)
             self._went_s[machine] = round(self._cache.working_s)
 
     def hit(self, machine: str) -> bool:
-        return machine in self._away and self._went_s[machine] in self._cuts
+        """Whether it will probably be back soon, with its copies."""
+        return self._kept >= 0 and machine in self._away and self._went_s[machine] in self._cuts
 
     def _has_booted(self, machine: str) -> None:
         if (went_s := self._went_s.get(machine)) is not None:
@@ -45,3 +48,4 @@ class PowerCuts:
     def _ended(self, start: Start) -> None:
         if start.reason and start.reason.code is Code.MACHINE_RESTARTED and start.running_at:
             self._has_booted(start.machine or "")
+            self._kept += 1 if start.machine in self._cache.state.holders.get(start.spec.copy, ()) else -1

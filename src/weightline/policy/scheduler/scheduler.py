@@ -116,6 +116,7 @@ class Scheduler:
         self._reloads = Reloads(cache, self._starts, self._health)
         self._lifecycle.on_reload_news = self._reloads.review
         self._attachments = Attachments(cache)
+        self._spares = Spares(cache, self.planner, self.liveness)
         self._deployments = Deployments(
             Context(
                 cache,
@@ -127,12 +128,12 @@ class Scheduler:
                 self._deadlines,
                 self._reloads,
                 self._attachments,
-                Spares(cache, self.planner, self.liveness),
+                self._spares,
             )
         )
         self.anywhere = Anywhere(cache, self.planner, self._starts, self._create)
         self._guide: Guiding | None = None
-        self._cold = ColdVersions(cache, self.planner, settings.planner)
+        self._cold = ColdVersions(cache, self.planner, self._spares, settings.planner)
         self._inventories: dict[str, Inventory] = {}
         self._heard: set[str] = set()
         self._due: dict[str, None] = {}
@@ -164,7 +165,7 @@ class Scheduler:
         cache.now, cache.epoch = now, epoch
         fanout = Fanout(settings.planner.link_bytes_per_s, settings.rack_bytes_per_s)
         self._guide = guide or Guide(cache, self.planner, self.liveness, fanout, self._rng, self._entrances)
-        self._cold = ColdVersions(cache, self.planner, settings.planner)
+        self._cold = ColdVersions(cache, self.planner, self._spares, settings.planner)
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_s = cache.working_s + SAVE_DEMAND_S
         self.planner.lead(now)

@@ -25,6 +25,8 @@ class Spares:
     def __init__(self, cache: SchedulerCache, planner: Planner, liveness: Liveness) -> None:
         self.to_warm: dict[str, list[str]] = {}
         """By copy, the spare machines that are to have it."""
+        self.priorities: dict[str, list[int]] = {}
+        """By copy, those of the replicas that it is for."""
         self._cache, self._planner, self._liveness = cache, planner, liveness
         self._spares: dict[str, str] = {}
         self._replaced: set[str] = set()
@@ -69,11 +71,12 @@ class Spares:
                     is_settled = deployment.has_served and not deployment.canary
                     spec = deployment.target if is_settled or deployment.halted else start.spec
                     wishes.append(Wish(replace(start, spec=spec), may_fetch))
-        self._replaced, self.to_warm = replaced, {}
+        self._replaced, self.to_warm, self.priorities = replaced, {}, {}
         self._spares = self._planner.find_spares(wishes, self._spares, self._cache.now)
         for replica, _ in wishes:
             for copy in replica.spec.versions if replica.name in self._spares else ():
                 self.to_warm.setdefault(copy, []).append(self._spares[replica.name])
+                self.priorities.setdefault(copy, []).append(replica.spec.priority)
 
     def _ended(self, start: Start) -> None:
         restarted = start.reason is not None and start.reason.code is Code.MACHINE_RESTARTED
