@@ -131,7 +131,14 @@ def turns_after_a_wipe(sites: int) -> dict[str, str]:
 
 
 @pytest.mark.parametrize(
-    "sites", [1, pytest.param(2, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="the origin is shared evenly"))]
+    "sites",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="the origin is shared evenly"),
+        ),
+    ],
 )
 def test_after_a_wipe_the_highest_priority_reads_the_origin_first_even_if_its_machine_is_late(sites):
     assert turns_after_a_wipe(sites) == {"high:1": "", "low:1": "high:1"}
