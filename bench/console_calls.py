@@ -7,7 +7,6 @@ import argparse
 import asyncio
 import gc
 import random
-import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from types import SimpleNamespace
@@ -26,7 +25,7 @@ MACHINES, RUNNING, ENDED = 10_000, 20_000, 250_000
 WEEK_S = 7 * 86_400
 
 
-def made_up_core(now: float, tokens_file: str) -> Any:
+def made_up_core(now: float) -> Any:
     rng, state = random.Random(0), CatalogState()
     for i in range(MACHINES):
         spec = MachineSpec(
@@ -74,7 +73,7 @@ def made_up_core(now: float, tokens_file: str) -> Any:
     return SimpleNamespace(
         sites=SimpleNamespace(me=None, serve=lambda *_: None, publish=lambda *_: None),
         catalog=catalog,
-        config=SimpleNamespace(tokens_file=tokens_file),
+        tokens=None,
         telemetry=Telemetry(),
         subscribe=lambda _: None,
         barrier=nothing,
@@ -97,8 +96,7 @@ async def measure(title: str, call: Callable[[], Awaitable[object]]) -> None:
 
 
 async def main() -> None:
-    with tempfile.NamedTemporaryFile(suffix=".toml") as no_tokens:
-        api = Api(made_up_core(time.time(), no_tokens.name))
+    api = Api(made_up_core(time.time()))
     await api.find_starts(tuple(State), (), "", RUNNING + ENDED, False)
     gc.freeze()
     await measure("snapshot", lambda: snapshot.read_snapshot(api, snapshot.SnapshotQuery()))
