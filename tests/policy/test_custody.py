@@ -261,6 +261,36 @@ def test_two_holders_that_both_need_the_room_next_are_both_ready_after_one_read_
     assert all(report.custody.ready_bytes is None for report in cluster.reports.values())
 
 
+def after_a_roll() -> Cluster:
+    """Five machines will all evict `rolled:1` next."""
+    cluster = Cluster(5, HUGE, manifest_of("rolled:1", rolled=900 * MB))
+    cluster.proof_counts_s = 3600
+    cluster.cache("rolled:1", *cluster.nodes)
+    cluster.run(15)
+    return cluster
+
+
+def test_custodians_of_what_all_holders_will_evict_keep_their_custody_and_yet_are_ready():
+    cluster = after_a_roll()
+    assert len(cluster.custodians("rolled:1")) == 3
+    assert all(report.custody.ready_bytes is None for report in cluster.reports.values())
+    for node in cluster.nodes.values():
+        node.agent.hashed.clear()
+    starts = [cluster.start("huge:1", name) for name in cluster.nodes]
+    cluster.run(1)
+    assert {cluster.latest(start).state for start in starts} == {State.RUNNING}
+    assert not any("rolled" in node.agent.hashed for node in cluster.nodes.values())
+
+
+def test_each_of_them_still_looks_at_the_origin_before_its_copy_goes():
+    cluster = after_a_roll()
+    cluster.lost.add("rolled")
+    for name in cluster.nodes:
+        cluster.start("huge:1", name)
+    cluster.run(30)
+    assert cluster.holders("rolled:1")
+
+
 def test_a_copy_that_is_used_again_is_back_in_custody():
     cluster = Cluster(1, HUGE, manifest_of("sole:1", sole=900 * MB))
     cluster.proof_counts_s = 3600

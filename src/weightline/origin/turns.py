@@ -12,6 +12,8 @@ from weightline.records.proofs import Attempt, Turn
 RENEW_S = 1.0
 PATIENCE = (10.0, 100e6)
 """Another's read is awaited for so long, plus its time at this rate."""
+PATIENCE_AHEAD = 10
+"""Ahead of need it is so many times longer, since such a read gives way to fetches."""
 
 
 @dataclass
@@ -27,12 +29,14 @@ class SharedProof:
     counts_s: Callable[[], float]
     progress: Callable[[], int]
     on_waiting: Callable[[int], object]
+    ahead: bool = False
 
     async def run(self) -> Turn:
         """Gives what is lost, or else for how long the proof counts."""
         name = blake3("".join(sorted({file.sha256 for file in self.files})).encode()).hexdigest(16)
         now = asyncio.get_running_loop().time
         began_at, patience_s = now(), PATIENCE[0] + sum(file.bytes for file in self.files) / PATIENCE[1]
+        patience_s *= PATIENCE_AHEAD if self.ahead else 1
         while True:
             turn = await self.ask(Attempt(name, (asked_at := now()) - began_at, patience_s))
             if turn.counts_s is not None:

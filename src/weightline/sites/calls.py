@@ -31,6 +31,8 @@ AWAITED_S = 4.0
 MOST_AT_ONCE = 1024
 """Of one other site's questions."""
 MAX_BODY_BYTES = 32 * 1024 * 1024
+NAMELESS = Site("", own=True)
+"""Stands for a cluster that is no site, whose controllers may still ask their own leader."""
 
 log = logging.getLogger(__name__)
 
@@ -119,6 +121,8 @@ class Calls:
         me, site = self._home.me, self._home.known.get(name)
         if not self._home.catalog.loaded:
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, f"{self._home.config.name} has no catalog yet")
+        if me is None and name == NAMELESS.name:
+            return
         if me is None or site is None:
             text = f"there is no site called {shown(name)}; `weightline sites` lists them"
             raise WeightlineError(Code.NOT_FOUND, text, "unknown_site")
@@ -136,11 +140,11 @@ class Calls:
             raise _unreachable(f"site {name} cannot be reached from {me.name}")
 
     def _send(self, question: Question) -> None:
-        home, me = self._home, self._home.me
+        home, me = self._home, self._home.me or NAMELESS
         if not home.leads:
             if home.leader:
                 home.send(home.leader, question)
-        elif me and question.site == me.name:
+        elif question.site == me.name:
             self._begin("", question, lambda: self._handle(me, question), self._settle)
         elif link := self._links.open.get(question.site):
             link.channel.send(question)

@@ -1,4 +1,4 @@
-"""Proofs that the origin has files: trusted sites take turns at them, and make them for guests."""
+"""Proofs that the origin has files: machines take turns at them, and trusted sites make them for guests."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence
@@ -20,7 +20,7 @@ from weightline.records.proofs import Attempt, Turn
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.versions import Damage, Version
-from weightline.sites.calls import Call
+from weightline.sites.calls import NAMELESS, Call
 from weightline.sites.fleet import Sites
 from weightline.sites.names import SharedNames
 from weightline.sites.peers import nearest_trusted
@@ -75,8 +75,8 @@ class Proofs:
 
     async def _take_turn(self, reader: str, attempt: Attempt) -> Turn:
         """Whoever gets no answer reads for itself."""
-        me, wanted = self._sites.me, TurnWanted(reader, attempt)
-        if me and (umpire := umpire_of(attempt.files, [me.name, *self._reachable()])):
+        me, wanted = self._sites.me or NAMELESS, TurnWanted(reader, attempt)
+        if (umpire := umpire_of(attempt.files, [me.name, *self._reachable()])) is not None:
             with suppress(WeightlineError):
                 return await self._sites.ask(umpire, TAKE_TURN, wanted, ANSWER_S)
         return Turn()

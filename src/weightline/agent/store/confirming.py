@@ -138,6 +138,7 @@ class Confirmations:
                 counts_s,
                 lambda: self._origin.proof_bytes - before,
                 lambda progress: self._emit(Confirming(version, progress, 0)),
+                order.ahead,
             ).run()
         return LookedElsewhere(version, proof.lost, saved=needed.saved, counts_s=proof.counts_s or 0.0)
 

@@ -93,7 +93,7 @@ class Holders:
                 files = saved.files if saved else await self.needed_among(hashes, version)
             except WeightlineError:
                 return send(Vouched(asked.id, None))
-            provers = self._provers()
+            provers = self._provers(machine)
             others = 0 if self._is_upgraded(machine) else len(self._candidates(asked.version, [machine]))
             send(
                 Needed(
@@ -102,7 +102,7 @@ class Holders:
                     saved if asked.hashes is None else None,
                     others,
                     provers,
-                    bool(saved) and provers != "agent",
+                    bool(saved) and (provers == "trusted_site" or len(self._catalog.state.sites) > 1),
                 )
             )
             if version and files and others and hashes <= own:
@@ -111,9 +111,10 @@ class Holders:
                 )
         return send(Vouched(asked.id, holder))
 
-    def _provers(self) -> Provers:
-        sites = self._catalog.state.sites
-        return "trusted_site" if is_guest(sites) else "any_site" if len(sites) > 1 else "agent"
+    def _provers(self, machine: str) -> Provers:
+        if is_guest(self._catalog.state.sites):
+            return "trusted_site"
+        return "any_site" if self._is_upgraded(machine) and self._catalog.format >= LEVEL else "agent"
 
     async def only_at_origin(self, name: str) -> Version | None:
         """A version that the catalog lacks may be a lost cluster's, whose backup is yet to be restored."""

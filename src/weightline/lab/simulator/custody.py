@@ -6,7 +6,7 @@ from functools import partial
 
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.disk import Disk
-from weightline.lab.simulator.network import Flow, Network, SharedProofs
+from weightline.lab.simulator.network import Flow, Network
 from weightline.origin.proof import AHEAD, REREAD_BYTES_PER_S
 from weightline.policy.agent.actions import ActionQueue, ConfirmElsewhere, Inspect
 from weightline.policy.agent.custodian import Custodian
@@ -131,8 +131,7 @@ class Proofs:
         self._machine, self._network, self._clock = machine, network, clock
         self._tell, self._wake = tell, wake
         self._open: dict[str, Flow] = {}
-        shared = network.shared_proofs or SharedProofs()
-        self._shared = shared
+        self._shared = shared = network.shared_proofs
         self._counts_until, self._reading = shared.counts_until, shared.reading
 
     def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:

@@ -52,7 +52,7 @@ class Flow:
 
 @dataclass
 class SharedProofs:
-    """Among sites, one machine reads a version at the origin, and its read counts for all."""
+    """One machine reads a version at the origin, and its read counts for all."""
 
     counts_until: dict[str, float] = field(default_factory=dict)
     reading: dict[str, Flow] = field(default_factory=dict)
@@ -132,7 +132,7 @@ class Network:
     ) -> None:
         self._origin, self._wan_bytes_per_s, self._round_trip_s, self.site = uplink
         self._origin.networks.append(self)
-        self.shared_proofs = self._origin.proofs
+        self.shared_proofs = self._origin.proofs or SharedProofs()
         self._flowing_at: dict[str, float] = {}
         """When the first bytes of each version in `entering` come."""
         self._cuts = 0
@@ -241,7 +241,7 @@ class Network:
         else:
             self.fetched_bytes += moved
         if flow.done > self.entering.get(stream := flow.stream, flow.size):
-            if flow.is_proof or not self.shared_proofs:
+            if flow.is_proof or not self._origin.proofs:
                 self.origin_bytes[version_of(flow.version)] += round(flow.done) - round(self.entering[stream])
             self.entering[stream] = flow.done
 

@@ -213,10 +213,11 @@ class LastCopies:
             if self.is_ready(copy, now) or self._is_confirmed(version) or (ahead and is_old):
                 return 0 if is_old else 1, 0.0
             # The leader's answer to a request must not make it withdraw that, or the two would go in circles.
-            is_asked = version in self._pressing and version not in self._leases.orders.last
+            is_asked = version in asked and version not in self._leases.orders.last
             return 2 if is_asked or self._leases.has_other_custodian(version) else 4, 0.0
 
         lost, retired = set(self.lost()), set(self._leases.orders.retired)
+        asked = {*self._pressing, *filter(self._leases.is_told_to_prove, self.spare)}
         return sorted((copy for copy in victims if not (copy.version in lost and copy.precious)), key=rank)
 
     def unconfirmed(self, doubtful: Doubtful, now: float, alone: bool = False) -> list[str]:

@@ -44,7 +44,7 @@ class Handover:
         self.searched = 0
         """How many holders it has looked at."""
         self.waits_for_origin = False
-        """Its only custodian wants to be let go ahead of need, which takes a read of the origin."""
+        """Its last custodians want to be ready to go ahead of need, which takes a read of the origin."""
         self._cache, self._state, self._known, self._version = cache, cache.state, holders, version
         self._name = name = version.name
         self._holders: Collection[str] = self._state.holders.get(name, ())
@@ -82,9 +82,9 @@ class Handover:
         proving = [
             name for name in waiting if self._version.purged or not readers or readers == {*waiting} == {name}
         ]
-        if sole := next(filter(self._needs_origin_ahead, self._custodians), None):
+        if last := list(filter(self._needs_origin_ahead, self._custodians)):
             self.waits_for_origin = True
-            proving += [sole] * has_turn
+            proving += last * has_turn
         custodians = tuple(self._custodians.values())
         is_sole = len(custodians) == 1 and self._is_alone(custodians[0].machine)
         record = Custody(
@@ -208,7 +208,9 @@ class Handover:
         if name not in self._sparing or name in self._pressing or self._version.origin_broken:
             return False
         is_last = self._is_alone(name) or (len(self._custodians) == 1 and len(self._holders) <= CUSTODIANS)
-        return is_last and self._answers(name) and not self._is_proved_by(name)
+        # As after a roll. Nobody could take over, so three stay in custody, and share one read.
+        all_leave = len(self._sparing) >= len(self._holders) > CUSTODIANS
+        return (is_last or all_leave) and self._answers(name) and not self._is_proved_by(name)
 
     def _is_alone(self, name: str) -> bool:
         return not any(
