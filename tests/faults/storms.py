@@ -50,6 +50,8 @@ class Storms:
                 for replica in half:
                     await asyncio.to_thread(self._crash, replica)
                 await asyncio.sleep(pause_s)
+            async with expecting(self._caller.recorder, "a crashed server runs again"):
+                await until(lambda: asyncio.to_thread(lambda: any(map(self._servers, replicas))))
             await local.act("restart", *majority)
 
     async def long_partition(self) -> None:
@@ -107,10 +109,22 @@ class Storms:
         return are_heard and len(await self._replicas()) == len(machines)
 
     def _crash(self, replica: Entry) -> None:
-        server, machine = replica.get("launched_as") or replica["id"], replica["machine"]
-        for process in self._local.process(machine).children(recursive=True):
+        for process in self._servers(replica):
+            noted = self._noted("kill_child", replica["machine"], starts=[_server_id(replica)])
+            with noted, contextlib.suppress(psutil.NoSuchProcess):
+                self._caller.recorder.note("crash", start=replica["id"])
+                process.kill()
+
+    def _servers(self, replica: Entry) -> list[psutil.Process]:
+        found = []
+        for each in self._local.process(replica["machine"]).children(recursive=True):
             with contextlib.suppress(psutil.Error):
-                if "http" in process.cmdline() and process.environ().get("WEIGHTLINE_START_ID") == server:
-                    with self._caller.recorder.fault("kill_child", machine, starts=[server]):
-                        self._caller.recorder.note("crash", start=replica["id"])
-                        process.kill()
+                if "http" in each.cmdline() and each.environ().get("WEIGHTLINE_START_ID") == _server_id(
+                    replica
+                ):
+                    found.append(each)
+        return found
+
+
+def _server_id(replica: Entry) -> str:
+    return replica.get("launched_as") or replica["id"]
