@@ -15,6 +15,10 @@ Nothing was fetched for 17 s after machines vanished. And a power cut with intac
 The leader times the other servers' drains, as it does all drains. A group's machines are declared dead in one sweep, since the first death would otherwise stop the rest.
 At first a lone member waited 15 s for its peers even if those had been stopped. The fault suite of groups reported that as `partial_group_left`.
 
+Adoption at first undid three things, which an independent test found. The stop of a lost replica was acknowledged and had no effect. A release that a finished roll had replaced was offered again, for 3 s on a real cluster.
+And every adapter was unloaded and loaded again, since the report that is adopted has the old id; one from before a restore came back after its detach.
+Adopting only while the deployment is short would have mended none of these, since it can be short for any reason.
+
 ## Restarts with no catalog
 
 | Option | Verdict |
@@ -23,6 +27,12 @@ At first a lone member waited 15 s for its peers even if those had been stopped.
 | Report the exit, and restart if no answer comes | Unsafe. A controller may commit that report at any later time, and give the GPUs away |
 | Restart only if the orders are already old | Safe, but a server that crashes in the outage's first seconds stays down for all of it |
 | Report the server as down, and as exited once the orders repeat that | Shipped. It costs an ordinary crash one more commit |
+
+Every other launch relies on not being offered until it is safe, but routers already have a restarted server's port. A prestarted engine with dummy weights would have answered them, so that one is not restarted.
+Reading the disk before every restart would cost a whole read of the model. So that is done only where the server cannot be shielded.
+
+The check `launched_twice` first excused any second launch near a fault of the agent or a controller. Six made-up double launches passed it. It now needs a kill of that very server, while it ran.
+With every crash made to restart, as a stalled catalog would, the 17 tests of hooks, attachments, reloads and deployments' calls still passed.
 
 ## Spares
 
@@ -39,7 +49,8 @@ The 15 s used to begin when a machine was called silent, which made 17 s. They n
 
 Each replacement counted as demand, so a recovery looked like a burst and was fetched ahead of. And spreading outranks a copy, which sent replicas to whichever machines had booted.
 Putting a replica back on its own machine cures both; we did not measure them apart. Waiting one fetch for a machine that is booting costs at most twice the best choice.
-It is wasted if that machine's disk turns out to be empty, and can then put a deployment behind one of a lower priority.
+It was wasted if the disks were empty, and then put a deployment behind those of a lower priority. So nothing waits once most machines have come back empty, and spares' fetches take their turn at the origin.
+Replacing those replicas at once would be sooner still, but would crowd them onto the first machines to boot.
 
 The second read of each copy had already gone with [warm starts](warm-starts.md): four replicas on one machine read 1.00 copies from a cold disk. On tmpfs it still shows as two.
 

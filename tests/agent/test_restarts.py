@@ -1,5 +1,7 @@
 """A deployment's server is run again only while the catalog does not answer."""
 
+from functools import partial
+
 import pytest
 
 from tests.agent.scene import MB, Scene
@@ -121,3 +123,24 @@ def test_the_attachment_in_whose_hook_it_ended_is_blamed_and_not_given_to_it_aga
     scene.settle()
     first, other = scene.holding(name).loads
     assert (first.step, first.reason.cause, other.step) == (Step.GONE, "hook_failed", Step.LOADED)
+
+
+@pytest.mark.parametrize("runtime", ["engine", "held", "cached", "prestart"])
+@pytest.mark.parametrize("has_rotted", [False, True])
+def test_routers_reach_it_at_once_so_its_disk_is_read_first_unless_it_can_be_shielded(runtime, has_rotted):
+    scene = Scene(2000 * MB, memory_bytes=1000 * MB)
+    scene.custody = CustodyOrders()
+    name = scene.queue(manifest_of("m:1", a=600 * MB), runtime=runtime)
+    for step in (scene.place, partial(scene.change, state=State.RUNNING, deployment="chat")):
+        scene.wait(100)
+        scene.settle()
+        step(name)
+    scene.wait(100)
+    scene.settle()
+    if has_rotted:
+        scene.agent.rot_beneath("a")
+    scene.wait(1)
+    scene.agent.end_server(name)
+    tick(scene, 2)
+    scene.settle()
+    assert scene.agent.launches == [name] * (1 if has_rotted and runtime == "engine" else 2)

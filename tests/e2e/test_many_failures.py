@@ -3,8 +3,12 @@
 from functools import partial
 from random import Random
 
-from tests.support.clusters import eventually, restart_agent, run_replicas
+import tomli_w
+
+from tests.support import engine
+from tests.support.clusters import eventually, publish, restart_agent, run_replicas
 from tests.support.crashable import run_at, write_runtimes, write_weights
+from tests.support.launcher import marked
 from weightline.client import State
 
 
@@ -38,3 +42,22 @@ def test_a_replica_outlasts_a_crash_behind_a_long_cut_and_the_healing(up, tmp_pa
         client.stop(first.id)  # The only id that its server knows.
         eventually(lambda: client.get_start(adopted.id).state is State.STOPPED)
         assert not answer()
+
+
+def test_no_prestart_opens_a_port_that_routers_use_before_it_has_weights(up, tmp_path):
+    runtime = engine.runtime(folder := tmp_path / "engine", prestart=True)
+    (file := tmp_path / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": {"engine": runtime}}))
+    cluster = up(machines=1, controllers=1, runtimes=str(file))
+    publish(cluster, "m:1")
+    with cluster.client() as client:
+        client.scale("chat", "m:1", 1, runtime="engine")
+        (first,) = eventually(lambda: client.endpoints("chat"))
+        run_replicas(cluster, "m:1")
+        cluster.fault("cut", "m0")
+        eventually(lambda: client.get_start(first.id).reason)
+        marked("WEIGHTLINE_MEMBER_ID", first.id)[0].kill()
+        log = cluster.layout.log("m0")
+        eventually(lambda: engine.notes(folder, "start")[1:] or "is not run again" in log.read_text())
+        assert len(engine.notes(folder, "start")) == 1
+        cluster.fault("heal", "m0")
+        eventually(lambda: client.get_start(first.id).state is State.FAILED)

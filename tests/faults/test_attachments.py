@@ -35,11 +35,15 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
         version: sha256_of_files(publish(cluster, version, SIZE, warm=0))["a.bin"] for version in versions
     }
     client, over, counts, breaches = cluster.client(), threading.Event(), Counter(), []
+    killed: set[str] = set()
     client.wait_for_deployment(client.scale("chat", "m:1", 3, runtime="web", drain_s=0))
 
     def ask(replica: StartView, name: str) -> dict:
         with urlopen(f"http://{replica.endpoint}/check/{name}", timeout=5) as reply:
-            return answer if (answer := json.load(reply))["id"] == replica.id else {}
+            answer = json.load(reply)
+        # If the catalog stalls, a killed server runs again under its id, and begins with no attachments.
+        is_new_run = replica.id in killed and name not in answer["loaded"]
+        return answer if answer["id"] == replica.id and not is_new_run else {}
 
     def is_offered(replica: StartView, name: str) -> bool:
         """Asked after the answer too, since an attachment may move while a request is on its way."""
@@ -96,6 +100,7 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
                     psutil.Process(each.pid) for each in cluster.processes().find([replica.machine])
                 )
                 for server in (each for each in of_machine if each.cmdline()[-1:] == [port]):
+                    killed.add(replica.id)
                     server.parent().kill()
                     counts["keepers"] += 1
         elif fault in ("cut", "pause"):

@@ -171,7 +171,8 @@ class FakeAgent:
         self._scans: list[int] = []
         self._crashed: dict[str, Start] = {}
         """The servers that have ended under this process, and whose GPUs it has yet to report as free."""
-        self.tell(events.RuntimesLoaded(LOADINGS, frozenset({None}), CACHE_ONLY, frozenset({"prestart"})))
+        kinds = {None}, CACHE_ONLY, {"prestart"}, {"engine"}
+        self.tell(events.RuntimesLoaded(LOADINGS, *map(frozenset, kinds)))
         self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted(), self.deleted_under_mounts))
         adopted = tuple(map(_adoption, self.servers.values()))
         waiting = tuple(each.start for each in self.prestarted.values())

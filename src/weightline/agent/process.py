@@ -378,7 +378,9 @@ class Agent:
         self_checking = frozenset(key for key in names if names[key] in CHECKSUMS)
         cache_only = frozenset(key for key in loadings if runtimes[names[key]].direct_io is False)
         prestarting = frozenset(key for key in loadings if runtimes[names[key]].prestart)
-        self._emit(events.RuntimesLoaded(loadings, self_checking, cache_only, prestarting))
+        unheld = (key for key in loadings if runtimes[names[key]].daemon or not self._servers.can_hold_reads)
+        unshielded = frozenset(unheld) - cache_only - self_checking
+        self._emit(events.RuntimesLoaded(loadings, self_checking, cache_only, prestarting, unshielded))
 
     def _samples(self) -> list[metrics.Sample]:
         return list(metrics.samples(self._state, self._transfers, self._link.welcomed))

@@ -43,6 +43,10 @@ PREPARE_AFTER_S = (0.5, 2.5)
 """How long after a fetch has begun its keeper is started, so as not to slow that beginning."""
 MAX_SPARE_KEEPERS = 8
 _STRAYS_WAIT_S = 3.0
+_OPEN_WITHOUT_WEIGHTS = Reason(
+    Code.SERVER_EXITED,
+    "the server has ended, and is not run again, since routers would reach it before it has its weights",
+)
 
 
 @dataclass
@@ -93,7 +97,7 @@ class Servers:
         """What each running start holds that is only an entry in the book."""
         self._pins_before: dict[str, tuple[Start, Keeper]] = {}
         """Those that earlier agents left with a keeper of their own."""
-        self._can_hold_reads = can_hold()
+        self.can_hold_reads = can_hold()
         self._books_before: list[Keeper] = []
         self._found: list[tuple[Keeper, Launched]] = []
         self._owner = processes.owner_of(config.credentials)
@@ -412,6 +416,9 @@ class Servers:
             await tidied.wait()
         try:
             name, runtime = self._runtime_of(start)
+            if start.endpoint and runtime.prestart and runtime.on_load and runtime.on_load.http:
+                log.warning("%s: %s", start.name, _OPEN_WITHOUT_WEIGHTS.message)
+                return _OPEN_WITHOUT_WEIGHTS
             if "host" in runtime.placeholders or any(hook.http for hook in runtime.hooks.values()):
                 preparation.addresses = await self._host.addresses()
             if "cache_dir" in runtime.placeholders:
@@ -464,7 +471,7 @@ class Servers:
                 *logs,
                 staged,
                 self.gpus.by_bus,
-                (unconfirmed or bool(runtime.abilities)) and self._can_hold_reads,
+                (unconfirmed or bool(runtime.abilities)) and self.can_hold_reads,
                 self._hold_head_port(start, held)
                 if manifest and (start.member or name not in BUILT_IN)
                 else 0,

@@ -49,6 +49,8 @@ class RuntimesLoaded(Data):
     cache_only: frozenset[str | None] = frozenset()
     """The runtimes that say that their servers never read past the page cache."""
     prestarting: frozenset[str | None] = frozenset()
+    unshielded: frozenset[str | None] = frozenset()
+    """The runtimes whose servers nothing here can keep from reading past the page cache."""
 
 
 class CachesFound(Data):

@@ -102,6 +102,7 @@ class AgentState:
         self._to_check: dict[tuple[str, ...], list[Hold]] = {}
         """By their versions: the starts that waited for a check at the last step."""
         self._loadings: dict[str | None, Loading] = {}
+        self._unshielded: Collection[str | None] = ()
         self._caches: tuple[tuple[str, str], ...] = ()
         self._fetched_bytes = self.wire_bytes = 0
         self._flows: tuple[Flow, ...] = ()
@@ -322,7 +323,7 @@ class AgentState:
             case events.PrivateCopyFreed():
                 self.holdings.private_copy_freed(event)
             case events.RuntimesLoaded():
-                self._loadings = event.loadings
+                self._loadings, self._unshielded = event.loadings, event.unshielded
                 self._beneath.self_checking, self._beneath.cache_only = event.self_checking, event.cache_only
                 self.holdings.prestarts.runtimes = event.prestarting
             case events.CachesFound():
@@ -473,7 +474,9 @@ class AgentState:
     def _loading(self, pin: Pin) -> Loading:
         if pin.owner:
             return Loading.DIRECT if pin.direct_io else Loading.CACHED
-        spec = self.holdings.holds[pin.id].start.spec
+        spec = (hold := self.holdings.holds[pin.id]).start.spec
+        if hold.restart and spec.runtime in self._unshielded:
+            return Loading.DIRECT  # Routers have its port, so they wait for no read behind the launch.
         loading = self._loadings.get(spec.runtime, Loading.CACHED)
         # The agent itself reads a version that fills a cache folder.
         if spec.copy in spec.with_versions.values() or not self._has_room_for_private_copies(spec.copy):
