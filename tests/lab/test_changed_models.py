@@ -65,6 +65,13 @@ def test_a_delta_counts_for_its_release_whether_the_origin_or_a_site_sends_it(pl
         assert sites[name]["versions"]["m:1"]["received_bytes"] > 0.9 * delta_share(0.01) * 8 * MB
 
 
+def test_a_base_is_saved_first_although_it_is_listed_later_or_published_at_the_same_time(tmp_path):
+    events = [event(0, "publish", "m:2"), event(0, "publish", "m:3"), start(0, "m:3")]
+    preload, models = [{"machine": 0, "versions": ["m:0"]}], chain(8 * MB, 4)[::-1]
+    workload = write_workload(tmp_path, lone_fleet(1), models, events, preload=preload)
+    assert all(play(player, workload)["fetched_bytes"] < 4 * MB for player in ("simulate", "bench"))
+
+
 def test_a_simulated_rebuild_takes_the_disks_time_and_a_rival_the_origins(tmp_path):
     fleet = lone_fleet(4, disk_bytes=100_000 * MB, disk_bytes_per_s=100 * MB, link_bytes_per_s=80 * MB)
     preload = [{"machine": machine, "versions": ["m:0"]} for machine in (1, 3)]

@@ -19,6 +19,7 @@ from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.bench.runtimes import RELOADING_RUNTIME, RUNTIME
 from weightline.lab.bench.updating import PlayedDeployment
 from weightline.lab.bench.versions import Versions
+from weightline.lab.workloads.bases import bases_first
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, Played
 from weightline.lab.workloads.model import (
     AttachEvent,
@@ -89,6 +90,8 @@ class Player:
         self._saved = {name: Future[float]() for name in names}
         """When each name was first saved, or its last try failed."""
         self._publishes_left = Counter(e.saved_as for e in workload.events if isinstance(e, PublishEvent))
+        self._publishes: defaultdict[str, list[Future[None]]] = defaultdict(list)
+        """Those that have begun, by model."""
         self._outcomes: dict[int, Outcome] = {}
         """By the `id` of an event that is not a start."""
         self._calls: list[Future[None]] = []
@@ -112,7 +115,7 @@ class Player:
 
     def publish_at_outset(self) -> None:
         workload, (home, *_) = self._workload, self._clients
-        models = workload.published_at_outset()
+        models = bases_first(workload.published_at_outset())
         # A base must be saved before its successor.
         with ThreadPoolExecutor(1 if self._versions.bases else 4) as pool:
             list(pool.map(lambda model: self._publish(home, model.version, model, self._insist), models))
@@ -187,7 +190,11 @@ class Player:
                 case UpdateEvent():
                     self._await(partial(self._update, event, list(self._requests[event.of])))
                 case PublishEvent():
-                    self._await(partial(self._publish_now, event))
+                    base = self._versions.bases.get(event.version)
+                    of_base = list(self._publishes[base.version]) if base else []
+                    self._publishes[event.version].append(
+                        self._await(partial(self._publish_now, event, of_base))
+                    )
                 case RetireEvent() | DeleteEvent():
                     self._await(partial(self._remove, event))
                 case FaultEvent() if faults := alike.pop((event.at_s, event.kind, event.for_s), None):
@@ -274,7 +281,8 @@ class Player:
         for version in self._versions.read_to_publish(model.version):
             self._versions.used(version)
 
-    def _publish_now(self, event: PublishEvent) -> None:
+    def _publish_now(self, event: PublishEvent, of_base: list[Future[None]]) -> None:
+        wait(of_base)
         home, name, model = self._site_of(event), event.saved_as, self._models[event.version]
         self._publish(home, name, model, partial(self._attempt, event))
         saved_s, is_saved = self.now_s(), self._outcomes[id(event)] is Outcome.DONE

@@ -17,7 +17,7 @@ from weightline.lab.simulator.network import Origin
 from weightline.lab.simulator.seniors import Seniors
 from weightline.lab.simulator.site import SimulatedSite
 from weightline.lab.simulator.wan import Wan
-from weightline.lab.workloads.bases import bases_of
+from weightline.lab.workloads.bases import bases_first, bases_of
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, breaches
 from weightline.lab.workloads.fleet import ORIGIN
 from weightline.lab.workloads.model import (
@@ -107,7 +107,7 @@ class _Player:
         self._preload(Random(seed))
 
     def _preload(self, rng: Random) -> None:
-        models = self._workload.published_at_outset()
+        models = bases_first(self._workload.published_at_outset())
         for model in models:
             self._save(model.version, model)
             self._clusters[0].publish(model.version, model)
