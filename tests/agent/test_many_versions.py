@@ -108,6 +108,24 @@ def test_a_check_that_ends_in_one_batch_with_an_order_to_stop_launches_nothing()
     assert scene.agent.state.holdings.holds[start].phase is Phase.EXITED
 
 
+def test_steps_are_put_off_for_longer_only_while_nothing_but_a_line_waits():
+    scene = Scene()
+    flood(scene, 2 * line.AT_ONCE)
+    assert scene.agent.state.only_a_line_waits
+    scene.queue(manifest_of("large:1", large=100 * MB))
+    assert not scene.agent.state.only_a_line_waits
+
+
+def test_more_are_worked_on_at_a_time_as_pins_are_granted(monkeypatch):
+    monkeypatch.setattr(line, "PINS_FOR_EACH", 3)
+    scene = Scene()
+    flood(scene, 60)
+    assert len(scene.report.work) == line.AT_ONCE
+    while sum(scene.phase(name) is Phase.PINNED for name in scene.starts) < 20:
+        scene.agent.chores()[0]()
+    assert sum(bool(each.reason) for each in scene.report.holdings) == 20
+
+
 def calls_for_a_batch(count: int) -> int:
     """Of the answers to the first disk jobs of a flood."""
     scene, calls = Scene(), deque()

@@ -19,7 +19,7 @@ class Paced:
 
     def __init__(self, work: Callable[[], object], rest_ratio: float) -> None:
         self._work = work
-        self._rest_ratio = rest_ratio
+        self.rest_ratio = rest_ratio
         self._rested_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
@@ -34,9 +34,10 @@ class Paced:
         if self._timer:
             self._timer.cancel()
             self._timer = None
-        began_s = time.thread_time()
+        began_at, began_s = time.monotonic(), time.thread_time()
         self._work()
         if (took_s := time.thread_time() - began_s) > FREE_S:
             now = time.monotonic()
-            due = max(self._rested_at + took_s, now - SAVED_S) + self._rest_ratio * took_s
+            # A wait for a core or for the interpreter during the run was no rest.
+            due = max(self._rested_at + now - began_at, now - SAVED_S) + self.rest_ratio * took_s
             self._rested_at = min(due, now + LONGEST_REST_S)

@@ -84,3 +84,17 @@ def test_a_leader_that_is_behind_reviews_less_but_plans_a_new_start_at_once(monk
     assert 0 < 3 * reviews[1] < reviews[0]
     fleet.scheduler.submit(CreateStarts("key", StartSpec("b:1"), 1), fleet.now)
     assert any("b:1" in each.plans for each in fleet.scheduler.step(fleet.now, True).guidance.values())
+
+
+def test_a_long_line_of_fetches_has_plans_only_for_its_ends(monkeypatch):
+    monkeypatch.setattr(guidance, "PLANNED_AT_EACH_END", 2)
+    fleet, versions = Fleet(1, gpus=8), [f"a{n}:1" for n in range(7)]
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish(*versions)
+    for version in versions:
+        fleet.start(version, 1)
+    fleet.scheduler.follow(fleet.catalog, fleet.now)
+    fleet.scheduler.lead(2, fleet.now)
+    sent = [each for _ in range(5) for each in fleet.scheduler.step(fleet.now).guidance.values()]
+    fetch = sent[-1].wants.fetch
+    assert sorted(fetch) == versions and tuple(sent[-1].plans) == (*fetch[:2], *fetch[-2:])

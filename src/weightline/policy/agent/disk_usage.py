@@ -154,15 +154,13 @@ class Copy:
     has_failed: bool = False
     """It is a delta whose release needed whole chunks all the same, as for a damaged base."""
 
+    version: str = field(init=False)
     is_delta: bool = field(init=False)
 
     def __post_init__(self) -> None:
+        self.version = self.manifest.version
         self.is_delta = is_delta(self.version)
         self.folder = (layout.copy_path if self.committed else layout.staged_path)(self.version)
-
-    @property
-    def version(self) -> str:
-        return self.manifest.version
 
     @property
     def committed(self) -> bool:
@@ -253,6 +251,10 @@ class DiskUsage:
     @property
     def memory_bytes(self) -> int:
         return sum(copy.manifest.bytes for copy in self.in_memory.values())
+
+    def coming(self) -> list[Copy]:
+        listed = Stage.LISTED
+        return [copy for copy in self.copies.values() if copy.stage is not listed and not copy.committed]
 
     def count_foreign(self, size: int) -> None:
         self.used_bytes += size - self._foreign_bytes

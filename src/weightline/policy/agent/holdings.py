@@ -157,20 +157,19 @@ class Holdings:
 
     def unsettled(self) -> list[Hold]:
         """Those that may have a step to take even while every pinned copy is sound, oldest first."""
-        ordered, lost, exited, waiting = self._ordered, self._lost, Phase.EXITED, Phase.WAITING
+        ordered, lost = self._ordered, self._lost
+        exited, waiting, ready = Phase.EXITED, Phase.WAITING, Phase.READY
         return [
             hold
             for name, hold in self.holds.items()
             if hold.phase is not exited
+            and not (hold.phase is ready and type(hold) is LoadHold and hold.key[0] and not hold.unconfirmed)
             and not (
                 (start := ordered.get(name))
                 and start.state is _SETTLED.get(hold.phase)
                 and (hold.is_in_line or hold.phase is not waiting)
                 and not (hold.unconfirmed or start.owner or name in lost)
                 and (hold.launched or start.spec.runtime not in self.prestarts.runtimes)
-            )
-            and not (
-                type(hold) is LoadHold and hold.phase is Phase.READY and hold.key[0] and not hold.unconfirmed
             )
         ]
 

@@ -4,7 +4,7 @@ All at once they would only queue for the interpreter and the disk, ahead of eve
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from math import inf
 
 from weightline.policy.agent.disk_usage import Copy
@@ -13,9 +13,10 @@ from weightline.records.manifests import Manifest
 from weightline.records.starts import Start
 
 SMALL_BYTES = 4 * 1024 * 1024
-AT_ONCE, MOST_AT_ONCE = 16, 64
-"""Another start waits for those at work. But a long line makes each step costly, so more then share one."""
-LINE_FOR_EACH = 32
+AT_ONCE, MOST_AT_ONCE = 16, 128
+"""Another start waits for those at work. But many pins make each step costly, so more then share one."""
+LINE_FOR_EACH, PINS_FOR_EACH = 32, 8
+"""The second counts only as pins are granted, so that few threads gather while no source answers."""
 GIVE_WAY_S = 1.0
 """A long line all but stops for this long after another start has come, unless that is pinned sooner."""
 TURN_S = 5.0
@@ -35,7 +36,9 @@ def places_ahead(ahead: Iterable[Copy], has_line: bool, now: float) -> int:
     return (1 if has_line else AT_ONCE) - sum(copy.manifest.bytes <= SMALL_BYTES for copy in at_work)
 
 
-def admit(waiting: Iterable[Hold], manifest_of: Callable[[str], Manifest | None], now: float) -> None:
+def admit(
+    waiting: Collection[Hold], pins: int, manifest_of: Callable[[str], Manifest | None], now: float
+) -> None:
     """Lets in from both ends, so that the oldest are served, and a later one need not wait for all."""
     line, busy, gives_way = deque[Hold](), 0, False
     for hold in waiting:
@@ -50,7 +53,8 @@ def admit(waiting: Iterable[Hold], manifest_of: Callable[[str], Manifest | None]
                 line.append(hold)
             else:
                 hold.admitted_at = -inf
-    at_once = min(max(AT_ONCE, len(line) // LINE_FOR_EACH), MOST_AT_ONCE)
+    earned = min(pins - len(waiting), pins // PINS_FOR_EACH)
+    at_once = min(max(AT_ONCE, len(line) // LINE_FOR_EACH, earned), MOST_AT_ONCE)
     at_once = 1 if gives_way and len(line) > AT_ONCE else at_once
     for place in range(busy, min(at_once, busy + len(line))):
         hold = line.popleft() if place % 2 else line.pop()

@@ -89,6 +89,7 @@ class AgentState:
         self._aliases = Aliases()
         self.generation = 0
         self.incarnation = 0
+        self.only_a_line_waits = False
         self._position = (0, 0)
         """The generation and revision of the orders in force."""
         self._guidance = _NO_GUIDANCE
@@ -395,8 +396,10 @@ class AgentState:
             copy.used_at = now
         is_waiting = Phase.WAITING
         queued = [hold for hold in everyone if hold.phase is is_waiting]
-        line.admit(queued, self._manifest_of, now)
+        line.admit(queued, len(everyone), self._manifest_of, now)
         admitted = [hold for hold in queued if hold.admitted_at < inf]
+        has_line = any(hold.is_in_line for hold in queued)
+        self.only_a_line_waits = has_line and all(hold.admitted_at > -inf for hold in holds)
         waiting = self._with_manifests(hold.pin for hold in admitted)
         # Those in line keep their copies, too.
         awaited = self._manifests_of(
@@ -408,7 +411,7 @@ class AgentState:
             ahead = self._manifests_of(wants.fetch)
             unlaunched = self._manifests_of(self.holdings.versions(UNLAUNCHED))
             guided = now >= self._guided_from
-            plans, has_line = self._guidance.plans, any(hold.is_in_line for hold in queued)
+            plans = self._guidance.plans
             needs = Needs(awaited, pinned, ahead, wants, plans, guided, unlaunched, waiting, has_line)
             if self._bases or self._guidance.rebuilds:
                 rebuilds = {copy: each for copy, each in self._guidance.rebuilds.items() if copy in ahead}

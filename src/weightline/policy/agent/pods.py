@@ -148,7 +148,7 @@ class Pods:
         """
         ordered, lost = {start.name: start for start in orders.starts}, orders.machine.lost
         self._objections = {name: orders.unmountable.get(name) for name in ordered}
-        for name, hold in list(self._holds.items()):
+        for name, hold in [each for each in self._holds.items() if each[1].start.owner]:
             if self._holder(hold):
                 hold.trouble = (
                     _UNSTOPPABLE if name in ordered and ordered[name].state is State.STOPPING else None

@@ -33,6 +33,9 @@ class Scrub:
         if last and not last.insists and last.copy in copies and last.copy.checked_at < last.copy.scrubbed_at:
             self._last = Turn(last.copy, insists=True)
             return self._last
+        tried_at = min([c.checked_at if c.checked_at > c.scrubbed_at else c.scrubbed_at for c in copies])
+        if now - self._turn_at < self.period_s / len(copies) and now - tried_at < self.period_s:
+            return None
         copy = min(copies, key=lambda copy: _tried_at(copy) - copy.in_custody * self.period_s / 2)
         if now - self._turn_at >= self.period_s / len(copies) or now - _tried_at(copy) >= self.period_s:
             self._turn_at, copy.scrubbed_at, self._last = now, now, Turn(copy)

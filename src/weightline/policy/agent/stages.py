@@ -142,7 +142,7 @@ class Stages:
         waiting: Collection[str] = (),
     ) -> None:
         """Those that are `waiting` for their deltas stay reserved."""
-        coming = [copy for copy in self.usage.copies.values() if not copy.committed]
+        coming = self.usage.coming()
         for copy in sorted(coming, key=lambda c: (c.version not in awaited, c.stage is Stage.FETCHING)):
             steering = (_plan_for(copy, plans), copy.version in awaited)
             if copy.stage is Stage.FETCHING and _split_in(steering[0]) != _split_in(copy.steering[0]):
@@ -216,7 +216,7 @@ class Stages:
             copy.stage, copy.job, copy.targets, copy.progress = Stage.RESERVED, 0, (), None
 
     def work(self, health: DiskHealth) -> Iterator[CopyWork]:
-        coming = [copy for copy in self.usage.copies.values() if not copy.committed]
+        coming = self.usage.coming()
         for copy in coming:
             if copy.stage is Stage.FETCHING and copy.progress:
                 yield copy.progress

@@ -223,12 +223,13 @@ class Store:
 
     def remains(self) -> tuple[str, ...]:
         """The versions that may have good files here, but no listed copy."""
-        copies = (copy for copy in self.usage.copies.values() if not copy.is_delta)
+        listed = Stage.LISTED
+        copies = [
+            copy for copy in self.usage.copies.values() if copy.stage is not listed and not copy.is_delta
+        ]
         unlisted = (copy for copy in copies if copy.stage is Stage.WITHDRAWN or copy.resumed)
         leftovers = self.usage.at_stake(Eviction(list(self.usage.leftovers), []))
-        return tuple(
-            sorted({*(copy.version for copy in unlisted if copy.stage is not Stage.LISTED), *leftovers})
-        )
+        return tuple(sorted({*(copy.version for copy in unlisted), *leftovers}))
 
     def begun(self) -> tuple[str, ...]:
         """The versions of the leftovers that have no good file."""
@@ -383,7 +384,8 @@ class Store:
     def _review(self, needs: Needs) -> None:
         """Compares copies with their saved manifests, and lets go of those that nobody wants any more."""
         known = {**needs.ahead, **needs.awaited, **needs.unlaunched}
-        for version, copy in list(self.usage.copies.items()):
+        copies, listed = self.usage.copies.items(), Stage.LISTED
+        for version, copy in [each for each in copies if each[1].stage is not listed or each[0] in known]:
             saved, foreign = known.get(version), False
             if saved and saved is not copy.compared:
                 copy.compared, foreign = saved, not saved.same_bytes(copy.manifest)
@@ -410,7 +412,7 @@ class Store:
         self._setbacks = {v: s for v, s in self._setbacks.items() if now < s.retry_at and v in background}
         # All at once, since those that share a damaged file can be repaired in its place only together.
         for version, manifest in wanted.items():
-            if version not in needs.pinned:
+            if version in self._stages.usage.copies and version not in needs.pinned:
                 self._clear_way(manifest, needs, now)
         pins = needs.pins or [Pin(version, None, (version,)) for version in needs.awaited]
         for pin in chain(pins, self._in_background(background, needs, now)):

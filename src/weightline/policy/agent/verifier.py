@@ -456,7 +456,8 @@ class Verifier:
                     return None
                 copy.crowded_at = now
         copies = self._store.listed_copies()
-        for copy in copies if self._memory.capacity_bytes else ():
+        due = [copy for copy in copies if copy.load_at <= now or copy.mend_at <= now]
+        for copy in due if self._memory.capacity_bytes else ():
             if copy.load_at <= now and all(running.order.from_disk for running in self._running.values()):
                 self._load_fetched(copy, expected, now)
             elif max(copy.mend_at, self._crowded_until) <= now and not self._running:

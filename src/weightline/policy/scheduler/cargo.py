@@ -15,6 +15,8 @@ def trees_for(state: CatalogState, machine: str, copy: str, split: tuple[Share, 
     if (record := state.holdable(copy)) is None:
         return []
     shares = split if split and knows_parts(state, machine) else record.manifest.shares
+    if not (shares or state.containing(copy) or is_delta(copy)):
+        return [copy]
 
     def is_here(tree: str) -> bool:
         if is_delta(tree):

@@ -9,6 +9,7 @@ from random import Random
 from msgspec.structs import replace
 
 from weightline.policy import progress
+from weightline.policy.agent import line
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.policy.fanout.planner import FEEDS_A_STEP
 from weightline.policy.fanout.routes import standby_route
@@ -42,6 +43,8 @@ REST_SAVED_S = 0.1
 """How much unused pause may be saved up, so that several small fan-outs can be planned in one step."""
 PAUSE_S_A_PLAN, UNPAUSED_PLANS = 0.000_2, 64
 """A machine with thousands of fetches gets its guidance less often."""
+PLANNED_AT_EACH_END = line.MOST_AT_ONCE
+"""Of a long line of fetches. One in between gets its trees only once its agent has begun it."""
 RECEIVERS_A_STEP = 1_000
 MIN_HOLDERS_OFFERED = 32
 MOST_HOLDERS_OFFERED = 1000
@@ -133,7 +136,7 @@ class Guide:
             under_way = (
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
             )
-            wanted = dict.fromkeys((*asked, *under_way))
+            wanted = dict.fromkeys((*asked[:PLANNED_AT_EACH_END], *asked[-PLANNED_AT_EACH_END:], *under_way))
             versions = {tree: copy for copy in wanted for tree in self._trees_for(name, copy)}
         before = self._fetching.pop(name, {})
         if versions:
@@ -221,7 +224,8 @@ class Guide:
         for name in list(self._unsent):
             if name not in self._wants and self._planner.owes_wants(name):
                 continue
-            pause_s = PAUSE_S_A_PLAN * (len(self._fetching.get(name, ())) - UNPAUSED_PLANS)
+            size = max(len(self._fetching.get(name, ())), len(self._wants.get(name, _NO_WANTS).fetch))
+            pause_s = PAUSE_S_A_PLAN * (size - UNPAUSED_PLANS)
             if 0 <= self._cache.now - self._sent_at.get(name, -inf) < pause_s:
                 continue
             if name in self._rebuilding.advice:
@@ -364,6 +368,8 @@ class Guide:
             copies = [copy for start in queued for copy in start.spec.versions]
             copies += self._rebuilding.for_others.get(machine, ())
             copies += self._planner.awaited_by_servers(machine)
+            planned = set(self._fetching[machine].values()) if len(copies) > 2 * PLANNED_AT_EACH_END else None
+            copies = [copy for copy in copies if planned is None or copy in planned]
             self._awaited[machine] = {tree for copy in copies for tree in self._trees_for(machine, copy)}
         return version in self._awaited[machine]
 
