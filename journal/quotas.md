@@ -28,6 +28,12 @@ A stopping start counts until it has ended, as it does on a full fleet. Otherwis
 
 It has since passed 1,000 seeds.
 
+## What a restore showed
+
+A real cluster was restored after a team had moved three GPUs of its four from a deployment to plain starts. It ended with seven, since the backup's grant was believed.
+A restore now drops the grants, and the first pass waits for every server that is still to be adopted. A restored deployment was also granted all its live replicas at each pass,
+so that each surge of a drain raised its grant. It is now granted only those that it did not start itself.
+
 ## Cost
 
 A request for one replica took the scheduler these µs of CPU, in three alternating runs of 3,000 requests on 500 scripted machines. The host was busy, and the differences are within its noise.

@@ -116,9 +116,10 @@ class Quotas:
         return self._quota(owner_of(deployment.name, self._teams), deployment.spec) is not None
 
     def granted(self, deployment: Deployment) -> int:
-        """It is granted what it has if no quota has bound it so far, or if a restore may have lost grants."""
+        """It is granted what it has if no quota has bound it so far, and after a restore what is found."""
         if deployment.restored:
-            return max(deployment.granted or 0, len(self._live(deployment)))
+            found = {start.name for start in self._live(deployment)}.difference(deployment.guessed)
+            return max(deployment.granted or 0, len(found))
         if deployment.granted is None:
             return min(deployment.replicas, len(self._live(deployment)))
         return deployment.granted

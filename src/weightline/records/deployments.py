@@ -106,7 +106,7 @@ class Deployment(Desired, tag="deployment"):
     room_lent: int = 0
     """How many of those others have been given meanwhile."""
     granted: int | None = None
-    """How many replicas its team's quota has let in. None while no quota binds it."""
+    """How many replicas its team's quota has let in. None while no quota binds it, or after a restore."""
 
     failures: int = 0
     """Servers that ended before they had served, since the count was last served in full."""
@@ -188,7 +188,9 @@ class Deployment(Desired, tag="deployment"):
 
     def as_restored(self, now: float) -> "Deployment":
         """The record that a backup's becomes."""
-        return replace(self, restored=True, adopted=False, guessed=(), stale=False, unknown_since=now)
+        return replace(
+            self, restored=True, adopted=False, guessed=(), stale=False, unknown_since=now, granted=None
+        )
 
     @property
     def as_shown(self) -> "Deployment":

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from tests.support.deployments import run_until
+from tests.support.deployments import crash, run_until
 from tests.support.queueing import QueueFleet
 from weightline.kubernetes.gate.verdicts import refusal
 from weightline.policy.sites.splitting import held_to_quota, shortage, split
@@ -15,6 +15,7 @@ from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty, Node
 from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.reasons import Reason
+from weightline.records.reports import Holding, Phase
 from weightline.records.starts import CopySource, Owner, Start, StartSpec, State
 
 CHAT = "t/chat"
@@ -202,3 +203,54 @@ def test_a_pod_beyond_it_keeps_its_gate_and_gets_no_volume():
     assert fleet.submit(commands.ClaimPod("k0", second)).refusal.cause == "over_quota"
     fleet.submit(commands.SteerPods((), released=("a",)))
     assert fleet.submit(commands.ClaimPod("k0", second)).refusal is None
+
+
+def restored_at_the_quota(replicas: int) -> QueueFleet:
+    fleet = with_quota(2)
+    fleet.deploy(CHAT, StartSpec("t/a:1"), replicas)
+    await_replicas(fleet, "t/a:1", "t/a:1")
+    fleet.catalog.apply(fleet.catalog.deployments[CHAT].as_restored(fleet.now))
+    return fleet
+
+
+def test_the_surges_of_a_restored_deployment_do_not_add_up():
+    fleet = restored_at_the_quota(6)
+    fleet.fail_over()
+    fleet.run(20)
+    fleet.submit(commands.SetDuty((drained := fleet.serving(CHAT)[0].machine,), Duty.DRAINING))
+    run_until(fleet, lambda: not fleet.catalog.starts_on[drained], 120)
+    fleet.run(30)
+    assert len(fleet.serving(CHAT)) == fleet.catalog.quotas.used("t") == 2
+
+
+@pytest.mark.parametrize("is_set_at_once", [False, True])
+def test_a_backups_grant_starts_nothing_on_quota_that_has_since_gone_to_other_work(is_set_at_once):
+    fleet = restored_at_the_quota(2)
+    late = next(name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name])
+    fleet.silence(late)
+    fleet.fail_over()
+    if is_set_at_once:
+        change(fleet, replicas=3)
+    crash(fleet, fleet.serving(CHAT)[0])
+    held = Holding("s-today", 1, StartSpec("a:1", 1, team="t"), (0,), Phase.READY)
+    fleet.restore(late)
+    fleet.report(late, held)
+    fleet.commit()
+    fleet.submit(commands.AdoptServers(late, (held,)))
+    fleet.run(60)
+    assert (len(fleet.serving(CHAT)), fleet.catalog.quotas.used("t")) == (1, 2)
+    fleet.stop(fleet.catalog.starts["s-today"])
+    await_replicas(fleet, "t/a:1", "t/a:1")
+
+
+def test_a_replica_that_is_adopted_late_keeps_its_place_when_the_deployment_is_set():
+    fleet = restored_at_the_quota(2)
+    fleet.fail_over()
+    fleet.run(20)
+    late = next(name for name in fleet.catalog.machines if not fleet.catalog.starts_on[name])
+    held = Holding("s-today", 1, fleet.serving(CHAT)[0].spec, (0,), Phase.READY, deployment=CHAT)
+    fleet.report(late, held)
+    fleet.submit(commands.AdoptServers(late, (held,)))
+    change(fleet, replicas=3)
+    fleet.run(30)
+    assert len(fleet.serving(CHAT)) == 3

@@ -150,7 +150,7 @@ class Deployments:
         before, rollout = set(replicas), self._rollout(deployment)
         warmed = rollout.to_warm
         rollout.broken.offer(self._context.spares.take(name), rollout.unfinished)
-        deployment = replace(self._pass_within_quota(rollout, deployment), unknown_since=0.0)
+        deployment = self._pass_within_quota(rollout, replace(deployment, unknown_since=0.0))
         started = [each for each in replicas if each not in before]
         if deployment.restored:
             deployment = replace(deployment, guessed=(*deployment.guessed, *started))
@@ -180,7 +180,7 @@ class Deployments:
         return alone if self._quotas.count_for(alone)[0] else deployment
 
     def _with_grant(self, changed: Deployment, known: Deployment | None) -> Deployment:
-        if not self._quotas.binds(changed):
+        if changed.unknown_since or not self._quotas.binds(changed):
             return replace(changed, granted=None)
         return replace(changed, granted=min(changed.replicas, self._quotas.granted(known) if known else 0))
 

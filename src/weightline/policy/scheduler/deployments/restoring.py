@@ -29,7 +29,9 @@ def not_yet_known(cache: SchedulerCache, names: Iterable[str]) -> Container[str]
         if (report := cache.report_of(machine)) is None:
             return restored
         unadopted += (held.deployment for held in report.holdings if _is_unrecorded(cache, held))
-    return restored.intersection(unadopted)
+    # Any server that is still to be adopted may count against a quota.
+    bound = (name for name in restored if unadopted and state.quotas.binds(state.deployments[name]))
+    return restored.intersection(unadopted).union(bound)
 
 
 def check_guesses(context: Context, deployment: Deployment) -> Deployment:
