@@ -23,6 +23,9 @@ taken for nobody's. The simulation then showed a standby that lacked a new team 
 forwarding. It also showed revoked tokens that still worked (2 seeds of 5, once sites were restored while cut off). Now every call with a named token waits for one barrier, which callers share, and the special cases are gone.
 With the same checks, 100 seeds pass.
 
+A revocation at first ended only the tokens that its site knew. A site that was cut off, and restored to before a rotation, answered "Revoked", and the new token worked
+everywhere after the heal. A revocation now records its time, and ends every token of that name that was made earlier, wherever it turns up.
+
 ## Figures
 
 `python -m bench.teams`, with one controller, on four cores of a host whose load was 50 to 120. The two kinds of token take turns.

@@ -1,9 +1,10 @@
 """What all the sites of a fleet record of each version: that its name is taken, and that it is retired."""
 
+from collections.abc import Mapping, Sequence
 from hashlib import sha256
 
 from msgspec import msgpack
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from weightline.records.base import Data
 from weightline.records.retention import Retention
@@ -73,6 +74,18 @@ class Taken(Data, tag="taken"):
 
 Fact = Taken | Retention | Team | NamedToken
 """What trusted sites tell each other beside rulings. It too may be heard twice and in any order."""
+
+
+def with_revocations(facts: Sequence[Fact], known: Mapping[str, NamedToken]) -> Sequence[Fact]:
+    """Adds that each token, known or among them, is revoked if its principal has been since it was made."""
+    if not (heard := {f.name: f.merged(known.get(f.name)) for f in facts if isinstance(f, NamedToken)}):
+        return facts
+    tokens = sorted({**known, **heard}.values(), key=lambda token: token.revoked_at)
+    revoked_at = {token.principal: token.revoked_at for token in tokens}
+    for token in tokens:
+        if not token.revoked and token.made_at < revoked_at[token.principal]:
+            heard[token.name] = replace(token, revoked=True)
+    return [*(fact for fact in facts if not isinstance(fact, NamedToken)), *heard.values()]
 
 
 class Consent(Data, tag="consent"):

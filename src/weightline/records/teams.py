@@ -45,9 +45,11 @@ class NamedToken(Data, tag="token"):
     made_at: float = 0.0
     expires_at: float | None = None
     revoked: bool = False
+    revoked_at: float = 0.0
+    """When its principal was last revoked. That also ends such tokens of then as turn up only later."""
 
     def merged(self, other: "NamedToken | None") -> "NamedToken":
-        return max(self, other or self, key=lambda token: (token.revoked, -token.made_at))
+        return max(self, other or self, key=lambda token: (token.revoked, token.revoked_at, -token.made_at))
 
     def state(self, now: float) -> Literal["valid", "expired", "revoked"]:
         if self.revoked:

@@ -11,7 +11,7 @@ from weightline.policy.sites.places import may_hold
 from weightline.records.catalog import Deletion
 from weightline.records.commands import GiveConsent, HearRulings, PurgeVersion, RetireVersion
 from weightline.records.reasons import WeightlineError
-from weightline.records.rulings import MOST_RULINGS, Consent, Fact, Ruling, Taken
+from weightline.records.rulings import MOST_RULINGS, Consent, Fact, Ruling, Taken, with_revocations
 from weightline.records.sites import Site
 from weightline.records.versions import Archived, Version
 
@@ -50,7 +50,7 @@ class Rulings:
             versions.rule(cache, ruling)
             if ruling.name in self._unmet:
                 self._obey(ruling.name)
-        for fact in command.facts:
+        for fact in with_revocations(command.facts, cache.state.tokens):
             self._record(fact)
         if command.motion in cache.state.consents:
             cache.write(Deletion(Consent, command.motion))
