@@ -91,6 +91,15 @@ def test_only_a_hash_is_stored_and_a_name_is_free_again_once_its_token_has_ended
     assert "no team called" in weightline("token", "x", "--role", "read", "--team", "mll", cluster=lab).stderr
 
 
+def test_refusals_say_what_is_needed_and_no_named_token_passes_for_one_of_the_file(lab):
+    weightline_json("team", "rival", "--cluster", file_with(lab, make(lab, "admin", "--role", "admin")))
+    by_file, by_name = weightline("changes", cluster=lab).stdout.splitlines()[-2:]
+    assert "admin (tokens.toml)" in by_file and "tokens.toml" not in by_name
+    http = Http(lab, token=make(lab, "starter", "--role", "start", "--team", "ml"))
+    assert "needs the publish or the admin token" in http("PUT", "/v1/versions/ml/m:9").message
+    assert http("GET", "/v1/versions/rival/m:1").message.startswith("a name in this call does not belong")
+
+
 @pytest.mark.parametrize("path", ["/v1/events", "/v1/endpoints/stream", "/v1/events?site=s1"])
 def test_a_revocation_ends_open_streams(lab, path):
     http = Http(lab, token=make(lab, "router", "--role", "read"))

@@ -22,5 +22,8 @@ def changes(
     views = list(Client.from_file(cluster).changes(deployment=deployment, principal=principal))
     if json:
         return print_json(Page(views))
-    rows = ((format_time(c.at), c.principal, c.action, c.target, c.detail) for c in views)
+    rows = (
+        (format_time(c.at), c.principal + " (tokens.toml)" * (not c.named), c.action, c.target, c.detail)
+        for c in views
+    )
     return print_table(("AT", "PRINCIPAL", "ACTION", "TARGET", "DETAIL"), rows, views)

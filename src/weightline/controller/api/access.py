@@ -97,5 +97,6 @@ def _versions(parts: list[dict[str, Any]]) -> Iterator[str]:
 
 
 def _not_its_own(name: str, viewer: Viewer) -> WeightlineError:
-    message = f"{shown(name)} does not belong to this token's team, whose names begin with {viewer.team}/"
+    subject = shown(name) if viewer.may_use(name) else "a name in this call"
+    message = f"{subject} does not belong to this token's team, whose names begin with {viewer.team}/"
     return WeightlineError(Code.FORBIDDEN, message, "not_its_own")

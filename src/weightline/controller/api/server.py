@@ -285,11 +285,12 @@ class _Front:
 
     async def _authorise(self, request: web.Request, route: Route | None) -> Principal:
         principal = await self._api.principals.identify(request)
-        if principal.role not in (route.accepted if route else ACCEPTED_TOKENS["read"]):
-            message = (
-                f"this needs the {route.role if route else 'read'} token, not the {principal.role} token"
+        if principal.role not in (accepted := route.accepted if route else ACCEPTED_TOKENS["read"]):
+            least = route.role if route else "read"
+            needed = " or the ".join(accepted) if least == "admin" else least
+            raise WeightlineError(
+                Code.FORBIDDEN, f"this needs the {needed} token, not the {principal.role} token"
             )
-            raise WeightlineError(Code.FORBIDDEN, message)
         if principal.team and not request.match_info.http_exception:
             access.require_open(route, principal.team)
         return principal
