@@ -76,6 +76,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [server-namespaces](server-namespaces.md) | What a server can see | Its deny list, by allow-list |
 | [allow-list](allow-list.md) | An empty root for each server, and mounting a copy into it later | |
 | [hooks](hooks.md) | Attaching, reloading and prestarting on a machine, and in vLLM | |
+| [hooks-under-test](hooks-under-test.md) | Bad adapters, the order of a group's hooks, caches after a reload, and releases in quick succession | |
 | [held-direct-reads](held-direct-reads.md) | Keeping a server in the page cache until the disk has been read | |
 | [pin-book](pin-book.md) | Thousands of pins in one process | |
 | [read-only-copies](read-only-copies.md) | Ways to stop a server from changing its copy | Its mounts, by server-namespaces |

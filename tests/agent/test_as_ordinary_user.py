@@ -43,6 +43,7 @@ os.execv(sys.executable, [sys.executable, "-m", "pytest", "-q", "-p", "no:cachep
         "secrets",
         "attaching",
         "hooks",
+        "inherited_caches",
         "direct_reads",
         "launcher",
         "what_servers_leave",

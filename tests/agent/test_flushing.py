@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+from types import SimpleNamespace
 
 import pytest
 
@@ -58,3 +59,12 @@ def test_many_small_files_share_one_sync_unless_others_have_much_to_write(
     flush = flushing.Flush(disk, BeginFlush(1, "staging", files, ("staging",)))
     flush.run()
     assert (calls.count("whole"), calls.count("single"), flush.done_bytes) == (whole, single, len(files))
+
+
+@pytest.mark.parametrize(("step_s", "steps_ahead"), [(1.0, 1), (0.001, flushing.STEPS_AHEAD)])
+def test_a_slow_disk_is_given_less_at_a_time(request, monkeypatch, step_s, steps_ahead):
+    lengths = []
+    monkeypatch.setattr(flushing, "time", SimpleNamespace(monotonic=lambda: len(lengths) * step_s))
+    monkeypatch.setattr(kernel, "write_back", lambda _file, _offset, length, _how: lengths.append(length))
+    request.getfixturevalue("flush").run()
+    assert max(lengths) == (1 + steps_ahead) * flushing.STEP_BYTES

@@ -68,9 +68,9 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
                 for replica in client.endpoints("chat", attached=name):
                     if answer := ask(replica, name):
                         counts["answers"] += 1
-                        if [answer["loaded"].get(name), answer["now"]] != [
-                            digests[version]
-                        ] * 2 and is_offered(replica, name):
+                        others = {answer["loaded"].get(name, "-"), answer["now"]} - {digests[version]}
+                        # One that has just moved away may be missing, but nothing excuses another hash.
+                        if any(map(str.isalnum, others)) or (others and is_offered(replica, name)):
                             breaches.append(
                                 f"{replica.id} was offered with {name}={version}, and said {answer}"
                             )

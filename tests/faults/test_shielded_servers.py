@@ -1,10 +1,13 @@
 """What a server meets, and what becomes of it, while the disk beneath its locked pages is being read."""
 
+from contextlib import suppress
+
 import pytest
 
 from tests.support.clusters import eventually, run_replicas
 from tests.support.loop_disk import can_mount
 from tests.support.rotting import rotting_machine
+from weightline.agent.launcher.keeper_record import MODELS
 from weightline.agent.store.mapper import PROCESS_NAME, TWIN_NAME
 from weightline.client import State
 from weightline.records.pods import COPY_DAMAGED
@@ -60,3 +63,22 @@ def test_a_server_meets_no_rot_after_a_process_that_locks_its_pages_is_killed(ma
     finally:
         agent.resume()
     eventually(lambda: not machine.is_offered(start))
+
+
+@pytest.mark.parametrize("how", ["plain", "direct"])
+def test_a_server_meets_no_rot_beneath_an_attachment(machine, how):
+    machine.make_resident("m:1")
+    right, client = machine.make_resident("lora:1", seed=1), machine.client
+    client.wait_for_deployment(client.scale("chat", "m:1", 1, runtime="attaching", drain_s=0))
+    machine.rot("lora:1")
+    client.attach("chat", "x", "lora:1")
+    (start,) = eventually(lambda: client.endpoints("chat", attached="x"))
+    machine.press(machine.mapper(), "lora:1")
+    with suppress(OSError):  # The copy is taken away, and a server that is held for it is ended.
+        assert machine.ask(start, f"{how}?{MODELS}/lora@1") == right
+
+    def read_from_the_disk() -> list[str] | None:
+        with suppress(OSError):
+            return [machine.ask(s, f"direct?{MODELS}/lora@1") for s in client.endpoints("chat", attached="x")]
+
+    assert eventually(read_from_the_disk) == [right]

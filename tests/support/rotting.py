@@ -44,6 +44,7 @@ http.server.HTTPServer((sys.argv[2], int(sys.argv[3])), Handler).serve_forever()
 _COMMAND = [sys.executable, "-c", SERVER, "{model_dir}", "{host}", "{port}"]
 RUNTIMES = {
     "reader": {"command": _COMMAND},
+    "attaching": {"command": _COMMAND, "on_attach": {"command": ["true"]}},
     "tidy": {"command": [*_COMMAND, "reads as it leaves"], "stop_grace": 60},
 }
 
