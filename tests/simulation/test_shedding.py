@@ -16,3 +16,10 @@ def test_no_invariant_breaks_and_every_run_converges():
     counts, failures = run("--seeds", 16, before=LOW_BOUNDS)
     assert "failures" not in counts, failures
     assert counts["launches"] > 16
+
+
+def test_nor_while_the_starts_that_a_batch_has_no_time_for_are_refused():
+    hurried = "term.MAX_BATCH_COMMANDS = 8; term.BATCH_DECIDING_S = term.BATCH_WHILE_BEHIND_S = -1.0"
+    counts, failures = run("--seeds", 16, before=LOW_BOUNDS + hurried)
+    assert "failures" not in counts, failures
+    assert counts["launches"] > 16 and counts["shed"] > 16

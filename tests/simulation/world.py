@@ -83,6 +83,7 @@ class World:
                 outcome = await controller.core.submit(command, key)
             except WeightlineError as error:
                 if error.reason.code in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED):
+                    self.counts["shed"] += error.reason.code is Code.OVERLOADED
                     return
                 outcome = None
             if outcome and isinstance(command, commands.CreateStarts):
