@@ -210,6 +210,12 @@ def test_a_team_can_give_up_a_call_whose_outcome_is_unknown(fleet):
     assert late.refusal == (409, "key_conflict")
 
 
+def test_the_log_shows_who_raised_a_priority(fleet):
+    fleet.ours.client.scale("ours/urgent", "ours/m:1", 0)
+    fleet.ours.client.update_deployment("ours/urgent", priority=9)
+    assert list(fleet.ours.client.changes(deployment="ours/urgent"))[-1].detail == "priority=9"
+
+
 def test_a_write_is_logged_once_however_often_it_is_repeated_and_a_refusal_never(fleet):
     http, path = Http(fleet.lab, token=fleet.ours.token), "/v1/deployments/ours%2Flogged"
     body = {"version": "ours/m:1", "replicas": 0}

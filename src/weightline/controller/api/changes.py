@@ -68,6 +68,8 @@ _DETAILS = (
     "version",
     "replicas",
     "canary",
+    "priority",
+    "preemptible",
     "copies",
     "keep",
     "last",
