@@ -291,6 +291,28 @@ def test_each_of_them_still_looks_at_the_origin_before_its_copy_goes():
     assert cluster.holders("rolled:1")
 
 
+def test_the_origin_is_not_read_ahead_for_a_release_that_a_rule_will_purge():
+    cluster = Cluster(5, HUGE, manifest_of("rolled:1", rolled=900 * MB))
+    cluster.run(1)
+    cluster.submit(commands.SaveVersion(manifest_of("rolled:2", newer=MB), gpus=1, warm=0))
+    cluster.submit(commands.SetRetention("rolled", 1))
+    cluster.cache("rolled:1", *cluster.nodes)
+    cluster.run(15)
+    assert not cluster.origin_reads
+
+
+def test_a_purge_calls_off_a_read_of_the_origin_which_would_take_it_for_a_loss():
+    cluster = Cluster(1, HUGE, manifest_of("sole:1", sole=900 * MB))
+    cluster.answer = lambda _: False
+    cluster.cache("sole:1", "m0")
+    cluster.run(10)
+    assert cluster.nodes["m0"].asked and not cluster.nodes["m0"].agent.called_off
+    cluster.submit(commands.RetireVersion("sole:1"))
+    cluster.submit(commands.PurgeVersion("sole:1"))
+    cluster.run(1)
+    assert "sole:1" in cluster.nodes["m0"].agent.called_off
+
+
 def test_a_copy_that_is_used_again_is_back_in_custody():
     cluster = Cluster(1, HUGE, manifest_of("sole:1", sole=900 * MB))
     cluster.proof_counts_s = 3600

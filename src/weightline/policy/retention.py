@@ -71,6 +71,15 @@ def time_of_save(state: CatalogState, version: str, now: float) -> float:
     return max(now, max(times, default=0.0) + 0.001)
 
 
+def is_to_be_purged(state: CatalogState, version: Version) -> bool:
+    """Whether its name's rule lets it go as soon as nothing needs it."""
+    name = version.name.rpartition(":")[0]
+    if not (rule := state.retention.get(name)) or not rule.last or rule.used_within_s:
+        return False
+    tags = filter(None, map(state.versions.get, state.tags.get(name, ())))
+    return sum(not each.retired and _age(each) > _age(version) for each in tags) >= rule.last
+
+
 def _age(version: Version) -> tuple[float, float]:
     """A claim of 0.6.0 has no time, so one that a restore has saved again may be of any age."""
     at = version.claimant.at or version.published_at

@@ -139,6 +139,15 @@ class LastCopies:
             del self._checks[version]
         return bool(stale)
 
+    def purged(self, versions: Iterable[str]) -> None:
+        """A question from before a purge would take the deleted files for lost, so it is put again."""
+        for version in versions:
+            self._call_off(version)
+            if version == self._ahead:
+                self._actions_due.add(CallOffConfirmation(version))
+            elif (check := self._checks.get(version)) and check.lost and check.answered_at < inf:
+                del self._checks[version]
+
     def expire(self, now: float) -> None:
         self._checks = {
             version: check

@@ -331,6 +331,8 @@ class Store:
     def obey(self, orders: Orders, now: float) -> None:
         before = self.leases.orders
         self.leases.obey(orders, now)
+        if self.leases.orders.purged != before.purged:
+            self.last_copies.purged(sorted({*self.leases.orders.purged} - {*before.purged}))
         if self.leases.orders.prove != before.prove:
             self.room.review_at = now
 

@@ -13,10 +13,12 @@ from zlib import crc32
 from msgspec.structs import replace
 
 from weightline.policy.keepers import keeper_rank
+from weightline.policy.retention import is_to_be_purged
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.custody import CUSTODIANS, Custodian, Custody, CustodyReport, Read
 from weightline.records.leases import Purpose, lease_name
 from weightline.records.machines import Duty
+from weightline.records.names import version_of
 from weightline.records.versions import Archived, Version
 
 MOST_COMPARED = 24
@@ -208,9 +210,14 @@ class Handover:
         if name not in self._sparing or name in self._pressing or self._version.origin_broken:
             return False
         is_last = self._is_alone(name) or (len(self._custodians) == 1 and len(self._holders) <= CUSTODIANS)
-        # As after a roll. Nobody could take over, so three stay in custody, and share one read.
-        all_leave = len(self._sparing) >= len(self._holders) > CUSTODIANS
-        return (is_last or all_leave) and self._answers(name) and not self._is_proved_by(name)
+        return self._answers(name) and not self._is_proved_by(name) and (is_last or self._all_leave())
+
+    def _all_leave(self) -> bool:
+        """As after a roll. Three stay in custody and share one read, unless a purge will spare them that."""
+        if not len(self._sparing) >= len(self._holders) > CUSTODIANS:
+            return False
+        whole = self._state.versions.get(version_of(self._name))
+        return whole is not None and not (whole.purged or is_to_be_purged(self._state, whole))
 
     def _is_alone(self, name: str) -> bool:
         return not any(
