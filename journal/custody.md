@@ -114,3 +114,23 @@ The third row costs those copies if the start then moves elsewhere. Three other 
 - Remembering slow links for 15 minutes did not help `ramp-amid-traffic` on 33 or 110 machines, in six seeds each.
 
 A burst that preempts on 22 machines still takes 2.1 to 2.4 floors. The losers' pinned copies take the room that was left, so last copies must go, and about two models' worth is read at the origin.
+
+## When every holder will evict the same version
+
+After a roll on disks that hold two releases, nobody could take over the old one's custody. So its custodians read a disk and then the origin in front of the next reload: 12.7 s in place of 3.8, at 64 MiB and 25 MB/s.
+
+| Option | Verdict |
+|---|---|
+| Thin it to one custodian ahead of need, as for a rare version | It breaks the promise of three in custody |
+| Let one custodian's read of the origin relieve the others | They would go with no look of their own at the origin |
+| All three stay in custody, and share one read ahead. Each still looks at the origin before its eviction | Chosen. A custodian's room was then free 0.16 s after its orders, and the roll took 2.1 to 3.9 s on a loaded host |
+
+Only sites shared such reads, so a lone cluster's leader now gives the turns too. In one live run there, three custodians made one read. Each release still costs that one read of the old one, unless `retain` purges it.
+
+Three things went wrong first.
+
+- Being told to read the origin made a copy rank as a last one, so its machine named another victim, and the two went in circles. The simulator's tests found it.
+- With `retain`, the purge came in mid-read. The machine took the deleted files for lost, kept the copy for 30 s, and waited 10 s to evict a newer release. A purge now calls the question off, and a release that a rule will purge is not read ahead.
+- The others' patience with the reader assumed 100 MB/s, so on a slower link each read for itself. Ahead of need it is now ten times as long.
+
+Where one or two holders mean to keep the version, the other custodians still wait for a disk's read when the room is needed. Reading the origin ahead there too was left out, since its traffic was not measured.

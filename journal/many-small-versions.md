@@ -76,3 +76,17 @@ One run of 300 that cost the agent 6.3 s, or 21 ms for each version:
 
 In a sampled profile, a quarter of the agent's time was spent in the kernel's futex calls, and a fourteenth in ext4's search for an inode that was not lately deleted. The four clients need 1 to 2 s only to ask.
 The next step would be one thread that takes many tiny copies from the request to the pin, and orders that leave out starts which have not changed.
+
+## Whole states took the time that the pins needed
+
+In a profile of 1,000, steps, reports and their messages were two thirds of the agent's time, and guidance was a third of the leader's. A step costs only about 2 µs a pin, but one ran whenever its rest allowed.
+On busy cores it was worse, since a wait for a core during a step counted as rest. Each pair below ran at the same time on the same four cores, at a host load of 55 to 130, so compare only within a row.
+
+| Versions | Compared | Seconds | The agent's time | The controller's | The cold start |
+|---|---|---|---|---|---|
+| 600 | Before; cheaper scans, an eighth of the pins at work, and plans only for the line's ends | 39.7; 37.4 | 19.3; 18.1 | 17.6; 15.0 | 6.8; 9.3 |
+| 600 | Before; those, with three times the rest while only a line waits, and no wait counted as rest | 28.7; 22.4 | 16.0; 9.6 | 14.1; 7.2 | 5.7; 3.4 |
+| 600 | All that with 18 at work; with 75 | 29.6; 14.7 | 12.6; 10.4 | 9.1; 5.7 | 1.5; 2.1 |
+| 300, medians of three | Before; as kept, where the number at work grows as pins are granted | 13.0; 11.5 | 8.4; 6.1 | 5.9; 3.6 | 3.5; 2.5 |
+
+So cheaper scans alone gain almost nothing, because pacing turns them into more steps. Every step still scans all pins, and the targets are still missed.

@@ -33,6 +33,8 @@ EARLY_PIN_BACKLOG = (64 * 1024 * 1024, 0.5)
 Otherwise there is little to gain. The bytes stand in for a rate that a short fetch cannot measure, so fewer
 will do on a disk that is known to be slow.
 """
+LEAST_BACKLOG_BYTES = 8 * 1024 * 1024
+"""The write-back has this much in flight on any disk, so less does not show that it is behind."""
 MIN_ALLOCATED_BYTES = 8 * 1024 * 1024
 START_MAPPER_AFTER_S = 0.2
 """The first bytes of a fetch come before it."""
@@ -238,7 +240,7 @@ def is_behind(unwritten_bytes: int, measured_bytes_per_s: float, known_bytes_per
     """Whether a pin should come before the write-back."""
     least_bytes, least_s = EARLY_PIN_BACKLOG
     if known_bytes_per_s:
-        least_bytes = min(least_bytes, round(least_s * known_bytes_per_s))
+        least_bytes = min(least_bytes, max(LEAST_BACKLOG_BYTES, round(least_s * known_bytes_per_s)))
     return unwritten_bytes >= max(least_bytes, least_s * measured_bytes_per_s)
 
 
