@@ -51,6 +51,8 @@ Each replacement counted as demand, so a recovery looked like a burst and was fe
 Putting a replica back on its own machine cures both; we did not measure them apart. Waiting one fetch for a machine that is booting costs at most twice the best choice.
 It was wasted if the disks were empty, and then put a deployment behind those of a lower priority. So nothing waits once most machines have come back empty, and spares' fetches take their turn at the origin.
 Replacing those replicas at once would be sooner still, but would crowd them onto the first machines to boot.
+Only a scripted fleet shows that gain. In `bench.many_failures wipe` all machines boot together, and one run of seed 5 gave 23, 28, 21, 29, 37 and 37 s with the change, and 26, 26, 17, 26, 34 and 34 s without.
+The third deployment, which is the smallest, is first in both. We have not traced why.
 
 The second read of each copy had already gone with [warm starts](warm-starts.md): four replicas on one machine read 1.00 copies from a cold disk. On tmpfs it still shows as two.
 
