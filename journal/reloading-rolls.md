@@ -43,7 +43,13 @@ Each time is from the save until every replica served.
 | A delta, when a reload waited for the write-back | 12.1 | The disk's rate was the limit, so the delta gained nothing |
 | Once reloads took the copy before its write-back, as launches do | 4.4 to 5.6 | |
 | `--in-memory` | 2.2 to 4.2 | In the best: 0.15 s to tell the sites, 0.65 s for the delta, 1.2 s to rebuild, 0.17 s for the hooks. A bare loop needs 0.42 s of these cores |
-| No `retain`, on disks that hold just two releases, 3 machines a site | 45; whole copies 51 | Every holder must drop the same old release at once, so its custodians read it and the origin in front of the reload. This is still so |
+| No `retain`, on disks that hold just two releases, 3 machines a site | 45; whole copies 51 | Every holder must drop the same old release at once, so its custodians read it and the origin in front of the reload. [They now read ahead](custody.md#when-every-holder-will-evict-the-same-version) |
+| 64 MiB on disks of 12.5 MB/s | 6.1 to 6.2 | 5.2 s was the write-back, since the backlog was just under 64 MiB. A disk whose rate is configured now needs only 8 MiB |
+| 64 MiB, with memory for 2.4 releases | 2.0, then 3.9 | The last reload's private copy still counted against the memory, so every other reload waited for the disk. The keeper now says when it has freed one |
+| 256 MiB after those changes, with `retain`, and tests on the same cores | 3.1, 5.9, 7.3; whole copies 12.6 to 13.4 | No gain here. What is left is mostly processor time |
+
+In traced rolls of 256 MiB, telling the sites took 0.1 to 0.2 s, the delta 0.4 to 0.7 s, rebuilding 0.4 to 2.3 s, the private copy 0.6 to 2 s, and the hooks 0.1 to 0.5 s.
+A delta of 155 kB took three and a half round trips. Alone, one private copy needs 0.05 s of a core from pages that were just freed, but took 0.53 s from [fresh ones](fresh-pages.md) on this virtual machine. `sendfile` and smaller pieces gained nothing.
 
 The same for 1 TB over 100 sites is worked out here, not measured. It assumes 0.6% of the values changed, 10 Gbit/s into each site, and 16 cores a machine at the bare loop's 1.2 GB/s each.
 
