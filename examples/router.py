@@ -47,8 +47,8 @@ class Router:
         while True:
             try:
                 with self._client.follow_endpoints() as stream:
-                    for number, endpoints in enumerate(stream):
-                        self._take([*endpoints, *endpoints.unconfirmed], after_gap=not number)
+                    for endpoints in stream:
+                        self._take([*endpoints, *endpoints.unconfirmed])
             except WeightlineError as error:
                 log.warning("keeping the last list: %s", error)
                 time.sleep(random.uniform(0.2, 1))
@@ -62,12 +62,12 @@ class Router:
                 for endpoint in lost.keys() - self._on_dead_machines(list(lost.values())).keys():
                     self._lost.pop(endpoint, None)
 
-    def _take(self, listed: list[StartView], after_gap: bool) -> None:
+    def _take(self, listed: list[StartView]) -> None:
         replicas: dict[str, list[StartView]] = {}
         for start in listed:
             replicas.setdefault(start.deployment or "", []).append(start)
         ids, before = {start.id for start in listed}, chain(*self._replicas.values())
-        gone = [each for each in before if each.id not in ids and (each.reason or after_gap)]
+        gone = [each for each in before if each.id not in ids]
         with suppress(WeightlineError):
             self._lost |= self._on_dead_machines(gone)
         self._replicas = replicas

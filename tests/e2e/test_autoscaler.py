@@ -119,7 +119,7 @@ def test_they_serve_through_every_failure(up: Up, tmp_path: Path) -> None:
         # The cut outlasts `dead_after_s`.
         client.manage("declare-dead", MACHINES)
         assert not (found := client.endpoints()) and not found.unconfirmed
-        traffic.flows(hosts)
+        traffic.flows()
         cluster.fault("heal", *MACHINES)
 
         lost = sorted(settled())[:2]
