@@ -134,3 +134,6 @@ Three things went wrong first.
 - The others' patience with the reader assumed 100 MB/s, so on a slower link each read for itself. Ahead of need it is now ten times as long.
 
 Where one or two holders mean to keep the version, the other custodians still wait for a disk's read when the room is needed. Reading the origin ahead there too was left out, since its traffic was not measured.
+
+That is the likely cause of the standard burst's tail on 44 machines. With seed 7 on four cores, its p99 was 1.58 and 1.40 floors, and 1.39 without these changes, where the simulator says 1.12 for both.
+In the traced run, 12 of 40 machines had to ask for room. The last seven began their fetches 5.4 to 8.9 s late, and then took 21.7 to 21.9 s like the others.

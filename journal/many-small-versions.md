@@ -90,3 +90,4 @@ On busy cores it was worse, since a wait for a core during a step counted as res
 | 300, medians of three | Before; as kept, where the number at work grows as pins are granted | 13.0; 11.5 | 8.4; 6.1 | 5.9; 3.6 | 3.5; 2.5 |
 
 So cheaper scans alone gain almost nothing, because pacing turns them into more steps. Every step still scans all pins, and the targets are still missed.
+Alone on four calmer cores, 300 then took 6.5 and 6.6 s, with 5.4 s of the agent's time and cold starts of 0.68 and 0.42 s. That is within the earlier range, so the gain is shown only on busy cores.
