@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 from tests.support.catalog import note, running_replicas
 from weightline.controller.api import stops
 from weightline.controller.api.index import StartIndex
+from weightline.controller.api.viewer import Viewer
 from weightline.records.commands import Outcome
 from weightline.records.demand import Demand
 from weightline.records.starts import Request, Start, StartSpec, State, start_id
@@ -44,4 +45,4 @@ async def test_a_repeated_large_stop_spares_a_newer_start_with_an_earlier_id(tmp
             index.put(each)
         core = SimpleNamespace(catalog=catalog, submit=AsyncMock(return_value=Outcome(first_slice)))
         api = SimpleNamespace(core=core, state=catalog.state, starts=index, live_indexed=AsyncMock())
-        assert (await stops._stop_newest(api, "m:1", "k"))[1] == [older.name]
+        assert (await stops._stop_newest(api, "m:1", "k", Viewer()))[1] == [older.name]
