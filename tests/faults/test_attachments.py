@@ -36,14 +36,16 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
     }
     client, over, counts, breaches = cluster.client(), threading.Event(), Counter(), []
     killed: set[str] = set()
+    named_at: dict[str, float] = {}
     client.wait_for_deployment(client.scale("chat", "m:1", 3, runtime="web", drain_s=0))
 
     def ask(replica: StartView, name: str) -> dict:
         with urlopen(f"http://{replica.endpoint}/check/{name}", timeout=5) as reply:
             answer = json.load(reply)
         # If the catalog stalls, a killed server runs again under its id, and begins with no attachments.
-        is_new_run = replica.id in killed and name not in answer["loaded"]
-        return answer if answer["id"] == replica.id and not is_new_run else {}
+        is_new_run = replica.id in killed and named_at[name] < answer["began"]
+        is_missing = name not in answer["loaded"] and not answer["now"].isalnum()
+        return answer if answer["id"] == replica.id and not (is_new_run and is_missing) else {}
 
     def is_offered(replica: StartView, name: str) -> bool:
         """Asked after the answer too, since an attachment may move while a request is on its way."""
@@ -61,6 +63,7 @@ def test_every_file_that_a_server_is_given_is_verified_and_stays_until_it_is_det
         rng = Random(user)
         while not over.is_set():
             name, version = f"n{rng.getrandbits(48)}", rng.choice(versions[user::USERS])
+            named_at[name] = time.monotonic()
             reply = insist(lambda: client.attach("chat", name, version, replicas=rng.choice([None, 1, 2])))  # noqa: B023
             with suppress(WeightlineError, TimeoutError):
                 client.wait_for_attachment("chat", reply, rng.choice([0.01, 5, 5, 5]))

@@ -132,7 +132,8 @@ class JudgedReloadingFleet(JudgedFleet, ReloadingFleet):
         if turns:
             # A turn is under way like a start, and one that is stopped beside it may be plain surplus.
             self._explained_s = self.elapsed_s
-            if turns + sum(map(self.serves, self.replicas)) >= deployment.replicas:
+            is_just_stopped = self._room_made_s == self.elapsed_s
+            if is_just_stopped and turns + sum(map(self.serves, self.replicas)) >= deployment.replicas:
                 self._room_made_s = None
         for start in self.replicas:
             was = before.get(start.name, start)

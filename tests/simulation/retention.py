@@ -40,7 +40,9 @@ class Stream(SharedNames):
             await self._deploy_one()
             backups = {name: await site.back_up() for name, site in self.fleet.sites.items()}
             self.until = self.now() + ROUND_S
+            doubts = self._doubts()
             await asyncio.gather(self._disturb(backups), self._keep_calling())
+            self.may_be_told = self._doubts() > doubts
             await self._insist(lambda site: self.set_rule(site, 2))
             await self._until(self._backlog, lambda: self._try(self._set_again_if_told(), "looked"))
             self._check_catalogs()
@@ -105,11 +107,15 @@ class Stream(SharedNames):
             await site.call(lambda api: retention.set_retention(api, "policy", RetentionBody(last), None))
         self.kept = last
 
+    def _doubts(self) -> int:
+        return self.counts["restore"] + self.counts["join"]
+
     async def _set_again_if_told(self) -> None:
         """By the sites' clocks, a rule that was set just after a restore may be from before it."""
         site = self.fleet.sites["a"]
         rules = await site.call(lambda api: retention.list_retention(api, PageQuery()))
-        if any("set the rule again" in why for rule in rules.items for why in rule.spared.values()):
+        is_told = any("set the rule again" in why for rule in rules.items for why in rule.spared.values())
+        if is_told and self.may_be_told:
             await self.set_rule(site, 2)
 
     def _allow(self) -> None:

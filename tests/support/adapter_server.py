@@ -12,7 +12,7 @@ from weightline.records.views import StartView
 
 _SERVER = """
 import hashlib, http.server, json, os, pathlib, sys, time
-loaded, folders = dict(), dict()
+loaded, folders, began = dict(), dict(), time.monotonic()
 
 def digest(name):
     try:
@@ -38,7 +38,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def answer(self, status):
         me = dict(machine=os.environ["WEIGHTLINE_MACHINE"], id=os.environ["WEIGHTLINE_START_ID"])
-        body = json.dumps(dict(me, loaded=loaded, now=digest(self.path.removeprefix("/check/")))).encode()
+        now = digest(self.path.removeprefix("/check/"))
+        body = json.dumps(dict(me, began=began, loaded=loaded, now=now)).encode()
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
