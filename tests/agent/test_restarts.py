@@ -125,9 +125,7 @@ def test_the_attachment_in_whose_hook_it_ended_is_blamed_and_not_given_to_it_aga
     assert (first.step, first.reason.cause, other.step) == (Step.GONE, "hook_failed", Step.LOADED)
 
 
-@pytest.mark.parametrize("runtime", ["engine", "held", "cached", "prestart"])
-@pytest.mark.parametrize("has_rotted", [False, True])
-def test_routers_reach_it_at_once_so_its_disk_is_read_first_unless_it_can_be_shielded(runtime, has_rotted):
+def crashed_while_resident(runtime: str, has_rotted: bool) -> tuple[Scene, str]:
     scene = Scene(2000 * MB, memory_bytes=1000 * MB)
     scene.custody = CustodyOrders()
     name = scene.queue(manifest_of("m:1", a=600 * MB), runtime=runtime)
@@ -141,6 +139,41 @@ def test_routers_reach_it_at_once_so_its_disk_is_read_first_unless_it_can_be_shi
         scene.agent.rot_beneath("a")
     scene.wait(1)
     scene.agent.end_server(name)
+    return scene, name
+
+
+@pytest.mark.parametrize("runtime", ["engine", "held", "cached", "prestart"])
+@pytest.mark.parametrize("has_rotted", [False, True])
+def test_routers_reach_it_at_once_so_its_disk_is_read_first_unless_it_can_be_shielded(runtime, has_rotted):
+    scene, name = crashed_while_resident(runtime, has_rotted)
     tick(scene, 2)
     scene.settle()
     assert scene.agent.launches == [name] * (1 if has_rotted and runtime == "engine" else 2)
+
+
+@pytest.mark.parametrize("runtime", ["held", "cached", "prestart"])
+@pytest.mark.parametrize("has_rotted", [False, True])
+def test_its_disk_is_read_first_if_its_pages_cannot_be_locked(runtime, has_rotted):
+    scene, name = crashed_while_resident(runtime, has_rotted)
+    scene.agent.can_lock = False
+    tick(scene, 2)
+    scene.settle()
+    assert scene.agent.launches == [name] * (1 if has_rotted else 2)
+
+
+def test_its_disk_is_read_first_if_the_lock_is_lost_during_the_last_check():
+    scene, name = crashed_while_resident("held", has_rotted=True)
+    tick(scene, 2)
+    scene.settle(scene.agent.server_chores)
+    scene.agent.kill_mapper()
+    scene.settle()
+    assert scene.agent.launches == [name] and scene.holding(name).reason.code is Code.DISK_ERROR
+
+
+@pytest.mark.parametrize("runtime", ["engine", "held"])
+def test_nothing_stays_locked_once_its_disk_has_been_read(runtime):
+    scene, name = crashed_while_resident(runtime, has_rotted=False)
+    for seconds in (2, 200):
+        tick(scene, seconds)
+        scene.settle()
+    assert scene.phase(name) is Phase.READY and not any(scene.agent.locked.values())

@@ -67,15 +67,26 @@ class Beneath:
         most_bytes = READ_FIRST_S * self._verifier.disk_bytes_per_s
         return [copy.version for copy in copies if copy.manifest.bytes <= most_bytes]
 
+    def is_exposed(self, hold: Hold) -> bool:
+        """Whether it is to be run again, on a port that routers have, with a file neither read nor locked."""
+        return bool(hold.restart) and not self._is_shielded(hold, self.unread(hold))
+
+    def awaits_lock(self, hold: Hold) -> bool:
+        return hold.phase is Phase.PINNED and self._memory.locks.is_pending(hold.page_lock)
+
     def offer(self, holds: Iterable[Hold], now: float) -> None:
         for hold in holds:
+            if hold.restart and hold.due and not hold.page_lock:
+                self._lock(hold, self.unread(hold))
             # A server may be held as it stops, and only the read lets it finish.
             if hold.phase not in (_SERVING if hold.start.owner else ALIVE):
                 hold.unconfirmed = []
             elif hold.unconfirmed:
                 self._follow(hold, now)
+            else:
+                hold.page_lock = 0
             if hold.phase is Phase.STARTING and hold.ready_at <= now:
-                if not hold.unconfirmed or self._is_shielded(hold):
+                if not hold.unconfirmed or self._is_shielded(hold, hold.unconfirmed):
                     hold.phase, hold.reason = Phase.READY, None
                 elif now >= hold.ready_at + EXPLAIN_AFTER_S:
                     hold.reason = _READY
@@ -119,17 +130,20 @@ class Beneath:
             return
         if not hold.page_lock and (hold.holds_reads or hold.start.spec.runtime in self.cache_only):
             # It goes on beside the server's own start, since small pages take 80 ms for each GB.
-            copies = filter(None, map(self._store.listed, hold.unconfirmed))
-            files = (file for copy in copies for file in copy.files.values())
-            hold.page_lock = self._memory.lock(file for file in files if file.on_disk_at < hold.began_at)
-        if hold.phase is Phase.READY and not self._is_shielded(hold):
+            self._lock(hold, hold.unconfirmed)
+        if hold.phase is Phase.READY and not self._is_shielded(hold, hold.unconfirmed):
             hold.reason = _UNSHIELDED
         elif hold.phase is Phase.STARTING and now >= hold.held_since + EXPLAIN_AFTER_S:
             hold.reason = _HELD
 
-    def _is_shielded(self, hold: Hold) -> bool:
+    def _lock(self, hold: Hold, versions: list[str]) -> None:
+        copies = filter(None, map(self._store.listed, versions))
+        files = (file for copy in copies for file in copy.files.values())
+        hold.page_lock = self._memory.lock(file for file in files if file.on_disk_at < hold.began_at)
+
+    def _is_shielded(self, hold: Hold, versions: list[str]) -> bool:
         locked = self._memory.locks.certain(hold.page_lock)
-        copies = map(self._store.usage.copies.get, hold.unconfirmed)
+        copies = map(self._store.usage.copies.get, versions)
         return all(copy and self._are_locked(copy, hold, locked) for copy in copies)
 
     @staticmethod

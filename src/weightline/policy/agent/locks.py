@@ -27,6 +27,9 @@ class Locks:
     def expected(self, job: int) -> Collection[HeldFile]:
         return self._files.get(job, ())
 
+    def is_pending(self, job: int) -> bool:
+        return job in self._pending
+
     def certain(self, job: int) -> Collection[HeldFile]:
         return () if job in self._pending else self.expected(job)
 

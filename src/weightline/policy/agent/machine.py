@@ -14,7 +14,7 @@ from weightline.policy.agent.custodian import Custodian
 from weightline.policy.agent.deadlines import Deadlines
 from weightline.policy.agent.disk_usage import Stage
 from weightline.policy.agent.events import Loading
-from weightline.policy.agent.holdings import Holdings
+from weightline.policy.agent.holdings import PINNING, Holdings
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.needs import Needs
@@ -28,7 +28,7 @@ from weightline.records.guidance import Guidance, Wants
 from weightline.records.machines import Inventory, copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
-from weightline.records.reports import ALIVE, Phase, Report
+from weightline.records.reports import Phase, Report
 from weightline.records.versions import Archived
 
 KEEP_MANIFESTS_S = 60.0
@@ -309,6 +309,7 @@ class AgentState:
                 if compared and self.store.evictor.has_launch_room(event.free, now):
                     main = self.store.usage.copies[versions[0]]
                     private_bytes = main.manifest.bytes * main.staged
+                    holds = [hold for hold in holds if not self._beneath.is_exposed(hold)]
                     self.holdings.checked(holds, self.incarnation, private_bytes, self._beneath.unread)
             case events.InspectionFailed():
                 self.verifier.failed(event, now)
@@ -390,7 +391,8 @@ class AgentState:
         self.holdings.advance(holds, self.incarnation, self.store.may_be_sound, damaged, blind, now)
         self._beneath.offer(holds, now)
         # Before the store's work is ordered, since no locked file may be deleted.
-        self.memory.locks.release_all_but({h.page_lock for h in everyone if h.page_lock and h.phase in ALIVE})
+        locks_in_use = {hold.page_lock for hold in everyone if hold.page_lock and hold.phase in PINNING}
+        self.memory.locks.release_all_but(locks_in_use)
         pinned = self.holdings.pinned()
         for copy in filter(None, map(self.store.usage.copies.get, pinned)):
             copy.used_at = now
@@ -466,7 +468,7 @@ class AgentState:
         mounted, self._to_check = self._container_checks.pins(), {}
         for pin in dict.fromkeys((*self._with_manifests(hold.pin for hold in holds), *mounted)):
             self._to_check.setdefault(pin.versions, []).append(hold := self.holdings.holds[pin.id])
-            if not self._to_read_first(hold, now):
+            if not (self._to_read_first(hold, now) or self._beneath.awaits_lock(hold)):
                 due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
         return due
 
@@ -478,7 +480,7 @@ class AgentState:
         if pin.owner:
             return Loading.DIRECT if pin.direct_io else Loading.CACHED
         spec = (hold := self.holdings.holds[pin.id]).start.spec
-        if hold.restart and spec.runtime in self._unshielded:
+        if hold.restart and (spec.runtime in self._unshielded or self._beneath.is_exposed(hold)):
             return Loading.DIRECT  # Routers have its port, so they wait for no read behind the launch.
         loading = self._loadings.get(spec.runtime, Loading.CACHED)
         # The agent itself reads a version that fills a cache folder.

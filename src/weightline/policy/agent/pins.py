@@ -52,7 +52,7 @@ class Hold:
     ready_at: float = inf
     """When its server became ready. It is offered once nothing is unconfirmed, or while it is shielded."""
     page_lock: int = 0
-    """The job that locks its pages while anything is unconfirmed."""
+    """The job that locks its pages while anything is unconfirmed, and before a restart."""
     holds_reads: bool | None = None
     """Its keeper holds its direct reads for as long. It is None until the launcher has said."""
     held_since: float = inf
