@@ -7,6 +7,8 @@ from weightline.policy.retention import Tag, judge, tags_in, time_of_save
 from weightline.records import commands
 from weightline.records.attachments import Attachment, Target
 from weightline.records.retention import USE_GRAIN_S, Retention
+from weightline.records.rulings import Ruling
+from weightline.records.starts import State
 from weightline.records.versions import Claimant
 
 RULE = Retention("m", 1.0, last=2, used_within_s=60)
@@ -96,3 +98,18 @@ def test_copies_cannot_come_to_be_kept_between_a_consent_and_its_ruling():
     assert fleet.submit(keep := commands.WarmVersion("m:1", 1, True)).refusal.cause == "being_retired"
     fleet.submit(commands.HearRulings((), "x"))
     assert not fleet.submit(keep).refusal
+
+
+def test_a_start_between_a_consent_and_its_ruling_is_served_and_holds_up_the_purge():
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    assert not fleet.submit(commands.GiveConsent("m:1", "x", rule=Retention("m", 1.0, last=1))).refusal
+    fleet.stuck = set(fleet.catalog.machines)
+    (start,) = fleet.start("m:1")
+    fleet.submit(commands.HearRulings((Ruling("m:1", binding=True, by_rule=True),), "x"))
+    assert fleet.catalog.versions["m:1"].retired and fleet.catalog.starts[start.name].state is State.QUEUED
+    fleet.stuck = set()
+    fleet.run(5)
+    assert fleet.catalog.starts[start.name].state is State.RUNNING
+    for purge in (commands.GiveConsent("m:1", "y", purge=True), commands.PurgeVersion("m:1")):
+        assert fleet.submit(purge).refusal.cause == "version_in_use"
