@@ -183,3 +183,20 @@ def test_an_idle_release_gives_way_in_a_tmpfs_that_is_smaller_than_the_budget():
         cluster.cache(f"hot:{number}", "m0")
     assert cluster.state.inventories["m0"].in_memory == ("hot:3",)
     assert cluster.reports["m0"].written_bytes < 1.1 * SIZE
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a copy never moves from memory to its own disk"
+)
+@pytest.mark.parametrize("why", ["asked", "lost"])
+def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_reboot(why):
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    for version in ("hot:0", "hot:1", "cold:0"):
+        cluster.cache(version, "m0")
+    keep(cluster, "hot:1", why)
+    cluster.run(30)
+    cluster.origin_is_away = True
+    cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+    cluster.restart("m0")
+    cluster.run(5)
+    assert "hot:1" in cluster.nodes["m0"].held

@@ -42,3 +42,9 @@ def test_an_origin_that_has_room_for_all_is_not_left_idle(told, stream):
 def test_a_version_that_a_caller_waits_for_never_stands_still():
     wanted = [cold("a", 1, 100), cold("plain", 0, 10, may_wait=False)]
     assert arrivals(OriginTurns(LINK, LINK), wanted, origin=LINK)["plain"] == 20
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="under 30 s of reading is not worth a trial")
+def test_the_highest_priority_goes_first_in_a_short_recovery_with_no_rates_given():
+    arrived = arrivals(OriginTurns(None, None), [cold("high", 1, 20), cold("low", 0, 10)], origin=LINK)
+    assert arrived["high"] < arrived["low"]

@@ -208,3 +208,23 @@ def test_an_estimate_counts_the_machines_with_the_base_as_nearly_warm():
     cluster = with_base_on("m0")
     near, far = cluster.scheduler.anywhere.offer("", StartSpec("hot:1", 1)).tiers
     assert (near.replicas, far.replicas) == (8, 24) and near.pinned_in_s < far.pinned_in_s / 3
+
+
+BASE_GOES_FIRST = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a base goes before a victim whose read of the origin is late"
+)
+
+
+@pytest.mark.parametrize("read_s", [0.5, pytest.param(3, marks=BASE_GOES_FIRST)])
+def test_the_base_is_spared_while_the_origin_is_read_for_another_victim(read_s):
+    cluster = with_base_on("m0", "m1", "m2", "m3", cap_bytes=550 * MB)
+    cluster.run(10)
+    name = next(name for name in cluster.nodes if name not in cluster.custodians("hot:0"))
+    answer, cluster.answer = cluster.answer, lambda _: False
+    cluster.cache("cold:1", name)
+    start = cluster.start("hot:1", name)
+    cluster.run(read_s)
+    cluster.answer = answer
+    cluster.run(5)
+    assert cluster.latest(start).state is State.RUNNING
+    assert not cluster.downloaded(name) & weights_of(1)

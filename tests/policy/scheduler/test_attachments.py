@@ -14,6 +14,8 @@ from weightline.records.catalog import Deletion
 from weightline.records.limits import MAX_SERVER_ATTACHMENTS
 from weightline.records.loads import Load, Step
 from weightline.records.machines import Duty
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Holding, Phase
 from weightline.records.starts import Start, StartSpec
 
 
@@ -349,3 +351,23 @@ def test_one_that_hangs_a_server_is_not_tried_on_the_next_meanwhile() -> None:
     fleet.attach("sql", "a:1")
     fleet.run(20)
     assert len(fleet.unhealthy) == 1
+
+
+class PoisonedFleet(AttachingFleet):
+    """A server exits just after it has reported an attachment as loaded."""
+
+    def _holding(self, start: Start) -> Holding:
+        has_loaded, held = self.loaded(start.server_id), super()._holding(start)
+        crash = Reason(Code.SERVER_EXITED, "it exited")
+        return replace(held, phase=Phase.EXITED, reason=crash, loads=()) if has_loaded else held
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only an end inside the hook is counted")
+def test_one_that_ends_every_server_just_after_its_hook_has_failed() -> None:
+    fleet = PoisonedFleet(5)
+    fleet.scale("m:1", 3)
+    fleet.run(5)
+    fleet.attach("bad", "a:1")
+    fleet.run(60)
+    assert fleet.view("bad").state == "failed"
+    assert fleet.running()
