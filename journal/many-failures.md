@@ -29,7 +29,7 @@ Adopting only while the deployment is short would have mended none of these, sin
 | Report the server as down, and as exited once the orders repeat that | Shipped. It costs an ordinary crash one more commit |
 
 Every other launch relies on not being offered until it is safe, but routers already have a restarted server's port. A prestarted engine with dummy weights would have answered them, so that one is not restarted.
-Reading the disk before every restart would cost a whole read of the model. So that is done only where the server cannot be shielded.
+Reading the disk before every restart would cost a whole read of the model. So that is done only where the server cannot be shielded. Its pages are locked before the launch, since a lock that failed after it left the server answering from a disk that had not been read.
 
 The check `launched_twice` first excused any second launch near a fault of the agent or a controller. Six made-up double launches passed it. It now needs a kill of that very server, while it ran.
 With every crash made to restart, as a stalled catalog would, the 17 tests of hooks, attachments, reloads and deployments' calls still passed.

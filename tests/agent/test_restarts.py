@@ -177,3 +177,11 @@ def test_nothing_stays_locked_once_its_disk_has_been_read(runtime):
         tick(scene, seconds)
         scene.settle()
     assert scene.phase(name) is Phase.READY and not any(scene.agent.locked.values())
+
+
+def test_another_starts_check_does_not_launch_it_before_its_lock():
+    scene, name = crashed_while_resident("held", has_rotted=False)
+    tick(scene, 2)
+    other = scene.queue(scene.manifests["m:1"], runtime="held")
+    scene.settle(scene.agent.read_chores)
+    assert scene.phase(other) is Phase.PINNED and scene.agent.launches == [name]
