@@ -97,3 +97,13 @@ def test_a_summary_that_is_unreadable_or_too_large_counts_as_none():
     summaries.heard(Summary("s0", {NEWS.name: b"\xc1"}), pass_on=False)
     summaries.heard(Summary("s0", {"large": bytes(MOST_BYTES)}), pass_on=False)
     assert (summaries.summary("s0", NEWS), summaries.part("s0", "large")) == (None, None)
+
+
+def test_whoever_missed_a_part_gets_it_although_it_never_changes():
+    site, standby = Leader("s0", 3), Leader("s2", 3)
+    site.summaries.publish(NEWS, lambda: 7)
+    site.wait(2)
+    site.other.summaries.forget("s0")
+    site.summaries._home.tell_standbys = lambda summary: standby.summaries.heard(summary, pass_on=False)
+    site.wait(30)
+    assert site.other.summaries.summary("s0", NEWS) == standby.summaries.summary("s0", NEWS) == 7

@@ -19,6 +19,8 @@ from weightline.sites.messages import Summary
 T = TypeVar("T")
 
 EVERY_S = 1.0
+REPEAT_BEATS = 30
+"""Nothing acknowledges a part, so topics are repeated after this many beats, and everything to standbys."""
 BYTES_PER_S = 100_000
 """To all other sites together. With the beats, that is under 1 Mbit/s."""
 BURST_S = 4.0
@@ -64,6 +66,7 @@ class Summaries:
         self._outboxes: dict[str, _Outbox] = {}
         self._polled_s = -math.inf
         self._flushed_s = -math.inf
+        self._repeated_s = home.awake_s()
 
     def publish(self, topic: Topic[T], read: Callable[[], T]) -> None:
         """The leader calls `read` every second."""
@@ -102,6 +105,12 @@ class Summaries:
                     self.set_parts({name: msgpack.encode(read())})
                 except Exception:
                     log.exception("could not summarise %s", name)
+        if now - self._repeated_s >= REPEAT_BEATS * self._links.beat_s:
+            self._repeated_s = now
+            for outbox in self._outboxes.values():
+                self._mark(outbox, {name: part for name, part in self._own.items() if _SHARD not in name})
+            for site, parts in self._parts.items():
+                self._home.tell_standbys(Summary(site, parts))
         if now - self._flushed_s >= self._links.beat_s / 2:
             self._flushed_s = now
             self._outboxes = {
