@@ -132,7 +132,10 @@ class Stream(SharedNames):
     def _backlog(self) -> str | None:
         """A removed site may have any version that was saved before, and their files are spared for it."""
         theirs = {name for site in self.removed for name in self.fleet.sites[site].state.versions}
-        late = self._unpurged() - {*self.saved[-2:], *self.deployed, *theirs}
+        unpurged = self._unpurged()
+        # An earlier rule may have kept fewer, so the last two that remain need not be the last two saved.
+        newest = [name for name in self.saved if name in unpurged][-2:]
+        late = unpurged - {*newest, *self.deployed, *theirs}
         return f"a rule leaves old releases: {sorted(late)}" if late else None
 
     def _check_catalogs(self) -> None:
