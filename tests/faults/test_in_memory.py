@@ -7,7 +7,7 @@ import pytest
 from tests.faults.in_memory import run
 
 WRITTEN_TWICE = re.compile(
-    r"delta deleted and power cut: (1[1-9]|20)\d\.\d% was written of .*'hot:8', machine='m0'.*in_memory=False"
+    r"delta deleted and power cut: 20\d\.\d% was written of .*'hot:8', machine='m0'.*in_memory=False"
 )
 """A known issue, which shows in about one run of ten. m0 is the machine whose base was damaged."""
 

@@ -134,7 +134,9 @@ class Stream(SharedNames):
         theirs = {name for site in self.removed for name in self.fleet.sites[site].state.versions}
         unpurged = self._unpurged()
         # An earlier rule may have kept fewer, so the last two that remain need not be the last two saved.
-        newest = [name for name in self.saved if name in unpurged][-2:]
+        records = (v for site in self._trusted() for v in self.fleet.sites[site].state.versions.values())
+        usable = unpurged - {each.name for each in records if each.retired}
+        newest = [name for name in self.saved if name in usable][-2:]
         late = unpurged - {*newest, *self.deployed, *theirs}
         return f"a rule leaves old releases: {sorted(late)}" if late else None
 
