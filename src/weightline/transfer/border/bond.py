@@ -127,12 +127,12 @@ class Bond:
             # Short messages keep to a lane that is known to work.
             following = self._next_with_room(number) if 8 * count >= SEGMENT_BYTES[0] else number
             _SEGMENT.pack_into(buffer, 0, count, following)
+            self.on_bytes(0, count)  # First, since the other end may get bytes of a send that then fails.
             self._lane(number).sendall(buffer[: _SEGMENT.size + count])
             now = time.monotonic()
             recent_bytes = recent_bytes * math.exp((sent_at - now) / RATE_SPAN_S) + count
             number, sent_at = following, now
             self._moved_bytes += count
-            self.on_bytes(0, count)
 
     def _next_with_room(self, last: int) -> int:
         lanes, ready = self._lanes, select.poll()
