@@ -158,10 +158,10 @@ class Bond:
             while left:
                 if not (count := lane.recv_into(buffer[:left])):
                     return
+                self.on_bytes(count, 0)  # First, or a counter that is set after the handshake could get it.
                 self._inner.sendall(buffer[:count])
                 left -= count
                 self._moved_bytes += count
-                self.on_bytes(count, 0)
 
     def _widen(self, family: int, address: tuple[str, int], token: bytes, wanted: int, enough: float) -> None:
         opened, rate_before = 1, 0.0
