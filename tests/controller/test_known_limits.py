@@ -1,4 +1,4 @@
-"""What the controllers do at the limits that the README lists."""
+"""What the controllers do at the limits that the manual lists."""
 
 from contextlib import ExitStack
 

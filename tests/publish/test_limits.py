@@ -1,4 +1,4 @@
-"""Each fault that the README says the files cannot show passes inspection, and `--check` refuses it."""
+"""Each fault that the manual says the files cannot show passes inspection, and `--check` refuses it."""
 
 import hashlib
 import json
