@@ -11,7 +11,7 @@ from itertools import chain
 
 import psutil
 
-from bench.api_load import quantiles, run_hammer
+from bench.api.load import quantiles, run_hammer
 from bench.control_plane.calm import PEAK_PER_S, begin_cold_bursts
 from bench.control_plane.fleet import FIRST_RACK, WORKERS, Fleet
 from bench.control_plane.light_agent import LINK_BYTES_PER_S

@@ -77,7 +77,7 @@ burst() {
 }
 
 torrent() {
-  local swarm=("${machines[@]:0:$2}") folder=$work/torrent node=$bench/../torrent_node.py
+  local swarm=("${machines[@]:0:$2}") folder=$work/torrent node=$bench/../rivals/torrent_node.py
   local options=(--listen "$me:7000" --swarm "${swarm[@]/%/:7000}" --link "$4" --at "$5" --stay "$6")
   mkdir -p "$folder/shared"
   if [ "$role" = origin ]; then

@@ -1,1 +1,1 @@
-"""Designs that the shipped one is measured against. bench/compare.py runs them."""
+"""Designs that the shipped one is measured against. bench/transfer/compare.py runs them."""

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
-from rivals.planners import Planner
+from bench.rivals.planners import Planner
 from weightline.common.config import AgentConfig
 from weightline.net.channel import split_address
 from weightline.net.network import Network

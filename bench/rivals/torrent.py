@@ -1,4 +1,4 @@
-"""libtorrent in bench/fanout.py: unencrypted, held to the same caps by its own limiter.
+"""libtorrent in bench/transfer/fanout.py: unencrypted, held to the same caps by its own limiter.
 
 A seed with the origin's rate stands in for the origin. libtorrent cannot share a cap between machines, so
 where a rack's uplink is capped, each machine has an equal part of it.
@@ -16,11 +16,11 @@ from random import Random
 from typing import NamedTuple
 from urllib.parse import quote
 
-import fanout
 import libtorrent as lt
-from torrent_node import PEERS, add_torrent, connect, make_torrent, open_session, swarm_settings
 
-from rivals.planners import Planner
+from bench.rivals.planners import Planner
+from bench.rivals.torrent_node import PEERS, add_torrent, connect, make_torrent, open_session, swarm_settings
+from bench.transfer import fanout
 from weightline.common.config import AgentConfig
 from weightline.net.network import Network
 from weightline.records.manifests import Manifest

@@ -12,7 +12,7 @@ from itertools import combinations
 from pathlib import Path
 from random import Random
 
-from bench import torrent_node
+from bench.rivals import torrent_node
 from weightline.lab.blueprint import Kind, options_of_fleet
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder

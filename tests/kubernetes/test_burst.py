@@ -24,7 +24,7 @@ def test_a_scaled_deployment_mounts_right_bytes_from_one_origin_copy(tmp_path: P
     (tmp_path / "burst.json").write_text(json.dumps(workload))
     confined = ["unshare", "--user", "--map-root-user", "--mount", sys.executable]
     result = subprocess.run(
-        [*confined, "-m", "bench.kubernetes_pods", tmp_path / "burst.json"],
+        [*confined, "-m", "bench.kubernetes.pods", tmp_path / "burst.json"],
         cwd=Path(__file__).parents[2],
         capture_output=True,
         text=True,

@@ -1,0 +1,74 @@
+"""The control plane at full size: `python -m bench.control_plane.load --machines 10000 [CASE...]`."""
+
+import argparse
+import json
+import signal
+import time
+from collections.abc import Callable
+from contextlib import nullcontext
+from functools import partial
+from pathlib import Path
+
+from bench.control_plane.fleet import Fleet, light_fleet
+from bench.control_plane.load import calm, storms
+from bench.control_plane.measuring import Figures, profile
+
+CASES: dict[str, Callable[[Fleet], Figures]] = {
+    "balance": calm.balance,
+    "idle": calm.idle,
+    "warm": calm.warm,
+    "burst": calm.burst,
+    "steady": calm.steady,
+    "lists": calm.lists,
+    "cold": calm.cold,
+    "largest": calm.largest,
+    "throughput": calm.throughput,
+    "peak": partial(calm.throughput, asked_per_s=calm.PEAK_PER_S),
+    "overload": calm.overload,
+    "kill": storms.failover("kill", "restart"),
+    "pause": storms.failover("pause", "resume"),
+    "cut": storms.failover("cut", "heal"),
+    "cut-in": storms.failover("cut-in", "heal"),
+    "cut-out": storms.failover("cut-out", "heal"),
+    "slow": storms.slow_leader,
+    "cold-cut-in": storms.cold_cut_in,
+    "overload-kill": storms.overload_kill,
+    "half-cut": storms.half_cut,
+    "reconnect": storms.reconnect,
+    "restart": storms.restart,
+    "rack": storms.rack,
+    "flood": storms.flood,
+    "stampede": storms.stampede,
+    "weeks": calm.weeks,
+}
+
+
+def _show(case: str, figures: Figures) -> None:
+    print(case, json.dumps(figures, separators=(" ", "=")).replace('"', "")[1:-1], flush=True)
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", help=", ".join(CASES))
+    parser.add_argument("--machines", type=int, default=10_000)
+    parser.add_argument("--versions", type=int, default=20_000)
+    parser.add_argument("--controllers", type=int, default=5)
+    parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
+    parser.add_argument("--profile", type=Path, help="leave each case's profiles in this folder")
+    options = parser.parse_args()
+    cases = [(name, CASES[name]) for name in options.cases or CASES]
+    with light_fleet(
+        options.machines, options.versions, options.controllers, options.seed, options.logs
+    ) as fleet:
+        status = fleet.client.status()
+        _show("up", {"all_ready_after_s": round(fleet.up_s, 1), "copies": status.copies})
+        for name, case in cases:
+            with profile(fleet, options.profile / name) if options.profile else nullcontext():
+                _show(name, case(fleet))
+            fleet.stop_everything()
+
+
+if __name__ == "__main__":
+    main()
