@@ -9,8 +9,8 @@ from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
+from bench.control_plane import calm, storms
 from bench.control_plane.fleet import Fleet, light_fleet
-from bench.control_plane.load import calm, storms
 from bench.control_plane.measuring import Figures, profile
 
 CASES: dict[str, Callable[[Fleet], Figures]] = {
