@@ -120,6 +120,13 @@ def test_a_rate_in_no_clear_unit_is_not_guessed(tmp_path, typed, said):
     assert result.returncode == 1 and said in result.stderr
 
 
+def test_a_sites_rate_reaches_each_controllers_configuration(tmp_path):
+    options = "--controller a,b,c --origin s3://w --site paris --wan 10Gbit/s".split()
+    assert weightline("init", "--dir", tmp_path, *options).returncode == 0
+    settings = [config.load(path, ControllerConfig) for path in tmp_path.glob("c?/config.toml")]
+    assert [each.wan_bytes_per_s for each in settings] == [1.25e9] * 3
+
+
 def test_init_never_replaces_a_clusters_keys(setup):
     before = {path: path.read_bytes() for path in setup.rglob("*") if path.is_file()}
     result = weightline("init", "--dir", setup, "--controller", "a", "--origin", "s3://w")

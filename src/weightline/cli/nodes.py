@@ -25,6 +25,7 @@ def init(
     guest: Flag = False,
     link: str | None = None,
     origin_rate: str | None = None,
+    wan: str | None = None,
     json: JsonOption = False,
 ) -> None:
     """Make the keys, tokens and configuration of a new cluster.
@@ -51,6 +52,8 @@ def init(
         A machine's network rate, such as 100Gbit/s. Learnt from transfers if absent.
     origin_rate
         The most that the origin can send, such as 25GB/s.
+    wan
+        The rate of this site's link to the other sites, such as 10Gbit/s. Learnt from transfers if absent.
     """
     from weightline.install.initialise import FIRST_TOKEN_DAYS, initialise
 
@@ -65,6 +68,7 @@ def init(
         region=region,
         link_bytes_per_s=_parse_rate("--link", link) if link else None,
         origin_bytes_per_s=_parse_rate("--origin-rate", origin_rate) if origin_rate else None,
+        wan_bytes_per_s=_parse_rate("--wan", wan) if wan else None,
     )
     cluster_file, join_token = dir / "cluster.json", dir / "join.token"
     if json:
