@@ -49,6 +49,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [fan-out-time-budget](fan-out-time-budget.md) | Packets and windows that fit a slow link | |
 | [fan-out-rivals](fan-out-rivals.md) | The trees against a swarm and libtorrent | |
 | [real-machines](real-machines.md) | Links that are capped from outside | Its rebuilding of trees, by fan-out-at-scale |
+| [sites-on-real-machines](sites-on-real-machines.md) | Eight sites on separate kernels, with loss, cuts and power cuts | |
 | [first-hop](first-hop.md) | Why the origin's readers held up their trees | Its throttle, by origin-reader |
 | [origin-reader](origin-reader.md) | Reading distant object storage | |
 | [slow-sources](slow-sources.md) | Leaving a source that trickles or cannot be reached | |
