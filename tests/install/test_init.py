@@ -121,7 +121,7 @@ def test_a_rate_in_no_clear_unit_is_not_guessed(tmp_path, typed, said):
 
 
 def test_a_sites_rate_reaches_each_controllers_configuration(tmp_path):
-    options = "--controller a,b,c --origin s3://w --site paris --wan 10Gbit/s".split()
+    options = ["--controller", "a,b,c", "--origin", "s3://w", "--site", "paris", "--wan", "10Gbit/s"]
     assert weightline("init", "--dir", tmp_path, *options).returncode == 0
     settings = [config.load(path, ControllerConfig) for path in tmp_path.glob("c?/config.toml")]
     assert [each.wan_bytes_per_s for each in settings] == [1.25e9] * 3
