@@ -41,7 +41,7 @@ def samples(state: AgentState, transfers: Transfers, connected: bool) -> Iterato
         state.store.room.ready_bytes is None,
     )
     yield "fetched_bytes_total", "Received from peers and the origin", transfers.fetched_bytes
-    yield "wire_bytes_total", "What those bytes took on the link", state.wire_bytes
+    yield "wire_bytes_total", "What the fetched bytes took on the link", state.wire_bytes
     context = transfers.context
     yield "proof_bytes_total", "Read at the origin before last copies go", context.origin_reader.proof_bytes
     yield "rebuilt_bytes_total", "Made from a base and deltas, and found right", context.rebuilt_bytes

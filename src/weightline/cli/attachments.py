@@ -52,7 +52,11 @@ def detach(
 
 
 def attachments(target: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """List what is attached to a deployment, or to a start by its id."""
+    """List what is attached to a deployment, or to a start by its id.
+
+    Args:
+        target: A deployment, or a start's id.
+    """
     found = list(Client.from_file(cluster).attachments(target))
     return print_json(Page(found)) if json else _table(found)
 

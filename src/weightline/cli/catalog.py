@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from cyclopts import App, Parameter
 
-from weightline.cli.options import ClusterOption, JsonOption, own_file
+from weightline.cli.options import ClusterOption, Flag, JsonOption, own_file
 from weightline.cli.output import print_json, print_table, printable
 from weightline.records.reasons import Code, WeightlineError
 
@@ -48,7 +48,11 @@ def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
 
 @catalog.command
 def backup(file: Path, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Save the whole catalog to FILE, while the cluster goes on working."""
+    """Save the whole catalog to FILE, while the cluster goes on working.
+
+    Args:
+        file: Where to write it. An older backup there is replaced, and any other file is refused.
+    """
     from weightline.etcd.backup import backup_target
 
     if file == Path("-"):
@@ -71,8 +75,8 @@ def restore(
     *,
     discard: int | None = None,
     without: Annotated[list[str] | None, Parameter(consume_multiple=True)] = None,
-    drill: bool = False,
-    take_over: bool = False,
+    drill: Flag = False,
+    take_over: Flag = False,
     cluster: ClusterOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -124,7 +128,7 @@ def accept_loss(
 
 
 @catalog.command
-def recover_versions(*, all: bool = False, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def recover_versions(*, all: Flag = False, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Save again the versions that only the origin remembers. After a restore this happens by itself.
 
     Parameters

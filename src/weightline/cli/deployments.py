@@ -137,7 +137,11 @@ def rollback(
 
 
 def releases(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """List a deployment's recent releases, newest first."""
+    """List a deployment's recent releases, newest first.
+
+    Args:
+        name: The deployment.
+    """
     found = Client.from_file(cluster).releases(name)
     if json:
         return print_json(Page(found))
@@ -191,7 +195,11 @@ def _show_change(client: Client, deployment: DeploymentView, wait: bool, json: b
 def deployments(
     name: str | None = None, /, *, cluster: ClusterOption = None, json: JsonOption = False
 ) -> None:
-    """List deployments, or show one."""
+    """List deployments, or show one.
+
+    Args:
+        name: Only this deployment.
+    """
     client = Client.from_file(cluster)
     found = list(client.deployments()) if name is None else [client.get_deployment(name)]
     if json:

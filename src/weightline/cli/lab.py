@@ -190,6 +190,8 @@ def bench(
 
     Parameters
     ----------
+    workload
+        A workload file; `weightline workload` writes some.
     policy
         `kubernetes` runs the baseline.
     folder

@@ -66,12 +66,20 @@ def machines(
 
 
 def cordon(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Give machines no new starts. Running ones stay."""
+    """Give machines no new starts. Running ones stay.
+
+    Args:
+        machines: Their names.
+    """
     _print(_manage("cordon", machines, cluster), json)
 
 
 def uncordon(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Put cordoned, draining or set-aside machines back to work."""
+    """Put cordoned, draining or set-aside machines back to work.
+
+    Args:
+        machines: Their names.
+    """
     _print(_manage("uncordon", machines, cluster), json)
 
 
@@ -106,7 +114,11 @@ def drain(
 
 
 def declare_dead(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Give up on machines now. Their placed starts become `lost`."""
+    """Give up on machines now. Their placed starts become `lost`.
+
+    Args:
+        machines: Their names.
+    """
     dead = _manage("declare-dead", machines, cluster)
     _print(dead, json)
     if unlisted := sorted({*machines} - {machine.name for machine in dead}):
@@ -114,7 +126,13 @@ def declare_dead(*machines: str, cluster: ClusterOption = None, json: JsonOption
 
 
 def forget(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Remove machines that have no live starts, and revoke their credentials."""
+    """Remove machines that have no live starts, and revoke their credentials.
+
+    It first confirms that every version on them is also somewhere else.
+
+    Args:
+        machines: Their names.
+    """
     _require_names("forget", machines)
     client = Client.from_file(cluster)
     _until_confirmed(lambda: client.manage("forget", machines, hedge_s=CONFIRM_S), ("last_copy_unchecked",))

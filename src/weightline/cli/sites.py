@@ -110,7 +110,11 @@ def join(
 
 @site.command
 def remove(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Take a site out of the fleet, even one that cannot be reached. Its servers keep running."""
+    """Take a site out of the fleet, even one that cannot be reached. Its servers keep running.
+
+    Args:
+        name: The site.
+    """
     with Client.from_file(cluster) as client:
         removed = client.remove_site(name)
     then = "" if removed.guest else " Withdraw its credentials for the origin too."

@@ -38,6 +38,8 @@ def start(
 ) -> None:
     """Start replicas of a version, and wait until they run. Fails if any is refused or fails.
 
+    The other replicas then keep running. Ctrl-C stops only the waiting.
+
     Args:
         version: NAME:TAG.
         key: For a day, the same key returns the same starts.
@@ -144,7 +146,14 @@ def _wait_s(it: StartView, now: float) -> float:
 
 
 def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Tell why a start went where it did, or nowhere, and where its seconds went."""
+    """Tell why a start went where it did, or nowhere, and where its seconds went.
+
+    The steps are `fetching` (or `verifying`, if the machine had the copy), `pinning`, `starting` and
+    `running`.
+
+    Args:
+        id: The start.
+    """
     explanation = Client.from_file(cluster).explain(id)
     if json:
         return print_json(explanation)

@@ -22,6 +22,7 @@ def team(
     """Make a team, which owns the versions and deployments named NAME/..., or change its quota.
 
     Args:
+        name: The team.
         gpus: Its quota, in each site.
         unlimited: Withdraw its quota.
     """

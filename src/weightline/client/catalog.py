@@ -37,9 +37,11 @@ class CatalogClient(Client):
         self._client_of = partial(CatalogClient, token=token, ca_file=ca_file, timeout_s=_PROBE_S)
 
     def catalog(self) -> views.CatalogView:
+        """Shows the replicas, and whom they are waiting for. It works without a majority."""
         return self.call("GET", "/v1/catalog", views.CatalogView)
 
     def shared_settings(self) -> views.SharedSettings:
+        """Reads the settings that a new controller should take over."""
         return self.call("GET", "/v1/catalog/settings", views.SharedSettings)
 
     def ask_each(self, replicas: Collection[views.ReplicaView]) -> list[views.CatalogView]:
@@ -94,6 +96,7 @@ class CatalogClient(Client):
         return self._begin_generation(f"restore?{query}", path.read_bytes(), "application/octet-stream")
 
     def accept_loss(self, without: Sequence[str]) -> views.NewGeneration:
+        """Goes on without the awaited controllers. Writes that only they held are lost."""
         body = views.AcceptLossBody(tuple(without), True, self._answering(without))
         return self._begin_generation("accept-loss", msgspec.json.encode(body), "application/json")
 
@@ -104,9 +107,11 @@ class CatalogClient(Client):
         return self.call("POST", path, views.NewGeneration, timeout_s=LONG_CALL_S, hedge_s=LONG_CALL_S)
 
     def replace_controller(self, old: str, new: views.ReplacementBody) -> views.CatalogView:
+        """Gives a controller's place to a new one. The old one votes until the new one has caught up."""
         return self.call("PUT", f"/v1/catalog/replicas/{segment(old)}", views.CatalogView, new)
 
     def add_controller(self, new: views.ReplacementBody) -> views.CatalogView:
+        """Adds a controller, which votes once it has started and caught up."""
         return self.call("POST", "/v1/catalog/replicas", views.CatalogView, new)
 
     def _answering(self, names: Collection[str]) -> tuple[str, ...]:

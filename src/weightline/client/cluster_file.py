@@ -16,13 +16,17 @@ class ClusterFile(Data):
     """The contents of `cluster.json`: the controllers, a token, and where to publish."""
 
     api: tuple[str, ...]
+    """The controllers' URLs. Plain HTTP is refused except on loopback."""
     token: str
+    """Any token. `up` and `init` write the admin one, so give other programs a copy with a weaker one."""
     ca_file: str | None = None
     """The authority that signed the controllers' certificates. Relative to the cluster file."""
     origin: str | None = None
+    """Where `publish` uploads."""
     origin_token: str | None = None
-    """For publishing to a stand-in origin, if it differs from `token`."""
+    """The token for publishing to Weightline's own origin, if it differs from `token`."""
     origin_options: dict[str, str] = {}
+    """Options for a bucket, such as `region`."""
 
     def __repr__(self) -> str:
         return f"ClusterFile(api={self.api})"

@@ -79,6 +79,7 @@ class Tracker:
         self.close()
 
     def close(self) -> None:
+        """Ends its stream. Leaving a `with` block does the same."""
         self._closed.set()
         self._to_check.put(None)
         self._fail(RuntimeError("the tracker is closed"))
@@ -99,6 +100,7 @@ class Tracker:
         self._to_check.put([start.id for start in added if start.state not in ENDED_STATES])
 
     def forget(self, ids: Iterable[str]) -> None:
+        """Stops following these starts. A `wait` that is under way still returns them."""
         with self._changed:
             for start_id in ids:
                 if self._awaited[start_id]:
@@ -109,6 +111,7 @@ class Tracker:
                     self._vanished.discard(start_id)
 
     def latest(self, start_id: str) -> StartView:
+        """Gives the newest form of a followed start, without a call."""
         return self._followed[start_id]
 
     def wait(

@@ -39,10 +39,13 @@ class OriginAccess(Config, kw_only=True):
     """Where the origin is, and the credentials and options for reaching it."""
 
     url: str
+    """A bucket, such as `s3://BUCKET/PREFIX`, or the URL of Weightline's own origin."""
     token_file: FilePath | None = None
+    """The file with the token for Weightline's own origin."""
     options: dict[str, str] = {}
-    """Passed to obstore, for example `region`."""
+    """Options for a bucket, such as `region`. They are passed to obstore."""
     ca_file: FilePath | None = None
+    """The authority that signed the origin's certificate."""
 
     def __post_init__(self) -> None:
         refuse_plain_http("origin.url", self.url)
@@ -52,11 +55,15 @@ class MemberConfig(Config, kw_only=True):
     """A controller's addresses, as others reach them."""
 
     name: str
+    """The controller's name."""
     api: str
+    """The URL of its HTTP API."""
     address: Address
     """Where agents and the other controllers connect."""
     etcd_client: Address
+    """Where the controller itself reaches its etcd."""
     etcd_peer: Address
+    """Where the other etcd members reach its etcd."""
 
     def __post_init__(self) -> None:
         refuse_plain_http("members.api", self.api)
@@ -66,42 +73,61 @@ class ControllerConfig(Config, kw_only=True):
     """A controller's `config.toml`."""
 
     name: str
+    """This controller's name among `members`."""
     dir: FilePath
+    """Its catalog replica, which needs fast syncs. Add a folder elsewhere to the unit's `ReadWritePaths`."""
     credentials: FilePath
+    """The folder with its key and certificate."""
     etcd_credentials: FilePath
+    """The folder with its etcd's key and certificate."""
     members: tuple[MemberConfig, ...]
+    """The controllers when this file was written. Later changes are learnt from the cluster."""
     tokens_file: FilePath
+    """The file of tokens that callers may show."""
     origin: OriginAccess
+    """The origin, as controllers reach it."""
     authority: FilePath | None = None
     """The folder of the node authority. Without it this controller enrols no machines."""
     agent_origin: OriginAccess | None = None
-    """Read-only access that agents are given at enrolment."""
+    """The origin, as agents reach it. They are given this read-only access when they enrol."""
     listen_api: Address | None = None
+    """Where the HTTP API listens, if not at its address in `members`."""
     listen: Address | None = None
+    """Where agents and controllers are accepted, if not at its address in `members`."""
     listen_etcd_client: Address | None = None
+    """Where etcd listens for its controller, if not at its address in `members`."""
     listen_etcd_peer: Address | None = None
+    """Where etcd listens for the other members, if not at its address in `members`."""
     etcd_binary: FilePath | None = None
+    """The etcd program. Without it, etcd is taken from PATH, or else installed once."""
     dead_after_s: Seconds = 300.0
+    """The silence after which a machine is declared dead."""
     stall_timeout_s: Seconds = 300.0
+    """The time without progress after which a start fails."""
     policy: Literal["weightline"] = "weightline"
-    """Has no effect. Release 0.3.0 wrote it into every local cluster's configuration."""
+    """It has no effect, and is accepted so that older files still open."""
     link_bytes_per_s: Size | None = None
     """The fleet's nominal link. Without it the rate is learnt from reports."""
     rack_bytes_per_s: Size | None = None
+    """The rate of a rack's uplink, for planning transfers."""
     origin_bytes_per_s: Size | None = None
+    """The most that the origin can send, for planning transfers."""
     wan_bytes_per_s: Size | None = None
     """The site's link to other sites, each way. Without it the rate is learnt during each burst."""
     warming_writes_per_day: Annotated[float, Meta(ge=0, le=1_000)] = WARMING_WRITES_PER_DAY
+    """The budget for copies that are made ahead of need, in drive writes a day."""
     warming_share: Annotated[float, Meta(ge=0, le=1)] = WARMING_SHARE
+    """The share of the network that such copies may use."""
     gate_file: FilePath | None = None
-    """The switch by which a local cluster cuts this node off (lab/cuts/). No other cluster uses it."""
+    """The switch by which a local cluster cuts this node off. No other cluster uses it."""
     site: str | None = None
+    """The name that the cluster takes if it has none yet. After that, the catalog's record holds."""
     region: str | None = None
-    """These two name a cluster that has no name yet. After that, the catalog's record holds."""
+    """The region that the cluster takes along with that name."""
     sites_file: FilePath | None = None
     """The records of sites that were made together, as by `weightline up`, and so need no invitations."""
     local: bool = False
-    """Made by `weightline up`."""
+    """Whether `weightline up` made the cluster."""
 
     def __post_init__(self) -> None:
         names = [member.name for member in self.members]
@@ -122,46 +148,65 @@ class AgentConfig(Config, kw_only=True):
     """An agent's `config.toml`."""
 
     name: str
+    """The machine's name."""
     dir: FilePath
+    """The store, where the weights go. The agent refuses another until the machine is drained."""
     credentials: FilePath
+    """The folder with its key and certificate."""
     controllers: Annotated[tuple[Address, ...], Meta(min_length=1)]
+    """Where it connects. The agent keeps this as the controllers give it."""
     rack: str
+    """Copies are relayed within a rack, and replicas are spread over racks."""
     gpus: Annotated[int, Meta(ge=0, le=MAX_GPUS)]
+    """How many GPUs servers may use."""
     disk_bytes: Size
+    """The most that the store may hold."""
     peer_address: Address
+    """Where other machines fetch from this one."""
     host: str
     """The host in servers' endpoints."""
     origin: OriginAccess
+    """The origin. The agent keeps this as the controllers give it."""
     listen_peer: Address | None = None
+    """Where it listens for other machines, if not at `peer_address`."""
     gateway: Address | None = None
     """Where machines of other sites reach this one. Without it, it takes no connection from outside."""
     listen_gateway: Address | None = None
+    """Where it listens for other sites, if not at `gateway`."""
     labels: dict[str, str] = {}
+    """The labels that a start can require."""
     gpu_indexes: tuple[Annotated[int, Meta(ge=0, lt=MAX_GPUS)], ...] = ()
     """The GPUs that servers may use. Default: those in CUDA_VISIBLE_DEVICES, or else the first `gpus`."""
     cache_dir: FilePath | None = None
     """Where servers' `{cache_dir}` folders go. Default: `caches`, beside the credentials folder."""
     cache_bytes: Size = 10 * 10**9
+    """The most that those folders may hold together. One that is in use is never deleted."""
     memory_bytes: Annotated[int, Meta(ge=0, extra={"kind": "size"})] | None = None
     """The most of the page cache that is counted on for verified copies. Default: half the memory."""
     memory_dir: FilePath = MEMORY_DIR
     """A tmpfs for the releases that live in memory alone. They count towards `memory_bytes`."""
     hide: tuple[FilePath, ...] = ()
-    """More files and folders that no server may read."""
+    """More files and folders that no server may read, even inside a folder that it sees."""
     runtimes_file: FilePath | None = None
+    """The file of server commands. The agent follows changes to it."""
     default_runtime: str | None = None
+    """The runtime for starts that name none."""
     link_bytes_per_s: Size | None = None
+    """A cap on transfers each way. Without it, the agent measures its link."""
     disk_bytes_per_s: Size | None = None
     """Throttles re-reads, so that a local cluster can imitate a real disk."""
     encrypt_transfers: bool = True
+    """With false, weights cross the network authenticated but readable."""
     transfer_cores: Annotated[float, Meta(ge=0.1, le=4096)] | None = None
     """The processor time that transfers may use. Default: a quarter of the cores, or four if that is more."""
     rack_link_file: FilePath | None = None
     """A token bucket that a local cluster's rack shares, filled at `rack_bytes_per_s`."""
     rack_bytes_per_s: Size | None = None
+    """The rate of that bucket."""
     metrics_address: Address | None = None
+    """The loopback address at which it serves `/metrics`."""
     gate_file: FilePath | None = None
-    """The switch by which a local cluster cuts this node off (lab/cuts/). No other cluster uses it."""
+    """The switch by which a local cluster cuts this node off. No other cluster uses it."""
     disk_fill: Annotated[float, Meta(gt=0, le=1)] | None = None
     """The store shrinks to keep its file system within this share of its size, others' files included."""
     pods_socket: FilePath | None = None
@@ -182,16 +227,21 @@ class OriginConfig(Config, kw_only=True):
     """The `config.toml` of Weightline's own origin."""
 
     dir: FilePath
+    """Where it keeps the weights."""
     listen: Address
+    """Where it listens."""
     tokens_file: FilePath
+    """The file of tokens. Those of `admin` may write and delete."""
     read_token_file: FilePath
+    """The file of tokens that may read, one a line. Each machine's own token is derived from one."""
     bytes_per_s: Size | None = None
+    """A cap on all that it sends."""
     far: bool = False
     """Imitates object storage for measurements: late answers, and a limited rate on each connection."""
     gate_file: FilePath | None = None
-    """The switch by which a local cluster cuts this node off (lab/cuts/). No other cluster uses it."""
+    """The switch by which a local cluster cuts this node off. No other cluster uses it."""
     credentials: FilePath | None = None
-    """With it the origin serves HTTPS."""
+    """The folder with its key and certificate. With it the origin serves HTTPS."""
 
     def __post_init__(self) -> None:
         if self.credentials is None and not is_loopback(urlsplit(f"//{self.listen}").hostname or ""):
@@ -209,11 +259,17 @@ class Tokens(Config, kw_only=True):
     """
 
     metrics: tuple[Token, ...] = ()
+    """These read the metrics and nothing else, which is what Prometheus needs."""
     read: tuple[Token, ...] = ()
+    """These also read lists, events, servers' logs and the console."""
     start: tuple[Token, ...] = ()
+    """These also start, stop, scale, attach and warm, which is what an autoscaler needs."""
     admin: tuple[Token, ...] = ()
+    """These also publish, and look after versions, machines, teams, sites and the catalog."""
     gate: tuple[Token, ...] = ()
+    """These steer Pods, say what each namespace may mount, and enrol and forget Kubernetes nodes."""
     join: tuple[Token, ...] = ()
+    """These enrol a machine, which can then read all weights. `join-token` derives others from the last."""
 
 
 def is_loopback(host: str) -> bool:

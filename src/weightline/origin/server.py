@@ -39,6 +39,13 @@ _RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})")
 log = logging.getLogger(__name__)
 
 
+def byte_counters(registry: CollectorRegistry) -> list[Counter]:
+    return [
+        Counter(f"weightline_origin_{way}_bytes_total", f"Bytes of objects {way} {whom}", registry=registry)
+        for way, whom in (("sent", "to readers"), ("received", "from writers"))
+    ]
+
+
 class StandIn:
     """The own origin's S3 calls. It answers requests from many threads at once."""
 
@@ -54,11 +61,7 @@ class StandIn:
         turn_bytes = int(config.bytes_per_s * _TURN_S) if config.bytes_per_s else SEND_BYTES
         self._turn_bytes = min(max(1024, turn_bytes), SEND_BYTES // 2 if config.far else SEND_BYTES)
         self._metrics = CollectorRegistry()
-        self._sent = self._counter("sent", "Bytes of objects sent to readers")
-        self._received = self._counter("received", "Bytes of objects received from writers")
-
-    def _counter(self, name: str, meaning: str) -> Counter:
-        return Counter(f"weightline_origin_{name}_bytes_total", meaning, registry=self._metrics)
+        self._sent, self._received = byte_counters(self._metrics)
 
     def answer(self, request: Request) -> Reply | None:
         try:

@@ -11,6 +11,7 @@ DAY_S = 86_400
 
 class JoinTokenBody(Body):
     valid_s: Annotated[float, Meta(ge=1, le=3650 * DAY_S)] = DAY_S
+    """How many seconds the token lasts."""
 
 
 class JoinToken(View):

@@ -39,8 +39,11 @@ class LastUse(Data, tag="last_use"):
 
 class RetentionBody(Body):
     last: Annotated[int, Meta(ge=1, le=1_000_000)]
+    """How many of the latest tags to keep."""
     used_within_s: Annotated[float, Meta(ge=0, le=1e10)] | None = None
+    """Tags that were saved or used within so many seconds are kept too."""
     dry_run: bool = False
+    """Whether only to say what would go."""
 
 
 class RetentionView(View):

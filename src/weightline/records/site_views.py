@@ -54,10 +54,13 @@ class OwnSiteBody(Body):
 
 class JoinBody(OwnSiteBody, kw_only=True):
     token: Annotated[str, Meta(max_length=20_000)]
+    """The invitation."""
 
 
 class InvitationBody(Body):
     name: Name | None = None
+    """The name that the new site must take."""
     region: Name | None = None
     guest: bool = False
+    """A guest gets no access to the origin, no say in records, and only the versions that admit it."""
     valid_s: Annotated[float, Meta(ge=1, le=365 * DAY_S)] = DAY_S

@@ -35,12 +35,17 @@ class Body(Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fie
 
 
 class Failure(View):
+    """The body of every reply whose status is not 200."""
+
     reason: Reason
 
 
 class Page(View, Generic[Item]):
+    """One page of a list."""
+
     items: list[Item]
     next: str | None = None
+    """Pass it as `cursor` to get the next page. It is null on the last one."""
     notice: str | UnsetType = UNSET
     """Sent if a filter names nothing, a verification left something out, or a `with` is not used."""
     unanswered: tuple[str, ...] | UnsetType = UNSET
@@ -74,11 +79,15 @@ class AttachedView(View):
 
 
 class ProgressView(View):
+    """How far a start has come, summed over all its versions."""
+
     phase: str
     done_bytes: int
     total_bytes: int
     eta_s: float | None
+    """The seconds that the fetch still needs, or null if that cannot be told."""
     sources: tuple[str, ...] = ()
+    """Where its bytes are coming from."""
     base: str | None = None
     """The copy on its machine from which it is being rebuilt."""
 
@@ -95,33 +104,46 @@ class MemberView(View):
 
 
 class StartView(View):
-    """One replica of a version. Times are Unix seconds.
+    """One replica of a version. Times are Unix seconds, by the leader's clock.
 
-    Only one of several machines has `members`. Its `machine`, `gpus` and `endpoint` are then rank 0's.
+    A replica of several machines has `members`. Its `machine`, `gpus` and `endpoint` are then rank 0's.
     """
 
     id: str
     version: str
     state: State
+    """It goes from `queued` through `placed`, `running` and `stopping`. The other four states are final."""
     machine: str | None
+    """Like `attempt` and `gpus`, it changes only while the start is `queued`."""
     attempt: int
+    """It rises each time that the start moves to another machine."""
     gpus: tuple[int, ...]
+    """Indexes into its agent's list of GPUs. A Pod's start has none, nor has one that is still preempting."""
     endpoint: str | None
+    """The server's `host:port`, if its runtime uses `{port}`."""
     progress: ProgressView | None
+    """It is given until the server runs."""
     reason: Reason | None
+    """Why it was refused, has failed or makes no progress. A `running` start with one gets no traffic."""
     runtime: str | None
     deployment: str | None
     model_dir: str | None
+    """The verified folder on its machine."""
     fetched: bool
+    """Whether it waited for bytes to reach a machine."""
     created_at: float
     fetched_at: float | None
     placed_at: float | None
     running_at: float | None
     ended_at: float | None
     cache_dir: str | None = None
+    """Once it runs, the folder on its machine that its runtime uses as `{cache_dir}`."""
     with_versions: dict[str, str] = field(name="with", default_factory=dict)
+    """The further versions that are pinned for it, by the names that its runtime uses."""
     owner: Owner | None = None
+    """The Pod that holds its pin. It cannot be stopped while that Pod has the copy mounted."""
     source: CopySource | None = None
+    """The nearest place that had a whole copy when it was given its machine."""
     part: int | None = None
     """The rank, if a Pod mounts only that part of `version`."""
     members: tuple[MemberView, ...] = ()
@@ -134,27 +156,41 @@ class StartView(View):
     next_version: str | None = None
     """What its server is to reload. It becomes `version` once the server serves it."""
     reloaded_at: float | None = None
+    """When its server last reloaded."""
     attachments: dict[str, AttachedView] = {}
     team: str | None = None
 
 
 class StartsBody(Body):
-    """For a day, the same `key` returns the same starts."""
+    """What to start."""
 
     version: Name
+    """The version, as NAME:TAG."""
     replicas: Annotated[int, Meta(ge=1, le=MAX_REPLICAS)]
     gpus: Gpus | None = None
+    """The GPUs on each machine of a replica. The default is the version's."""
     runtime: Name | None = None
+    """A runtime from the agents' configuration. The default is each machine's own."""
     params: dict[str, str | int | float] | None = None
+    """Values for the runtime's params."""
     labels: dict[str, str] | None = None
+    """The labels that a machine must carry."""
     key: Name | None = None
+    """For a day, the same key returns the same starts. Without one, the call cannot be retried safely."""
     with_versions: dict[str, Name] | None = field(name="with", default=None)
+    """Further versions, by the names that the runtime uses. All are pinned with the first, or none is."""
     machine: Name | None = None
+    """The only machine that may be used."""
     machines: Machines | None = None
+    """How many machines each replica spans. The default is the version's."""
     same: Same | None = None
+    """What all machines of one replica must share."""
     priority: Priority = 0
+    """A higher number goes first, and may stop preemptible starts of a lower one."""
     preemptible: bool = False
+    """Whether it gives way to any start of a higher priority."""
     anywhere: bool = False
+    """Whether the replicas may go to whichever sites will have them ready soonest."""
     regions: Annotated[tuple[Name, ...], Meta(max_length=1_000)] = ()
     """With `anywhere`: only these regions or sites."""
 
@@ -212,16 +248,21 @@ class FileView(View):
 
 
 class VersionView(View):
+    """A saved version of a model."""
+
     version: str
     bytes: int
     gpus: int
+    """The GPUs on each machine of a replica, unless a start says otherwise."""
     files: tuple[FileView, ...]
     published_at: float
     copies: int
     keep: int
+    """How many copies stay on disk while they are idle."""
     retired: bool
     purged: bool
     origin_broken: bool
+    """Whether the origin has lost or damaged one of its files."""
     folders: tuple[str, ...] = ()
     """The empty ones."""
     only_in: tuple[str, ...] = ()
@@ -290,6 +331,7 @@ class VersionBody(Body):
 
 class WarmBody(Body):
     copies: Count
+    """How many there should be. 0 withdraws an earlier request."""
     keep: bool = False
     labels: dict[str, str] | None = None
 
@@ -318,13 +360,16 @@ class MachineView(View):
     gpus: int
     free_gpus: int
     disk_bytes: int
+    """The cap on its store."""
     used_bytes: int
     fetched_bytes: int
+    """What it has received since its agent started."""
     copies: int
     starts: int
     labels: dict[str, str]
     runtimes: tuple[str, ...]
     set_aside: bool
+    """Whether it is passed over because starts keep failing on it. `uncordon` ends that."""
     wire_bytes: int = 0
     """What `fetched_bytes` took on the link, which is less when weights travel packed."""
     default_runtime: str | None = None
@@ -333,7 +378,7 @@ class MachineView(View):
     room_ready: bool = True
     """Whether the largest version would fit with no read of a last copy."""
     written_bytes: int = 0
-    """Of copies and deltas, to its disk, since its agent started."""
+    """The bytes of copies and deltas that have reached its disk since its agent started."""
     drain_by: float | None = None
     """The deadline of its drain, in Unix seconds."""
     site: ItsSite = UNSET
@@ -345,16 +390,21 @@ class MachinesBody(Body):
 
 class DrainBody(MachinesBody):
     within_s: Annotated[float, Meta(ge=0, le=MAX_WITHIN_S)] | None = None
+    """A deadline, in seconds from now, by which their servers have gone."""
 
 
 class CopyView(View):
+    """A verified copy of a version on one machine."""
+
     version: str
     machine: str
     path: str
     pins: tuple[str, ...]
+    """The `placed`, `running` and `stopping` starts that use it."""
     synced: bool = True
     """False for a pinned copy that is verified, but would not yet survive a loss of power."""
     kept: bool = False
+    """Whether it stays because of `warm` with `keep`."""
     custody: bool = False
     """The fleet relies on it, so it goes only after a read of another copy or of the origin."""
     evictable: bool = False
@@ -393,6 +443,8 @@ Canary = Annotated[int, Meta(ge=1, le=MAX_REPLICAS)]
 
 
 class DeploymentBody(Body):
+    """A deployment's whole desired state. The fields that a request for starts also has mean the same."""
+
     version: Name
     replicas: Annotated[int, Meta(ge=0, le=MAX_REPLICAS)]
     gpus: Gpus | None = None
@@ -401,16 +453,22 @@ class DeploymentBody(Body):
     labels: dict[str, str] | None = None
     key: Name | None = None
     max_surge: Count | None = None
+    """How many replicas there may be above the count during a roll. The default is a quarter of it."""
     max_unavailable: Count = 0
+    """How many replicas there may be below the count during a roll."""
     drain_s: Annotated[float, Meta(ge=0, le=3600)] = 5.0
+    """How long a replica gets no new traffic before its SIGTERM or reload."""
     with_versions: dict[str, Name] | None = field(name="with", default=None)
     min_ready_s: MinReady | None = None
+    """How long a new replica must serve before an old one goes."""
     canary: Canary | None = None
+    """Only this many replicas move to the release, until `promote` or `rollback`."""
     machines: Machines | None = None
     same: Same | None = None
     priority: Priority = 0
     preemptible: bool = False
     reload: bool = False
+    """Whether the servers stay, and get the version through their runtime's `on_load`."""
 
 
 class DeploymentPatch(Body):

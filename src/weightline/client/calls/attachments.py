@@ -17,17 +17,22 @@ _POLLED_SHARE = 0.05
 
 
 class AttachmentCalls(Caller):
+    """Attachments."""
+
     def attach(self, target: str, name: str, version: str, *, replicas: int | None = None) -> AttachmentView:
         """Has the target's servers, or so many of them, load a version. It returns before they have."""
         return self._change("PUT", _path(target, name), AttachmentView, AttachmentBody(version, replicas))
 
     def detach(self, target: str, name: str) -> AttachmentView:
+        """Has the target's servers unload an attachment. It returns before they have."""
         return self._change("DELETE", _path(target, name), AttachmentView)
 
     def get_attachment(self, target: str, name: str) -> AttachmentView:
+        """Says how far one attachment has come."""
         return self.call("GET", _path(target, name), AttachmentView)
 
     def attachments(self, target: str) -> Iterator[AttachmentView]:
+        """Lists what is attached to a deployment, or to a start by its id."""
         return self._pages(_folder(target), Page[AttachmentView], {})
 
     def wait_for_attachment(

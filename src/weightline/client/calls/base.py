@@ -98,6 +98,7 @@ class Caller:
         self.close()
 
     def close(self) -> None:
+        """Closes the connections. Leaving a `with` block does the same."""
         self._controllers.close()
 
     def call(

@@ -11,6 +11,8 @@ from weightline.records.views import Page, StartView
 
 
 class DeploymentCalls(StartCalls):
+    """Deployments."""
+
     def scale(
         self,
         name: str,
@@ -101,9 +103,11 @@ class DeploymentCalls(StartCalls):
         return wait_until_settled(deployment, self.get_deployment, failed_at, timeout_s, on_poll)
 
     def deployments(self) -> Iterator[views.DeploymentView]:
+        """Lists the deployments by name."""
         return self._pages("/v1/deployments", Page[views.DeploymentView], {})
 
     def get_deployment(self, name: str) -> views.DeploymentView:
+        """Reads a deployment's desired state, and how far it has come."""
         return self.call("GET", f"/v1/deployments/{segment(name)}", views.DeploymentView)
 
     def delete_deployment(self, name: str) -> list[StartView]:

@@ -6,6 +6,8 @@ from weightline.records.views import Page, StartView
 
 
 class EndpointCalls(Caller):
+    """Routing."""
+
     def endpoints(self, deployment: str | None = None, *, attached: str | None = None) -> Endpoints:
         """The replicas that should get traffic now, of one deployment or of all."""
         path = "/v1/endpoints" if deployment is None else f"/v1/deployments/{segment(deployment)}/endpoints"

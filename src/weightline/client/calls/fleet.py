@@ -13,10 +13,14 @@ MachineAction = Literal["cordon", "uncordon", "drain", "declare-dead", "forget"]
 
 
 class FleetCalls(Caller):
+    """Machines and the cluster."""
+
     def machines(self, *, state: str | None = None, rack: str | None = None) -> Iterator[views.MachineView]:
+        """Lists the machines by name."""
         return self._pages("/v1/machines", Page[views.MachineView], {"state": state, "rack": rack})
 
     def get_machine(self, name: str) -> views.MachineView:
+        """Reads one machine."""
         return self.call("GET", f"/v1/machines/{segment(name)}", views.MachineView)
 
     def manage(
@@ -42,4 +46,5 @@ class FleetCalls(Caller):
         return self.call("GET", "/v1/cluster", views.ClusterView)
 
     def status(self) -> views.StatusView:
+        """Sums up the cluster."""
         return self.call("GET", "/v1/status", views.StatusView)

@@ -11,6 +11,8 @@ _BETWEEN_SITES_S = 60.0
 
 
 class SiteCalls(Caller):
+    """Sites."""
+
     def sites(self) -> Iterator[SiteView]:
         """The fleet's sites, as this one sees them."""
         return self._pages("/v1/sites", Page[SiteView], {})
@@ -54,6 +56,7 @@ class SiteCalls(Caller):
         return self._slow_call("/v1/site/join", SiteView, body)
 
     def remove_site(self, name: str) -> SiteView:
+        """Takes a site out of the fleet. Its servers keep running."""
         return self._change("DELETE", f"/v1/sites/{segment(name)}", SiteView)
 
     def _slow_call(self, path: str, reply: type[Reply], body: object) -> Reply:

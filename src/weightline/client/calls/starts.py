@@ -39,6 +39,8 @@ class StartOptions(TypedDict, total=False):
 
 
 class StartCalls(Caller):
+    """Starts."""
+
     def start(
         self, version: str, replicas: int = 1, *, key: str | None = None, **options: Unpack[StartOptions]
     ) -> list[StartView]:
@@ -87,6 +89,7 @@ class StartCalls(Caller):
         return self._stream(EventStream, "/v1/events", filters, after)
 
     def get_start(self, start_id: str) -> StartView:
+        """Reads one start, live or ended."""
         return self.call("GET", f"/v1/starts/{segment(start_id)}", StartView)
 
     def lookup(self, ids: Iterable[str]) -> list[StartView]:
@@ -125,9 +128,11 @@ class StartCalls(Caller):
         return list({start.id: start for page in pages for start in page.items}.values())
 
     def explain(self, start_id: str) -> views.Explanation:
+        """Tells why a start went where it did, and where its seconds went."""
         return self.call("GET", f"/v1/starts/{segment(start_id)}/explanation", views.Explanation)
 
     def logs(self, start_id: str, max_bytes: int = 65_536, *, rank: int = 0) -> views.Logs:
+        """Reads the end of a server's output. `rank` chooses among a replica's members."""
         query = f"max_bytes={max_bytes}" + (f"&rank={rank}" if rank else "")
         return self.call("GET", f"/v1/starts/{segment(start_id)}/logs?{query}", views.Logs)
 

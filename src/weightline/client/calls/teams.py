@@ -12,11 +12,14 @@ from weightline.records.views import Page
 
 
 class TeamCalls(Caller):
+    """Teams and tokens."""
+
     def set_team(self, name: str, gpus: int | UnsetType | None = UNSET) -> TeamView:
         """Makes a team, or changes its quota. None is no limit."""
         return self._change("PUT", f"/v1/teams/{segment(name)}", TeamView, TeamBody(gpus))
 
     def teams(self) -> Iterator[TeamView]:
+        """Lists the teams."""
         return self._pages("/v1/teams", Page[TeamView], {})
 
     def make_token(
@@ -28,14 +31,17 @@ class TeamCalls(Caller):
         return replace(self._change("POST", "/v1/tokens", TokenView, body), token=secret)
 
     def revoke_token(self, name: str) -> TokenView:
+        """Revokes a named token for good."""
         return self._change("DELETE", f"/v1/tokens/{segment(name)}", TokenView)
 
     def tokens(self) -> Iterator[TokenView]:
+        """Lists the named tokens, also those that have expired or been revoked."""
         return self._pages("/v1/tokens", Page[TokenView], {})
 
     def changes(
         self, *, deployment: str | None = None, principal: str | None = None, newest_first: bool = False
     ) -> Iterator[ChangeView]:
+        """Lists who made each write, apart from starts and stops."""
         filters = {
             "deployment": deployment,
             "principal": principal,

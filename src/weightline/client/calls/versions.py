@@ -44,6 +44,8 @@ class PublishOptions(TypedDict, total=False):
 
 
 class VersionCalls(Caller):
+    """Versions and copies."""
+
     _publishing: "tuple[str, Publisher] | None" = None
 
     def versions(self, *, files: bool = True, used_here: bool = False) -> Iterator[views.VersionView]:
@@ -55,6 +57,7 @@ class VersionCalls(Caller):
         )
 
     def get_version(self, version: str) -> views.VersionView:
+        """Reads a version, with its files and their checksums."""
         return self.call("GET", f"/v1/versions/{segment(version)}", views.VersionView)
 
     @overload
@@ -152,6 +155,7 @@ class VersionCalls(Caller):
     def warm(
         self, version: str, copies: int, *, keep: bool = False, labels: Mapping[str, str] | None = None
     ) -> views.VersionView:
+        """Fetches copies ahead of any start. With `keep`, that many stay on disk while they are idle."""
         body = views.WarmBody(copies, keep, dict(labels or {}) or None)
         return self._change("POST", f"/v1/versions/{segment(version)}/warm", views.VersionView, body)
 
@@ -179,12 +183,15 @@ class VersionCalls(Caller):
         return after if after.problem or after.last != last else replace(after, purged=tuple(sorted(gone)))
 
     def retention(self) -> Iterator[RetentionView]:
+        """Lists the rules of `retain`."""
         return self._pages("/v1/retention", Page[RetentionView], {})
 
     def delete_retention(self, name: str) -> RetentionView:
+        """Withdraws a name's rule, so that all its tags are kept."""
         return self._change("DELETE", f"/v1/retention/{segment(name)}", RetentionView)
 
     def copies(self, *, version: str | None = None, machine: str | None = None) -> Iterator[views.CopyView]:
+        """Lists the verified copies, with their pins."""
         return self._pages("/v1/copies", Page[views.CopyView], {"version": version, "machine": machine})
 
     def verify(self, machines: Iterable[str] = (), *, version: str | None = None) -> list[views.Verified]:

@@ -100,10 +100,14 @@ class _OwnGauges:
         core = self.api.core
         states = list(core.controllers().values())
         yield _by_state(
-            "controllers", "Controllers.", {s: states.count(s) for s in ("voting", "catching_up", "down")}
+            "controllers",
+            "Controllers that are voting, catching_up or down.",
+            {s: states.count(s) for s in ("voting", "catching_up", "down")},
         )
         remote = GaugeMetricFamily(
-            "weightline_remote_starts", "Live starts at other sites.", labels=["site", "state"]
+            "weightline_remote_starts",
+            "Live starts that this site gave to another. They are unanswered until it has taken them.",
+            labels=["site", "state"],
         )
         for site, given in self.api.state.remote_starts_at.items() if self.is_current else ():
             for state, count in collections.Counter(
@@ -152,10 +156,14 @@ class _ClusterGauges:
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         status = self.status
-        yield _by_state("machines", "Machines.", status.machines)
-        yield _by_state("starts", "Live starts.", status.starts)
+        yield _by_state(
+            "machines", "Machines that are ready, silent, dead, cordoned or draining.", status.machines
+        )
+        yield _by_state("starts", "Starts that are queued, placed, running or stopping.", status.starts)
         replicas = GaugeMetricFamily(
-            "weightline_deployment_replicas", "A deployment's replicas.", labels=["deployment", "kind"]
+            "weightline_deployment_replicas",
+            "Replicas that are wanted, serving, unconfirmed, up_to_date, canary or reloading.",
+            labels=["deployment", "kind"],
         )
         for each in self.deployments:
             for kind, count in (

@@ -15,9 +15,17 @@ _PHASES = ("fetching", "verifying", "pinning", "starting")
 
 
 WAIT = Waits(
-    "weightline_start_wait_seconds", "From a request until its server is ready.", "source", CopySource
+    "weightline_start_wait_seconds",
+    "From a request until its server is ready. The source is memory, disk, peer or origin.",
+    "source",
+    CopySource,
 )
-PHASES = Waits("weightline_start_phase_seconds", "The parts of that wait.", "phase", _PHASES)
+PHASES = Waits(
+    "weightline_start_phase_seconds",
+    "The parts of a start's wait: fetching, verifying, pinning and starting.",
+    "phase",
+    _PHASES,
+)
 REGISTRY.register(WAIT)
 REGISTRY.register(PHASES)
 UNSERVED = Counter(

@@ -38,7 +38,9 @@ routes = Routes()
 
 class StartsQuery(PageQuery):
     version: str | None = None
+    """It matches a start's main version."""
     state: States | None = None
+    """It takes several states with commas, and also `live` or `ended`."""
     machine: str | None = None
     deployment: str | None = None
     newest_first: bool = False

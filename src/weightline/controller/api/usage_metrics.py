@@ -85,7 +85,11 @@ class QuotaGauges:
         self._state = state
 
     def collect(self) -> Iterator[Metric]:
-        gauge = GaugeMetricFamily("weightline_team_gpus", "A team's quota and use.", labels=["team", "kind"])
+        gauge = GaugeMetricFamily(
+            "weightline_team_gpus",
+            "A team's GPUs, of the kinds quota, used and preemptible.",
+            labels=["team", "kind"],
+        )
         quotas = self._state.quotas
         preemptible = quotas.preemptible()
         for name, team in self._state.teams.items():
