@@ -60,6 +60,21 @@ At a busy origin we considered creating deployments' starts one after another. T
 A fixed number of readers is wrong where each connection is capped, so the number grows while the origin has room. It never shrank at first, and one slow beginning then ended all ordering.
 Trying fewer again cost 13 to 17% where the origin was not the limit, so that is done only if its rate is configured.
 
+## Endpoints when the catalog opens
+
+A replica is listed while no trouble is committed for it, and a closed catalog commits none. So after a power cut, dead replicas were confirmed for the 4 s that machines have to reconnect, and once for 29 s with starved controllers.
+
+| Option | Verdict |
+|---|---|
+| Call machines silent sooner | It only shortens the wrong answer |
+| The first leader commits a reason for every replica | The first lists come before that commit, since the catalog can be read before anybody leads. It costs two writes a replica, and the scheduler would fetch spares after each restart of the controllers |
+| Answer 503 until every machine is heard or silent | One dead machine would keep every router on its old list for as long as the controllers starve |
+| Each controller lists a replica as unconfirmed until its machines report it | Shipped. It writes nothing |
+
+The doubt begins when a mirror is loaded, or has stood still for 3 s. Tying it to a restart alone misses a controller that outlives the cut, and still has the old reports.
+Our first version noticed the stillness at the next commit, and the simulation showed that this controller answered before it.
+A router of 0.6.0 reads only the confirmed list. So a call waits up to 4 s from the opening while any replica is in doubt, and a restart of the controllers alone then shortens no list.
+
 ## Figures
 
 `python -m bench.many_failures`, seed 1, one run each. Three such clusters shared four cores, on a host with a load of over 80, so servers took seconds to start and boots were late. The last column has the best runs, made with less load and before page locks queued. Other runs of that time took 25 to 36 s after the first loss, and 80 s with 12 fetches after a power cut.

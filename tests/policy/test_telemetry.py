@@ -1,5 +1,3 @@
-import pytest
-
 from weightline.policy.telemetry import FAILOVER_S, RECONNECT_S, Telemetry
 from weightline.records.reasons import Code
 from weightline.records.reports import CopyWork, Phase, Presence, Report
@@ -70,15 +68,3 @@ def test_an_agent_that_is_hung_up_on_just_after_an_outage_has_the_longer_time_to
     assert telemetry.presence("m0") is Presence.UNKNOWN
     telemetry.tick(10 + FAILOVER_S)
     assert telemetry.presence("m0") is Presence.SILENT
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a power cut looks like a restart of the controllers alone"
-)
-def test_a_replica_is_not_confirmed_while_no_controller_has_heard_its_machine_since_all_restarted():
-    telemetry = Telemetry()
-    for controller in ("c0", "c1", "c2"):
-        telemetry.set_relaying(controller, True, 0)
-    telemetry.expect("m0", 0)
-    telemetry.tick(2.5)
-    assert telemetry.trouble(Start("s", StartSpec("a:1"), State.RUNNING, 0.0, machine="m0"))

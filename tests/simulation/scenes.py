@@ -5,12 +5,18 @@ import os
 import sys
 import traceback
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import cache, partial
 
 from tests.simulation.network import NetworkLoop
 from tests.simulation.nodes import DEAD_AFTER_S, GPUS, MEMBERS, Controller, Machine
 from tests.simulation.world import MACHINES, MANIFESTS, World
+from weightline.controller.api.context import Api
+from weightline.controller.api.endpoints import EndpointsQuery, list_endpoints
 from weightline.controller.api.render import Renderer
+from weightline.controller.core import Core
 from weightline.records import commands
+from weightline.records.deployments import RollLimits
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec, State
 from weightline.records.views import MachineState
@@ -169,6 +175,80 @@ async def a_controller_that_starts_during_a_silence_gets_the_machines_report(sta
     machine.process.resume()
     await asyncio.sleep(1)
     assert machine.name in other.core.telemetry.reports
+
+
+@cache
+def _api_of(core: Core) -> Api:
+    core.tokens = None
+    return Api(core)
+
+
+async def _deploy(stage: Stage) -> set[str]:
+    await stage._insist(commands.SetDeployment("chat", StartSpec(SPEC.version, 0), MACHINES, RollLimits()))
+    await stage._until("all serve", lambda: len(stage.healthy()) == 2 * MACHINES)
+    return (await _offered(stage, 3))[-1]
+
+
+async def _offered(stage: Stage, seconds: float) -> list[set[str]]:
+    """The confirmed endpoints in each answer to routers that keep asking every controller."""
+    lists: list[set[str]] = []
+
+    async def route(core: Core) -> None:
+        while True:
+            with suppress(WeightlineError):
+                page = await list_endpoints(api := _api_of(core), "chat", EndpointsQuery())
+                assert api.render.deployment(api.deployment("chat")).serving == len(page.items)
+                lists.append({start.id for start in page.items})
+            await asyncio.sleep(0.02)
+
+    routers = [each.process.spawn(route(each.core)) for each in stage.controllers]
+    await asyncio.sleep(seconds)
+    for router in routers:
+        router.result() if router.done() else router.cancel()
+    return lists
+
+
+async def no_replica_is_confirmed_after_a_power_cut(stage: Stage, spared: int, late: int) -> None:
+    dead, struck = await _deploy(stage), stage.rng.sample(stage.controllers, len(MEMBERS) - spared)
+    for node in (*struck, *stage.machines):
+        stage.network.kill(node.process, with_goodbye=False)
+    for machine in stage.machines:
+        machine.lose_power()
+    stage.referee.harmed.update(machine.name for machine in stage.machines)
+    stage.consensus.has_quorum = False
+    await asyncio.sleep(stage.rng.uniform(4, 20))
+    stage.consensus.has_quorum = True
+    for node in (*struck, *stage.machines[late:]):
+        node.boot()
+    early = await _offered(stage, 5)
+    for machine in stage.machines[:late]:
+        machine.boot()
+    later = await _offered(stage, 20)
+    assert early and all(map(dead.isdisjoint, early + later)), "a dead replica was offered"
+    assert len(later[-1]) == MACHINES
+
+
+SCENES |= {
+    f"no_replica_is_confirmed_after_a_power_cut_that_spares_{spared}_controllers_with_{late}_machines_late": (
+        partial(no_replica_is_confirmed_after_a_power_cut, spared=spared, late=late)
+    )
+    for spared, late in ((0, MACHINES), (0, 0), (1, 2))
+}
+
+
+@scene
+async def neither_a_failover_nor_a_restart_of_all_controllers_shortens_the_endpoints(stage: Stage) -> None:
+    replicas, (leader, *standbys) = await _deploy(stage), stage.cast()
+    stage.network.kill(leader.process, with_goodbye=False)
+    in_failover = await _offered(stage, 6)
+    for controller in standbys:
+        stage.network.kill(controller.process, with_goodbye=False)
+    await asyncio.sleep(10)
+    for controller in stage.controllers:
+        controller.boot()
+    after_restart = await _offered(stage, 6)
+    assert len(in_failover) > 400 and after_restart, "routers were kept waiting"
+    assert all(each == replicas for each in in_failover + after_restart), "a live replica was left out"
 
 
 async def _play(stage: Stage, name: str) -> None:

@@ -20,6 +20,7 @@ from weightline.controller.api.render import Renderer
 from weightline.controller.api.shared_results import SharedResults
 from weightline.controller.api.tally import FleetTally
 from weightline.controller.api.usage_metrics import UsageMetrics
+from weightline.controller.clock import TICK_S
 from weightline.controller.core import Core
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import unknown_version
@@ -77,7 +78,7 @@ class Api:
         self._unsubscribe = core.subscribe(self._changed)
         core.catalog.on_expired = self._expired
         self.usage = UsageMetrics(core.catalog.state)
-        core.telemetry.on_change = lambda machine: self._tally.touch((machine,))
+        core.telemetry.on_change = self._heard
         core.sites.publish(CAPACITY, self._capacity)
 
     def close(self) -> None:
@@ -93,6 +94,14 @@ class Api:
     async def catch_up(self) -> None:
         """Returns once the mirror has all that any client has been shown."""
         await self.core.barrier()
+        self.render.doubts.answered(self.core.monotonic())
+
+    async def catch_up_with_replicas(self) -> None:
+        """Just after an outage, it also gives machines a moment to say which replicas still serve."""
+        await self.catch_up()
+        doubts, until = self.render.doubts, self.render.doubts.expected_by
+        while doubts.replicas and self.core.monotonic() < until:
+            await asyncio.sleep(TICK_S)
 
     async def require_upgrade(self, feature: str) -> None:
         """Refuses a feature of this release, which an older leader would not understand."""
@@ -181,6 +190,10 @@ class Api:
             if revisions is not None and log.oldest == oldest:
                 log.prepend(after, ((revision, _starts_among(puts)) for revision, puts in revisions))
 
+    def _heard(self, machine: str) -> None:
+        self._tally.touch((machine,))
+        self.render.doubts.heard(machine)
+
     def _changed(self, transitions: list[Transition], ended: list[Start], revision: int) -> None:
         if self._loads != self.core.catalog.loads:
             self._rebuild()
@@ -198,6 +211,7 @@ class Api:
         starts += [new.start for _, new in transitions if type(new) is RemoteStart]
         for start in starts:
             self.starts.put(start)
+        self.render.doubts.committed(starts, self.core.monotonic())
         self.events.append(revision, starts)
 
     def _expired(self, ids: list[str]) -> None:
@@ -210,6 +224,7 @@ class Api:
         self.events.restart(catalog.generation, catalog.revision)
         self.names = Names(self.state)
         self.render.attached = Attached(self.state)
+        self.render.doubts.opened(self.core.monotonic())
         self.starts = StartIndex()
         self._tally = FleetTally(self.state, self.render)
         self.live_indexed.clear()

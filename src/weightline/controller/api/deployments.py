@@ -35,7 +35,7 @@ class PatchQuery(Body):
 async def list_deployments(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FLEET) -> Page[DeploymentView]:
     """List deployments by name."""
     after = query.after
-    await api.catch_up()
+    await api.catch_up_with_replicas()
     records = map(api.state.deployments.get, filter(viewer.owns, api.names.after(Deployment, after)))
     rendered = (api.render.deployment(record) for record in records if record)
     return await api.pacer.page(rendered, query.limit, lambda deployment: deployment.name)
@@ -44,14 +44,14 @@ async def list_deployments(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FL
 @routes("GET /v1/deployments/{name}", "read", Lane.READ)
 async def get_deployment(api: Api, name: str) -> DeploymentView:
     """Read a deployment's desired state, and its replicas' counts by state."""
-    await api.catch_up()
+    await api.catch_up_with_replicas()
     return api.render.deployment(api.deployment(name))
 
 
 @routes("GET /v1/deployments/{name}/releases", "read", Lane.READ)
 async def list_releases(api: Api, name: str) -> Page[ReleaseView]:
     """List a deployment's recent releases, newest first."""
-    await api.catch_up()
+    await api.catch_up_with_replicas()
     return Page(list(api.render.releases(api.deployment(name))))
 
 

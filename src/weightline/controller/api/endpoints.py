@@ -14,6 +14,8 @@ from weightline.controller.api.events import EVENT_STREAM, stream
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.policy.doubts import UNREPORTED
+from weightline.policy.telemetry import DEAF
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, State
 from weightline.records.views import Body, Page, Standing, StartView
@@ -43,8 +45,7 @@ async def list_endpoints(api: Api, name: str, query: EndpointsQuery) -> Page[Sta
     Those whose machines are silent may well be serving too, and come under `unconfirmed`.
     """
     after = query.after
-    await api.catch_up()
-    _refuse_if_unknowable(api, name)
+    await _catch_up(api, name)
     return await _page(api, api.deployment(name).name, query.attached, after, query.limit)
 
 
@@ -54,8 +55,7 @@ async def list_all_endpoints(
 ) -> Page[StartView]:
     """List the endpoints of all deployments. With `Accept: text/event-stream`, it is /v1/endpoints/stream."""
     after = query.after
-    await api.catch_up()
-    _refuse_if_unknowable(api, query.deployment)
+    await _catch_up(api, query.deployment)
     return await _page(api, query.deployment, query.attached, after, query.limit, viewer)
 
 
@@ -68,11 +68,11 @@ async def stream_endpoints(
     First comes `event: endpoints`, with the whole list. Each later event is `serving`, `unconfirmed` or
     `gone`, and carries a Start. When the stream ends, keep the list and connect again.
     """
-    await api.catch_up()
-    _refuse_if_unknowable(api, query.deployment)
+    await _catch_up(api, query.deployment)
     position = api.events.newest
     first = await _page(api, query.deployment, query.attached, "", len(api.state.starts), viewer)
     listed = {view.id for view in (*first.items, *(first.unconfirmed or ()))}
+    doubted = {view.id for view in first.unconfirmed or () if view.reason == UNREPORTED}
 
     def tell(changed: Start) -> bytes:
         # As it is now, since the list may be newer than the event, and a slow listener far behind it.
@@ -84,10 +84,14 @@ async def stream_endpoints(
             listed.remove(changed.name)
         else:
             return b""
-        return _event(standing, api.render.start(start or changed))
+        return _event(standing, api.render.endpoint(start or changed))
 
     def read(position: Position) -> tuple[list[bytes], Position]:
         starts, reached = api.events.starts_after(position)
+        if reached != position:
+            # A doubt begins and ends with no event of its own, so it goes with the next commit's.
+            doubted.symmetric_difference_update(moved := doubted ^ api.render.doubts.replicas)
+            starts += filter(None, map(api.state.starts.get, sorted(moved)))
         latest = {s.name: s for s in starts if s.deployment and query.deployment in (None, s.deployment)}
         return list(map(tell, filter(viewer.has, latest.values()))), reached
 
@@ -103,7 +107,7 @@ def _standing(api: Api, start: Start | None, attached: str | None) -> Standing:
         return Standing.GONE
     if attached and not api.render.attached.has(start, attached):
         return Standing.GONE
-    if start.reason is None:
+    if api.render.is_confirmed(start):
         return Standing.SERVING
     return Standing.UNCONFIRMED if api.render.is_unconfirmed(start) else Standing.GONE
 
@@ -121,7 +125,7 @@ async def _page(
     def shown(id: str) -> StartView | None:
         start = state.starts.get(id)
         return (
-            api.render.start(start)
+            api.render.endpoint(start)
             if start and _standing(api, start, attached) is not Standing.GONE
             else None
         )
@@ -131,6 +135,13 @@ async def _page(
     page = await api.pacer.page(map(shown, ids), limit, lambda start: start.id)
     serving = [start for start in page.items if start.reason is None]
     return Page(serving, page.next, unconfirmed=[start for start in page.items if start.reason])
+
+
+async def _catch_up(api: Api, only: str | None) -> None:
+    await api.catch_up_with_replicas()
+    _refuse_if_unknowable(api, only)
+    if api.render.doubts.replicas and api.core.telemetry.deaf:
+        raise WeightlineError.of(DEAF)
 
 
 def _refuse_if_unknowable(api: Api, only: str | None) -> None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from weightline.controller.api.attached import Attached
 from weightline.controller.core import Core
+from weightline.policy.doubts import UNREPORTED, Doubts
 from weightline.policy.retention import in_use
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import Progress, runs_outdated_runtime
@@ -44,6 +45,7 @@ class Renderer:
         self._core = core
         self._state = core.catalog.state
         self.attached = Attached(self._state)
+        self.doubts = Doubts(self._state, core.telemetry)
         self._sizes: dict[str, int] = {}
         self._in_use = (0, 0), set[str]()
 
@@ -266,9 +268,16 @@ class Renderer:
                     in_memory,
                 )
 
+    def endpoint(self, start: Start) -> views.StartView:
+        view = self.start(start)
+        return replace(view, reason=UNREPORTED) if start.name in self.doubts.replicas else view
+
+    def is_confirmed(self, start: Start) -> bool:
+        return start.is_serving and start.name not in self.doubts.replicas
+
     def is_unconfirmed(self, start: Start) -> bool:
         if start.reason is None or start.state is not State.RUNNING:
-            return False
+            return start.name in self.doubts.replicas
         reasons = {
             (each.reason.code, each.reason.cause) for each in self._state.bookings(start) if each.reason
         }
@@ -279,7 +288,7 @@ class Renderer:
         spec, limits = deployment.spec, deployment.limits
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         counts = Counter(start.state for start in starts)
-        serving = [start for start in starts if start.is_serving]
+        serving = list(filter(self.is_confirmed, starts))
         as_specified = [start for start in serving if start.spec == spec]
         pending = sum(not self._is_out_of_reach(deployment, start) for start in starts)
         moved = min(deployment.replicas, deployment.canary or deployment.replicas)
@@ -324,7 +333,7 @@ class Renderer:
     def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:
         """Newest first. The replicas of a release that was set more than once count under its latest row."""
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
-        serving = [start.spec for start in starts if start.is_serving]
+        serving = [start.spec for start in starts if self.is_confirmed(start)]
         current = Release(deployment.spec, deployment.released_at, deployment.last_good == deployment.spec)
         previous = self._previous_release(deployment)
         for release in (current, *reversed(deployment.history)):
