@@ -1,16 +1,15 @@
 """Fixtures that bring up real local clusters, and leave no process behind."""
 
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
+from tests.support.clusters import Up
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
-
-Up = Callable[..., LocalCluster]
 
 
 @contextmanager

@@ -4,13 +4,12 @@ import os
 import subprocess
 import sys
 import tempfile
-from pathlib import Path
 
 import pytest
 
 from tests.support.confined import NOBODY, needs_root
+from tests.support.paths import REPOSITORY
 
-PROJECT = Path(__file__).resolve().parents[2]
 # The interpreter or the project may lie in a private folder. In these mounts, that shows nothing else.
 ENTER = """
 import os, sys
@@ -59,4 +58,4 @@ def test_they_pass_for_an_ordinary_user(name):
         os.chmod(home, 0o755)
         environment = {"PATH": os.defpath + ":/usr/local/bin", "HOME": home, "TMPDIR": home, "USER": "nobody"}
         command = [sys.executable, "-c", ENTER, str(NOBODY), *arguments]
-        assert subprocess.run(command, cwd=PROJECT, env=environment).returncode == 0
+        assert subprocess.run(command, cwd=REPOSITORY, env=environment).returncode == 0

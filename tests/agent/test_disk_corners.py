@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.agent.scene import MB, Scene
-from tests.agent.test_reclaiming import MIB, held_bytes
 from tests.support.fake_agent import manifest_of
+from tests.support.open_files import MIB, held_bytes
 from weightline.agent import kernel
 from weightline.agent.store import files
 from weightline.agent.store.directory import Directory

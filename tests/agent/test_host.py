@@ -3,14 +3,8 @@
 import shutil
 from pathlib import Path
 
+from tests.support.hosts import add_card
 from weightline.agent import host
-
-
-def add_card(classes: Path, name: str, index: int, address: str, physical: bool = True) -> None:
-    card = classes / "net" / name
-    (card / "device" if physical else card).mkdir(parents=True, exist_ok=True)
-    for file, text in {"ifindex": index, "address": address, "addr_assign_type": 0}.items():
-        (card / file).write_text(f"{text}\n")
 
 
 def test_the_hardware_id_outlasts_a_reboot_but_no_kind_of_cloning(tmp_path, monkeypatch):

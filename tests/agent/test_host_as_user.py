@@ -1,18 +1,17 @@
 """What tells a reboot from a clone, for an agent that is not root."""
 
-from pathlib import Path
-
 import pytest
 from msgspec.structs import replace
 
-from tests.agent.test_host import add_card
+from tests.support.hosts import add_card
+from tests.support.paths import REPOSITORY
 from tests.support.scheduling import Fleet
 from weightline.agent import host
 from weightline.records.commands import RegisterAgent
 
 
 def test_bonded_cards_and_the_units_copy_of_the_uuid_outlast_a_reboot(tmp_path, monkeypatch):
-    unit = (Path(__file__).parents[2] / "deploy/systemd/weightline-agent.service").read_text()
+    unit = (REPOSITORY / "deploy/systemd/weightline-agent.service").read_text()
     assert f"/sys/class/dmi/id/product_uuid {host.BOARD_FROM_UNIT}\n" in unit
     monkeypatch.setattr(host, "BOOT_ID", tmp_path / "boot_id")
     monkeypatch.setattr(host, "BOARD_FROM_UNIT", tmp_path / "uuid")

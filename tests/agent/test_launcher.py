@@ -14,14 +14,14 @@ import psutil
 import pytest
 
 from tests.support.confined import shell
-from tests.support.launcher import kill_servers, launcher, marked, until
+from tests.support.launcher import is_gone, kill_servers, launcher, marked, until, web
+from tests.support.paths import REPOSITORY
 from weightline.agent import kernel
 from weightline.agent.launcher import keeper_handle, runtimes, supervision
 from weightline.agent.launcher.gpus import parse_gpus
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerReady
 from weightline.records.reasons import Code, WeightlineError
 
-REPOSITORY = Path(__file__).parents[2]
 DRAINER = """
 import os, signal, time
 if not (worker := os.fork()):
@@ -45,18 +45,6 @@ async def main(home):
         os._exit(0)
 asyncio.run(main(pathlib.Path(sys.argv[1])))
 """
-
-
-def web(folder: Path, host: str = "{host}", **settings: object) -> dict[str, object]:
-    command = [sys.executable, "-m", "http.server", "-b", host, "-d", str(folder), "{port}"]
-    return {"command": command, "ready": {"http": "/health"}, **settings}
-
-
-def is_gone(process: psutil.Process) -> bool:
-    try:
-        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 @pytest.fixture(autouse=True)

@@ -10,12 +10,12 @@ import pytest
 
 from tests.support.confined import home, needs_root
 from tests.support.launcher import launcher, marked
+from tests.support.paths import REPOSITORY
 from weightline.agent.launcher import processes
 from weightline.agent.launcher.keeper_record import DIR_VARIABLE
 from weightline.records.reasons import WeightlineError
 
 __all__ = ["home"]
-REPOSITORY = Path(__file__).parents[2]
 
 AGENT = """
 import asyncio, sys

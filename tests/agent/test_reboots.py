@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.agent.test_host import add_card
+from tests.support.hosts import add_card
 from tests.support.scheduling import Fleet
 from weightline.agent import host
 from weightline.records.commands import RegisterAgent

@@ -6,6 +6,7 @@ import time
 from unittest.mock import Mock
 
 from tests.support.clusters import eventually
+from tests.support.open_files import MIB, held_bytes
 from weightline.agent.store import reclaiming
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
@@ -13,19 +14,6 @@ from weightline.agent.store.reclaiming import Reclaimer
 from weightline.agent.store.storage import Storage
 from weightline.policy.agent.actions import DiskJob, Remove, Rename, ScanDisk, Withdraw
 from weightline.policy.agent.events import DiskDone, DiskScanned, Failed
-
-MIB = 2**20
-
-
-def held_bytes(folder) -> int:
-    total = 0
-    for name in os.listdir("/proc/self/fd"):
-        try:
-            if os.readlink(f"/proc/self/fd/{name}").startswith(str(folder)):
-                total += os.stat(f"/proc/self/fd/{name}").st_size
-        except FileNotFoundError:
-            continue
-    return total
 
 
 def test_the_name_goes_at_once_and_the_blocks_ahead_of_the_link(tmp_path):

@@ -4,10 +4,10 @@ import errno
 import marshal
 import subprocess
 from itertools import pairwise
-from pathlib import Path
 
 import pytest
 
+from tests.support.paths import REPOSITORY
 from weightline.agent.launcher.runtimes import RuntimesWatcher, fill, load_runtimes
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.common.light_python import light_python
@@ -75,7 +75,7 @@ def test_a_runtime_of_the_last_release_may_keep_a_param_that_is_now_a_placeholde
 
 
 def test_the_shipped_vllm_keeps_its_name_through_a_roll_and_finishes_its_requests():
-    vllm = load_runtimes(Path(__file__).parents[2] / "deploy/runtimes.toml")["vllm"]
+    vllm = load_runtimes(REPOSITORY / "deploy/runtimes.toml")["vllm"]
     options = dict(pairwise(vllm.command))
     assert options["--served-model-name"] == "{deployment}"
     assert 0 < int(options["--shutdown-timeout"]) < vllm.stop_grace_s

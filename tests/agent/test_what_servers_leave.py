@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.agent.test_launcher import is_gone, shell, web
-from tests.support.launcher import kill_servers, launcher, until
+from tests.support.confined import shell
+from tests.support.launcher import is_gone, kill_servers, launcher, until, web
 from tests.support.loop_disk import can_mount
 from weightline.agent import trees
 from weightline.agent.launcher import keeper_handle, processes

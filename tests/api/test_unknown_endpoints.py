@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from tests.policy.scheduler.test_restored_deployments import restored
+from tests.support.deployments import restored
 from tests.support.scheduling import Fleet
 from weightline.controller.api.endpoints import _refuse_if_unknowable
 from weightline.records import commands

@@ -1,12 +1,3 @@
-from collections.abc import AsyncIterator
-from pathlib import Path
+from tests.support.catalog import replicas_fixture
 
-import pytest
-
-from tests.support.catalog import Replicas, running_replicas
-
-
-@pytest.fixture
-async def replicas(tmp_path: Path) -> AsyncIterator[Replicas]:
-    async with running_replicas(tmp_path) as replicas:
-        yield replicas
+__all__ = ["replicas_fixture"]

@@ -7,8 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from tests.conftest import Up
-from tests.support.clusters import weightline, weightline_json
+from tests.support.clusters import Up, weightline, weightline_json
 from weightline.controller.api import catalog
 from weightline.etcd.backup import check_backup
 from weightline.records.reasons import WeightlineError

@@ -8,28 +8,26 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.conftest import Up
-from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline, weightline_json
+from tests.support.clusters import (
+    CONTROLLERS,
+    PATIENCE_S,
+    Up,
+    eventually,
+    lose_every_disk,
+    publish,
+    run_replicas,
+    weightline,
+    weightline_json,
+)
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile, State
 from weightline.client.catalog import CatalogClient
 from weightline.etcd.backup import records_in
-from weightline.lab.cluster import LocalCluster
 from weightline.net.pki.identity import Credentials
 from weightline.protocol.known_controllers import KnownControllers
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
 from weightline.records.views import Page, VersionView
-
-CONTROLLERS = ("c0", "c1", "c2")
-
-
-def lose_every_disk(cluster: LocalCluster) -> None:
-    cluster.fault("kill", *CONTROLLERS)
-    for name in CONTROLLERS:
-        cluster.wipe(name)
-    cluster.fault("restart", *CONTROLLERS)
-    eventually(lambda: "catalog restore" in weightline("catalog", "status", cluster=cluster).stdout)
 
 
 def test_a_restore_keeps_servers_and_the_versions_saved_since_the_backup(up: Up, tmp_path: Path) -> None:

@@ -11,8 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.conftest import Up
-from tests.support.clusters import eventually, publish
+from tests.support.clusters import Up, eventually, publish
 from weightline.lab.cluster import LocalCluster
 from weightline.records.reasons import WeightlineError
 

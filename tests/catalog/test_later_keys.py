@@ -5,8 +5,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from tests.agent.scene import SPEC
-from tests.catalog.test_operations import back_up
-from tests.support.catalog import Replicas, until
+from tests.support.catalog import Replicas, back_up, until
 from tests.support.scheduling import Fleet
 from weightline.catalog import operations
 from weightline.controller.sessions.agents import AgentSessions

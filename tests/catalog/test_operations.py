@@ -1,12 +1,11 @@
 import asyncio
 from functools import partial
 from itertools import count
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from tests.support.catalog import Replicas, note, retried, until
+from tests.support.catalog import Replicas, back_up, note, retried, until
 from weightline.catalog import operations
 from weightline.etcd.backup import check_backup
 from weightline.etcd.lasting import Enrolled, Lasting
@@ -17,14 +16,6 @@ from weightline.records.starts import Start, StartSpec, State
 
 QUEUED = Start("queued", StartSpec("m:1"), State.QUEUED, 0.0)
 RUNNING = replace(QUEUED, name="running", state=State.RUNNING)
-
-
-async def back_up(replicas: Replicas) -> Path:
-    path = replicas.folder / "backup"
-    await replicas.notes("c1")
-    blocks = await retried(lambda: operations.back_up(replicas.catalogs["c1"]))
-    path.write_bytes(b"".join([block async for block in blocks]))
-    return path
 
 
 async def test_a_restore_onto_empty_disks_begins_a_generation(replicas: Replicas) -> None:

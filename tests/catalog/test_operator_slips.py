@@ -10,11 +10,16 @@ from time import monotonic
 import pytest
 from msgspec.structs import replace
 
-from tests.catalog.test_commands import CONTROLLERS, lose_every_disk
-from tests.catalog.test_operations import back_up
-from tests.conftest import Up
-from tests.support.catalog import Replicas, note, retried, until
-from tests.support.clusters import eventually, publish, weightline, weightline_json
+from tests.support.catalog import Replicas, back_up, note, retried, until
+from tests.support.clusters import (
+    CONTROLLERS,
+    Up,
+    eventually,
+    lose_every_disk,
+    publish,
+    weightline,
+    weightline_json,
+)
 from tests.support.real_cluster import real_cluster
 from weightline.catalog import operations
 from weightline.etcd import backup

@@ -12,11 +12,18 @@ import pytest
 from msgspec.structs import replace
 
 from tests.agent.scene import SPEC
-from tests.conftest import Up
-from tests.controller.test_sessions import call, next_of
-from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline_json, write_model
+from tests.support.clusters import (
+    PATIENCE_S,
+    Up,
+    eventually,
+    publish,
+    run_replicas,
+    weightline_json,
+    write_model,
+)
 from tests.support.real_cluster import real_cluster
 from tests.support.restoring import back_up, enrol_again, listed_at_origin, restore_over, set_up_afresh
+from tests.support.sessions import call, next_of
 from weightline.client import Client
 from weightline.etcd import backup as backups
 from weightline.protocol.messages import Hello, Manifests

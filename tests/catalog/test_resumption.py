@@ -8,12 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.catalog import Replicas, note, retried, running_replicas, until
+from tests.support.resumption import disk, leave_a_quorum
 from weightline.etcd import codec
 from weightline.etcd.gossip import (
-    EMPTY,
     Ballot,
-    LogPosition,
-    Membership,
     ReplicaNews,
     ReplicaPhase,
     StoppedMember,
@@ -24,13 +22,6 @@ from weightline.etcd.supervisor.member import MemberSupervisor
 from weightline.etcd.supervisor.process import EtcdProcess
 from weightline.etcd.supervisor.resumption import choose_resumers, copies_agree
 from weightline.records.starts import Request
-
-VOTER = StoppedMember(1, quorum=2, committed=10, last_entries=(b"11", b"12"))
-
-
-def disk(index: int, member: StoppedMember | None = VOTER, *, era=5, term=3, latest_term=3) -> ReplicaNews:
-    position = LogPosition(era, term, index, latest_term) if index else EMPTY
-    return ReplicaNews(ReplicaPhase.STOPPED, "", Membership(0, ()), position=position, member=member)
 
 
 @pytest.mark.parametrize(
@@ -151,17 +142,6 @@ async def test_a_resumed_members_damage_is_not_copied(
     await until(lambda: len(member_ids(replicas) - {0}) == 3)
     for catalog in replicas.catalogs.values():
         assert (await catalog.read(Request, ["start/k"]))["start/k"] == Request("start/k", "precious", ())
-
-
-async def leave_a_quorum(replicas: Replicas) -> tuple[str, str]:
-    """Stops one follower, so that the other and the leader are the freshest. Returns those two."""
-    await replicas.resumable()
-    leader = replicas.raft_leader()
-    assert leader
-    follower, third = (name for name in replicas.names if name != leader)
-    await replicas.kill(third)
-    await replicas.write()
-    return follower, leader
 
 
 async def test_a_disk_that_lacks_only_the_last_write_has_it_before_its_member_starts(

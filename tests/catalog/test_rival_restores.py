@@ -2,8 +2,7 @@ import asyncio
 
 import pytest
 
-from tests.catalog.test_operations import back_up
-from tests.support.catalog import Replicas, note
+from tests.support.catalog import Replicas, back_up, note
 from weightline.catalog import operations
 from weightline.records.reasons import WeightlineError
 

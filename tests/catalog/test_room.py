@@ -8,8 +8,7 @@ from time import monotonic
 import pytest
 from msgspec.structs import replace
 
-from tests.catalog.test_operations import back_up
-from tests.support.catalog import Replicas, note, until
+from tests.support.catalog import Replicas, back_up, note, until
 from weightline.catalog import operations
 from weightline.etcd.gossip import Membership, ReplicaNews, ReplicaPhase, Room
 from weightline.etcd.supervisor.disk import ReplicaDisk

@@ -10,9 +10,8 @@ import psutil
 import pytest
 from aetcd import rpc
 
-from tests.catalog.test_resumption import leave_a_quorum
-from tests.catalog.test_rotten_keys import is_compacted
-from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
+from tests.support.catalog import Replicas, database, is_compacted, note, rot, running_replicas, until
+from tests.support.resumption import leave_a_quorum
 from weightline.etcd.client import UnavailableError
 from weightline.etcd.supervisor import member, wal
 from weightline.etcd.supervisor.upkeep import Limits

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from aetcd import rpc
 
-from tests.support.catalog import Replicas, database, note, rot, running_replicas, until
+from tests.support.catalog import Replicas, database, is_compacted, note, rot, running_replicas, until
 from weightline.etcd import census, staging
 from weightline.etcd.client import UnavailableError
 from weightline.etcd.supervisor import founding, member, upkeep, wal
@@ -19,14 +19,6 @@ from weightline.records.demand import Demand
 MARK = b"t\n\x0cdemand/web-0"
 """The end of a deletion's revision, and the key that it deletes."""
 RECORD = b"\n\x0cdemand/web-0"
-
-
-async def is_compacted(replicas: Replicas, name: str, revision: int) -> bool:
-    try:
-        await replicas.catalogs[name].connection().get(b"any", revision)
-    except UnavailableError as error:
-        return "compacted" in str(error)
-    return False
 
 
 async def meet_damage(replicas: Replicas, text: bytes, how: str) -> None:

@@ -6,7 +6,7 @@ import threading
 
 import pytest
 
-from tests.client.test_tracker import PATIENCE_S, Stream, view
+from tests.support.event_stream import PATIENCE_S, Stream, view
 from weightline.client import Client, Code, State, Tracker, WeightlineError
 from weightline.client import tracker as tracker_module
 from weightline.client.connections import Controller

@@ -6,37 +6,10 @@ import msgspec
 import pytest
 
 from tests.support.clusters import eventually
+from tests.support.event_stream import PATIENCE_S, Stream, view
 from weightline.client import Code, State, Tracker, WeightlineError
 from weightline.client import tracker as tracker_module
 from weightline.records.reasons import Reason
-from weightline.records.views import StartView
-
-PATIENCE_S = 60
-
-
-def view(state: State, attempt: int = 1) -> StartView:
-    blank = StartView(**dict.fromkeys(StartView.__struct_fields__))
-    return msgspec.structs.replace(blank, id="s", state=state, attempt=attempt)
-
-
-class Stream:
-    def __init__(self) -> None:
-        self.script: SimpleQueue[StartView | Exception | None] = SimpleQueue()
-
-    def __enter__(self) -> "Stream":
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        pass
-
-    def close(self) -> None:
-        self.script.put(None)
-
-    def __iter__(self):
-        while (step := self.script.get()) is not None:
-            if isinstance(step, Exception):
-                raise step
-            yield step
 
 
 def test_a_change_that_passed_before_following_is_looked_up():

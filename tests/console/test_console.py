@@ -1,6 +1,5 @@
 """The console in a real browser, served by a real cluster."""
 
-import io
 import json
 import math
 import re
@@ -10,16 +9,24 @@ import urllib.error
 import urllib.request
 
 import pytest
-from matplotlib.image import imread
 from playwright.sync_api import expect
 
 from tests.support.api import Http
 from tests.support.clusters import PATIENCE_S, eventually, publish, run_replicas, weightline_json
-from tests.support.console import CHROMIUM, answer_snapshots, browser_page, made_up_snapshot
+from tests.support.console import (
+    access,
+    answer_snapshots,
+    await_on_map,
+    browser_page,
+    made_up_snapshot,
+    needs_chromium,
+    page,
+)
 from tests.support.real_cluster import real_cluster
 from weightline.client import ClusterFile
 
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on the PATH")
+__all__ = ["access", "page"]
+pytestmark = needs_chromium
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 FETCHING, SERVING, COPY = "f5b14c", "3ecf9a", "58a6ff"
@@ -32,27 +39,6 @@ def cluster(shared_up, tmp_path_factory):
     crash = [sys.executable, "-c", f"raise SystemExit('{MARKUP}')"]
     runtimes.write_text(f'[runtimes.crash]\ncommand = {json.dumps(crash)}\nready = {{ stdout = "ready" }}\n')
     return shared_up(machines=3, racks=2, gpus=1, link_bytes_per_s=2_000_000, runtimes=str(runtimes))
-
-
-@pytest.fixture
-def access(cluster):
-    return ClusterFile.load(cluster.layout.cluster_file)
-
-
-@pytest.fixture
-def page(access):
-    with browser_page() as page:
-        page.goto(f"{access.api[0]}/#token={access.token}")
-        expect(page.locator("#catalog")).to_contain_text("3 of 3 voting")
-        yield page
-
-
-def await_on_map(page, colour):
-    def painted():
-        pixels = (imread(io.BytesIO(page.locator("#map").screenshot()))[..., :3] * 255).round()
-        return (pixels == list(bytes.fromhex(colour))).all(axis=-1).sum() > 50
-
-    eventually(painted)
 
 
 def test_signing_in_keeps_the_token_out_of_urls(access):

@@ -7,17 +7,16 @@ from importlib.resources import files
 from urllib.parse import urlsplit
 
 import msgspec
-import pytest
 from msgspec.structs import replace
 from playwright.sync_api import Page, Route, expect
 
 from tests.support.clusters import PATIENCE_S
-from tests.support.console import CHROMIUM, answer_snapshots, browser_page, made_up_snapshot
+from tests.support.console import answer_snapshots, browser_page, made_up_snapshot, needs_chromium
 from weightline.controller.api.snapshot import BurstRow
 from weightline.controller.api.waits import Column, Quantiles, Waits
 from weightline.records.reasons import Code, Reason
 
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on the PATH")
+pytestmark = needs_chromium
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 NOW = 1_800_000_000

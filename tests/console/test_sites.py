@@ -1,15 +1,14 @@
 """The console's page of sites, in a real browser."""
 
-import pytest
 from playwright.sync_api import expect
 
 from tests.support.api import Http
 from tests.support.clusters import PATIENCE_S, eventually, publish
-from tests.support.console import CHROMIUM, browser_page
+from tests.support.console import browser_page, needs_chromium
 from tests.support.sites import run_in
 from weightline.client import ClusterFile
 
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on the PATH")
+pytestmark = needs_chromium
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 

@@ -7,11 +7,12 @@ import sys
 import pytest
 from playwright.sync_api import expect
 
-from tests.console.test_console import access, await_on_map, page, pytestmark
 from tests.support.api import Http
 from tests.support.clusters import PATIENCE_S, eventually, publish
+from tests.support.console import access, await_on_map, needs_chromium, page
 
-__all__ = ["access", "page", "pytestmark"]
+__all__ = ["access", "page"]
+pytestmark = needs_chromium
 
 TROUBLE = "ff6b72"
 SERVER = """

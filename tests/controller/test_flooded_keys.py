@@ -1,13 +1,13 @@
 """Keys last their day, whatever else is sent."""
 
-from pathlib import Path
 from types import SimpleNamespace
 
 from msgspec import msgpack
 
-from tests.controller.test_history import QUOTA_BYTES, Store
 from tests.support.api import Http
 from tests.support.clusters import eventually, publish
+from tests.support.history import QUOTA_BYTES, Store
+from tests.support.paths import REPOSITORY
 from weightline.controller.leader.history import BRIEF_S, DAY_S
 from weightline.controller.leader.term import Term
 from weightline.controller.messages import Submit
@@ -19,7 +19,7 @@ from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Request, Start, StartSpec, State, start_id
 
 STOP = StopStarts(version="m:1")
-SCALED_DOWN = Path(__file__).parents[1] / "faults/scaled_down"
+SCALED_DOWN = REPOSITORY / "tests/faults/scaled_down"
 
 
 class Leader:

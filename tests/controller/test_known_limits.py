@@ -4,8 +4,8 @@ from contextlib import ExitStack
 
 from msgspec.structs import replace
 
-from tests.catalog.test_resumption import disk
-from tests.controller.test_history import Store
+from tests.support.history import Store
+from tests.support.resumption import disk
 from weightline.controller.api.admission import Caller, ConcurrencyLimiter, Programs
 from weightline.etcd.gossip import EMPTY
 from weightline.etcd.supervisor.resumption import choose_resumers

@@ -3,41 +3,17 @@
 import asyncio
 from contextlib import closing
 
-from msgspec import msgpack
-
 from tests.agent.scene import SPEC
 from tests.support.clusters import eventually, publish
+from tests.support.sessions import call, next_of
 from weightline.controller.sessions.agents import CROWD
-from weightline.lab.blueprint import Kind
-from weightline.lab.cluster import LocalCluster
-from weightline.net.channel import Channel, connect
-from weightline.net.pki.authority import Authority
-from weightline.net.pki.identity import Credentials, Role
-from weightline.protocol.messages import Heartbeat, Hello, Revoked, ToAgent, Welcome
+from weightline.protocol.messages import Heartbeat, Hello, Revoked, Welcome
 from weightline.records.machines import Inventory
 from weightline.records.orders import Orders
 from weightline.records.reports import Holding, Phase, Report
 from weightline.records.starts import StartSpec
 
 LATER = 10**9
-
-
-async def call(cluster: LocalCluster, name: str) -> tuple[Channel, asyncio.Queue]:
-    configs, heard = cluster.layout.configs, asyncio.Queue()
-    if not (configs / name).exists():
-        Authority(configs / "authorities" / "nodes").issue(configs / name, Role.AGENT, name)
-    credentials = Credentials(configs / name)
-    address = cluster.nodes(Kind.CONTROLLER)[0].addresses["nodes"]
-    decoder = msgpack.Decoder(ToAgent)
-    channel = await connect(address, credentials.client_context(), lambda: Channel(decoder, None))
-    channel.on_message = heard.put_nowait
-    return channel, heard
-
-
-async def next_of(heard: asyncio.Queue, kind: type):
-    while not isinstance(message := await heard.get(), kind):
-        pass
-    return message
 
 
 async def test_an_agent_speaks_neither_for_another_machine_nor_for_another_incarnation(up):

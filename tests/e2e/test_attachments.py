@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.conftest import Up
 from tests.support.adapter_server import loaded_by, write_runtimes
 from tests.support.api import Http
 from tests.support.clusters import (
     PATIENCE_S,
+    Up,
     eventually,
     publish,
     restart_agent,

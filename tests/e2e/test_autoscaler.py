@@ -10,13 +10,13 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from tests.conftest import Up
 from tests.support.adapter_server import write_runtimes
-from tests.support.clusters import eventually, publish
+from tests.support.clusters import Up, eventually, publish
+from tests.support.paths import REPOSITORY
 from weightline.client import WeightlineError
 from weightline.lab.cluster import LocalCluster
 
-EXAMPLES = Path(__file__).parents[2] / "examples"
+EXAMPLES = REPOSITORY / "examples"
 CALLERS, PER_REPLICA, REPLICAS = 8, 2, 4
 MACHINES, CONTROLLERS = [f"m{index}" for index in range(7)], ["c0", "c1", "c2"]
 

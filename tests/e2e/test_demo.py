@@ -5,7 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-CHECKOUT = Path(__file__).parents[2]
+from tests.support.paths import REPOSITORY
+
 UV = Path(sys.executable).with_name("uv")
 
 
@@ -15,10 +16,10 @@ def test_the_demo_runs_from_a_wheel_outside_the_checkout(tmp_path):
         assert result.returncode == 0, result.stderr
         return result.stdout
 
-    run(UV, "build", "--wheel", "--out-dir", "dist", CHECKOUT)
+    run(UV, "build", "--wheel", "--out-dir", "dist", REPOSITORY)
     run(UV, "venv", "--python", sys.executable, "venv")
     [wheel] = (tmp_path / "dist").glob("*.whl")
-    locked = CHECKOUT / "requirements.lock"
+    locked = REPOSITORY / "requirements.lock"
     run(UV, "pip", "install", "--compile-bytecode", "--python", "venv", "--constraint", locked, wheel)
 
     outcome = json.loads(run(tmp_path / "venv/bin/weightline", "demo", "--json"))

@@ -4,8 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.conftest import Up
-from tests.support.clusters import eventually, publish, weightline, weightline_json
+from tests.support.clusters import Up, eventually, publish, weightline, weightline_json
 from weightline.client import Code, State, WeightlineError
 from weightline.lab.cluster import LocalCluster
 

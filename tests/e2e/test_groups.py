@@ -7,8 +7,8 @@ import urllib.request
 import pytest
 import tomli_w
 
-from tests.conftest import Up
 from tests.support.clusters import (
+    Up,
     eventually,
     publish,
     restart_agent,

@@ -28,6 +28,7 @@ from tests.faults.models import runtimes_toml
 from tests.faults.record import Recorder
 from tests.faults.scenario import RECOVERY_S, until
 from tests.faults.starvation import at_nice
+from tests.support.paths import REPOSITORY
 
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
@@ -68,7 +69,7 @@ class Hosts(Local):
         """Clients run this earlier release throughout, and nodes until they are upgraded."""
         os.environ["PYTHONPATH"] = str(release.resolve())
         self.not_upgraded = [*self.controllers, "origin", *self.machines]
-        self._upgraded_env = {"PYTHONPATH": str(Path(__file__).parents[2] / "src")}
+        self._upgraded_env = {"PYTHONPATH": str(REPOSITORY / "src")}
 
     def run_nodes_at(self, nice: int, may_raise: bool) -> None:
         self._prefix = at_nice(nice) + ([] if may_raise else ["setpriv", "--bounding-set=-sys_nice"])

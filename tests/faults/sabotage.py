@@ -12,7 +12,7 @@ import tempfile
 from dataclasses import dataclass, field
 from pathlib import Path
 
-ROOT = Path(__file__).parents[2]
+from tests.support.paths import REPOSITORY
 
 
 @dataclass(frozen=True)
@@ -342,14 +342,14 @@ def spoiled(source: Path, sabotage: Sabotage) -> dict[Path, str]:
 def is_caught(name: str) -> bool:
     sabotage = SAFEGUARDS[name]
     scratch = tempfile.mkdtemp(prefix="weightline-sabotage-")
-    source = shutil.copytree(ROOT / "src", Path(scratch, "src"))
+    source = shutil.copytree(REPOSITORY / "src", Path(scratch, "src"))
     for path, text in spoiled(source, sabotage).items():
         path.write_text(text)
     options = [f"--seconds={sabotage.seconds}", "--machines=4", f"--dir={scratch}/run", *sabotage.options]
     options += [f"--only={fault}" for fault in sabotage.faults]
     result = subprocess.run(
         [sys.executable, "-m", sabotage.suite, "run", *options],
-        cwd=ROOT,
+        cwd=REPOSITORY,
         env=os.environ | {"PYTHONPATH": str(source)},
         capture_output=True,
         text=True,

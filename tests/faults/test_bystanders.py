@@ -4,7 +4,7 @@ import pytest
 
 from tests.faults.checks.bystanders import false_silence, starts_held_up
 from tests.faults.checks.history import History
-from tests.faults.test_checks import BODY, LIVE, call, start
+from tests.faults.made_up import BODY, LIVE, call, start
 
 
 @pytest.mark.parametrize(("refused_s", "violations"), [(8, 0), (15, 1)])

@@ -4,83 +4,35 @@ from collections.abc import Callable
 
 import pytest
 
-from tests.faults.checks import judge
 from tests.faults.checks.history import History
 from tests.faults.checks.slowness import reopenings
 from tests.faults.checks.witnessed import interrupted_faults, witnessed_faults
+from tests.faults.made_up import (
+    BAD_READ,
+    BODY,
+    DROPPED,
+    EXPIRED,
+    FAILED,
+    FILES,
+    LIVE,
+    ORIGIN_LOSS,
+    call,
+    damage,
+    deploy,
+    error,
+    event,
+    fault,
+    launch,
+    loss,
+    publish,
+    reported,
+    server,
+    start,
+)
 from tests.faults.record import Entry
 
-FILES = [{"path": "a", "bytes": 1, "sha256": "1" * 64}]
 OTHER_FILES = [{"path": "a", "bytes": 1, "sha256": "2" * 64}]
-BODY = {"version": "v:1", "replicas": 1, "key": "k"}
-LIVE = "GET /v1/starts?state=live"
 TRIED = "/v1/deployments/tried"
-
-
-def start(state: str, **changes: object) -> Entry:
-    return {
-        "id": "s",
-        "version": "v:1",
-        "state": state,
-        "machine": "m0",
-        "gpus": [0],
-        "attempt": 1,
-        "progress": None,
-        "reason": None,
-        "runtime": "plain",
-        "deployment": None,
-        "fetched": True,
-        "placed_at": None if state == "queued" else 1,
-        **changes,
-    }
-
-
-def call(at: float, route: str, *items: Entry, **changes: object) -> Entry:
-    method, path = route.split()
-    return {
-        "kind": "call",
-        "sent": at - 0.1,
-        "at": at,
-        "controller": "c0",
-        "method": method,
-        "path": path,
-        "body": None,
-        "key": None,
-        "status": 200,
-        "reply": {"items": list(items)},
-        **changes,
-    }
-
-
-def error(at: float, route: str, status: int, code: str, **changes: object) -> Entry:
-    return call(at, route, status=status, reply={"reason": {"code": code, "message": code}}, **changes)
-
-
-def server(at: float, kind: str, **facts: object) -> Entry:
-    return {"kind": kind, "at": at, "began": at, "start": "s", "machine": "m0", **facts}
-
-
-def launch(at: float, **changes: object) -> Entry:
-    return server(
-        at, "launch", **{"version": "v:1", "gpus": [0], "clashes": [], "behaviour": "plain", **changes}
-    )
-
-
-def event(at: float, shown: Entry) -> Entry:
-    return {"kind": "event", "at": at, "id": f"1-{at}-1", "controller": "c0", "start": shown}
-
-
-def publish(at: float, files: list[Entry], **changes: object) -> Entry:
-    facts = {"version": "v:1", "files": files, "saved": True, "output": "", **changes}
-    return {"kind": "publish", "at": at, **facts}
-
-
-def damage(at: float, how: str, machine: str) -> Entry:
-    return {"kind": "damage", "at": at, "how": how, "machine": machine, "digest": "bad"}
-
-
-def deploy(at: float, replicas: int) -> Entry:
-    return call(at, "PUT /v1/deployments/d", body={"version": "v:1", "replicas": replicas}, key=str(at))
 
 
 def patch(at: float, field: str, value: object, **shown: object) -> Entry:
@@ -118,40 +70,15 @@ def through_client(at: float, route: str, **changes: object) -> Entry:
     return call(at, route, kind="client_call", controller="py", **changes)
 
 
-def fault(began: float, at: float, action: str, node: str = "m0") -> Entry:
-    return {"kind": "fault", "began": began, "at": at, "action": action, "nodes": [node]}
-
-
-def loss(began: float, at: float) -> Entry:
-    return {"kind": "loss", "began": began, "closed": at - 0.2, "reopened": at - 0.1, "at": at}
-
-
 def fleet(at: float, action: str) -> Entry:
     return call(at, f"POST /v1/fleet/{action}", body={"machines": ["m0"]}, key=action)
-
-
-def sound() -> list[Entry]:
-    return [
-        {"kind": "offer", "at": 1, "version": "v:1", "files": FILES},
-        publish(2, FILES),
-        call(100, "POST /v1/starts", start("queued"), body=BODY),
-        launch(130),
-        server(131, "read", files={"a": "1" * 16}),
-        call(132, LIVE, start("running")),
-        call(138, LIVE, start("running")),
-        call(140, "POST /v1/stops", start("stopping"), body={"ids": ["s"]}),
-        call(142, "GET /v1/starts/s", start("stopped")),
-        {"kind": "end", "at": 200},
-    ]
 
 
 def queued_for(seconds: int, shown: Callable[[int], Entry]) -> list[Entry]:
     return [call(101 + second, LIVE, shown(second)) for second in range(seconds)]
 
 
-BAD_READ = server(130.5, "read", files={"a": "bad"})
 LATER_BAD_READ = server(136, "read", files={"a": "bad"})
-FAILED = event(139, start("failed", reason={"code": "machine_restarted"}))
 RETIRED = call(50, "POST /v1/versions/v:1/retire", reply={"version": "v:1"})
 UNADOPTED = {"kind": "adoption", "at": 137, "wanted": ["s"], "adopted": []}
 LOST = event(139, start("lost", reason={"code": "machine_dead"}))
@@ -185,16 +112,10 @@ STUCK_ROLL = {
     "waiting": [],
     "view": {},
 }
-ORIGIN_LOSS = {"kind": "origin_loss", "began": 10, "at": 35, "version": "v:1", "notices": ["v:1 is damaged"]}
-DROPPED = [
-    call(13, "GET /v1/copies", {"machine": "m0", "version": "v:1", "pins": []}),
-    call(20, "GET /v1/copies"),
-]
 CLONE = fault(10, 25, "clone") | {"address": "127.9.0.101", "took_over": False, "notices": []}
 FLOOD = {"kind": "flood", "at": 5, "key": "f", "status": 200, "replicas": 9, "count": 9, "ids": "a"}
 SMALL_QUOTA = {"kind": "small_quota", "at": 0}
 LATE_FLOOD = FLOOD | {"sent": 150, "at": 151}
-EXPIRED = error(170, "POST /v1/starts", 410, "starts_expired", body=BODY)
 BROKEN = [
     ("key_broken", [EXPIRED, LATE_FLOOD]),
     ("key_broken", [EXPIRED, SMALL_QUOTA, FLOOD | {"sent": 4}]),
@@ -388,11 +309,6 @@ SOUND = [
     queued_for(20, lambda _: start("queued", reason={"code": "origin_unavailable"})),
     queued_for(20, lambda second: start("queued", progress={"done_bytes": second // 8})),
 ]
-
-
-def reported(extra: list[Entry]) -> set[str]:
-    record = sorted(sound() + extra, key=lambda entry: entry["at"])
-    return {violation.check for violation in judge(record).violations}
 
 
 @pytest.mark.parametrize(("check", "extra"), BROKEN)

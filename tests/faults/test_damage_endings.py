@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.faults.test_checks import damage, event, reported, start
+from tests.faults.made_up import damage, event, reported, start
 
 REASON = {"code": "disk_error", "cause": "copy_damaged", "message": "its copy of v:1 was found damaged"}
 

@@ -3,8 +3,7 @@
 import pytest
 
 from tests.faults.checks import judge
-from tests.faults.record import Entry
-from tests.faults.test_checks import (
+from tests.faults.made_up import (
     BAD_READ,
     DROPPED,
     EXPIRED,
@@ -22,6 +21,7 @@ from tests.faults.test_checks import (
     sound,
     start,
 )
+from tests.faults.record import Entry
 
 *ASKED, LAUNCH, READ, RUNNING, _, _, _, END = sound()
 LATE_LOSS = [

@@ -4,8 +4,8 @@ import pytest
 
 from tests.faults.checks.history import History
 from tests.faults.checks.placements import stream_broken
+from tests.faults.made_up import BODY, LIVE, call, event, launch, start
 from tests.faults.record import Entry
-from tests.faults.test_checks import BODY, LIVE, call, event, launch, start
 
 BEGAN = 100
 

@@ -4,10 +4,11 @@ import ast
 
 import pytest
 
-from tests.faults.sabotage import ROOT, SAFEGUARDS, spoiled
+from tests.faults.sabotage import SAFEGUARDS, spoiled
+from tests.support.paths import REPOSITORY
 
 
 @pytest.mark.parametrize("name", SAFEGUARDS)
 def test_each_sabotage_still_matches_the_source(name):
-    for text in spoiled(ROOT / "src", SAFEGUARDS[name]).values():
+    for text in spoiled(REPOSITORY / "src", SAFEGUARDS[name]).values():
         ast.parse(text)

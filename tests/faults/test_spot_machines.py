@@ -25,6 +25,7 @@ from tests.support.clusters import (
     weightline,
     weightline_json,
 )
+from tests.support.paths import REPOSITORY
 from weightline.agent.launcher.processes import has_servers
 from weightline.client import State
 from weightline.common import config
@@ -42,7 +43,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
 http.server.ThreadingHTTPServer((sys.argv[1], int(sys.argv[2])), Handler).serve_forever()
 """
-RECIPE = Path(__file__).parents[2] / "deploy/spot-notice.sh"
+RECIPE = REPOSITORY / "deploy/spot-notice.sh"
 
 
 @pytest.fixture

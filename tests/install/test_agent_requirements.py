@@ -2,12 +2,13 @@
 
 import sys
 from importlib.metadata import packages_distributions
-from pathlib import Path
 
 import grimp
 from packaging.utils import canonicalize_name
 
-REQUIREMENTS = Path(__file__).parents[2] / "deploy/agent-requirements.txt"
+from tests.support.paths import REPOSITORY
+
+REQUIREMENTS = REPOSITORY / "deploy/agent-requirements.txt"
 RUN_BY_AN_AGENT = ("agent.process", "install.machine", "install.renewal", "cli", "cli.options", "cli.output")
 
 

@@ -4,8 +4,8 @@ import time
 
 import pytest
 
-from tests.install.test_init import HOSTS, handshake
 from tests.support.clusters import weightline
+from tests.support.handshakes import HOSTS, handshake
 from weightline.common import config
 from weightline.common.config import ControllerConfig
 from weightline.controller.expiry import Expiry

@@ -8,6 +8,8 @@ from pathlib import Path
 import pytest
 
 from tests.support.clusters import weightline
+from tests.support.handshakes import HOSTS, handshake
+from tests.support.paths import REPOSITORY
 from weightline.common import config
 from weightline.common.config import ControllerConfig
 from weightline.install.addresses import Endpoint
@@ -18,21 +20,6 @@ from weightline.install.rotation import prepare_step
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Credentials, Role
 from weightline.records.reasons import WeightlineError
-
-# Nothing here opens a socket.
-HOSTS = ["ctl1.example.com", "https://10.0.0.2:9000/", "fd00::3"]
-
-
-def handshake(client: ssl.SSLContext, server: ssl.SSLContext, host: str | None = None) -> dict:
-    """In memory. Returns the server's certificate."""
-    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
-    ends = [client.wrap_bio(down, up, server_hostname=host), server.wrap_bio(up, down, server_side=True)]
-    for end in ends * 3:
-        try:
-            end.do_handshake()
-        except ssl.SSLWantReadError:
-            continue
-    return ends[0].getpeercert()
 
 
 @pytest.fixture
@@ -192,7 +179,7 @@ def test_the_manuals_command_gives_the_origin_a_new_clusters_keys_and_keeps_its_
         initialise(tmp_path / name, HOSTS[:1], "store.example.com", {})
     folder = (tmp_path / "lost/origin").rename(tmp_path / "ORIGIN_FOLDER")
     (folder / "config.toml").write_bytes(edited := b'dir = "/mnt/weights"')
-    manual = (Path(__file__).parents[2] / "docs/runbooks/disaster-recovery.md").read_text()
+    manual = (REPOSITORY / "docs/runbooks/disaster-recovery.md").read_text()
     (command,) = re.findall(r"(?m)^ *(cp .*setup/origin.*)$", manual)
     subprocess.run(["sh", "-c", command], cwd=tmp_path, check=True)
     assert files(folder) == files(tmp_path / "setup/origin") | {Path("config.toml"): edited}

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.install.test_init import HOSTS, handshake
 from tests.support.clusters import eventually, write_model
+from tests.support.handshakes import HOSTS, handshake
 from tests.support.real_cluster import real_cluster
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.common import config

@@ -3,12 +3,12 @@
 import os
 import re
 import socket
-from pathlib import Path
 
 from tests.support.clusters import PATIENCE_S
+from tests.support.paths import REPOSITORY
 from tests.support.real_cluster import real_cluster
 
-DEPLOY = Path(__file__).parents[2] / "deploy"
+DEPLOY = REPOSITORY / "deploy"
 
 
 def test_the_agents_unit_waits_for_its_store_and_gives_up_when_refused():

@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.clusters import weightline
 from tests.support.origin import may_read, origin_in_loop
+from tests.support.paths import REPOSITORY
 from weightline.common import config
 from weightline.common.config import Tokens
 from weightline.net.pki.tokens import TokenFile
@@ -76,6 +77,6 @@ async def test_only_whole_lines_of_the_origins_file_are_tokens(tmp_path, encodin
 def test_the_manual_rotates_every_token_file_of_a_controller(tmp_path):
     weightline("init", "--dir", tmp_path / "s", "--controller", "127.0.0.1", "--origin", "127.0.0.2")
     files = [path.name for path in (tmp_path / "s/c0").iterdir() if "token" in path.name]
-    manual = (Path(__file__).parents[2] / "docs/runbooks/operating.md").read_text()
+    manual = (REPOSITORY / "docs/runbooks/operating.md").read_text()
     section = manual.partition("### Replacing the authorities")[2].partition("\n## ")[0]
     assert len(files) >= 3 and [name for name in files if f"`{name}`" not in section] == []

@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from tests.support.paths import REPOSITORY
+
 
 def test_a_scaled_deployment_mounts_right_bytes_from_one_origin_copy(tmp_path: Path) -> None:
     fleet = {"machines": 5, "racks": 1, "gpus": 4, "disk_bytes": 10**8}
@@ -25,7 +27,7 @@ def test_a_scaled_deployment_mounts_right_bytes_from_one_origin_copy(tmp_path: P
     confined = ["unshare", "--user", "--map-root-user", "--mount", sys.executable]
     result = subprocess.run(
         [*confined, "-m", "bench.kubernetes.pods", tmp_path / "burst.json"],
-        cwd=Path(__file__).parents[2],
+        cwd=REPOSITORY,
         capture_output=True,
         text=True,
         timeout=280,

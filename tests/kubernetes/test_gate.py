@@ -12,8 +12,7 @@ import pytest
 from lightkube import ALL_NS
 from lightkube.resources.core_v1 import Node, Pod
 
-from tests.conftest import Up
-from tests.support.clusters import eventually, publish
+from tests.support.clusters import Up, eventually, publish
 from tests.support.gate_scene import Scene, mount
 from tests.support.gates import gate_token, join_kubernetes, pods_socket, running_gates
 from tests.support.kubernetes import control_plane, node, pod

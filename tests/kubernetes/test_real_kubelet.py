@@ -27,6 +27,7 @@ from tests.support.installed_chart import (
     report,
 )
 from tests.support.kubelet import IMAGE, NODE
+from tests.support.paths import REPOSITORY
 from tests.support.pod_steps import MB, ask_to_enrol, await_shown, kill, run_pod, seen_by, under
 from weightline.client import State
 from weightline.client.kubernetes import KubernetesCalls
@@ -38,7 +39,7 @@ from weightline.records.reasons import WeightlineError
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 
 STORE_BYTES = 200 * MB
-GUIDE = Path(__file__).parents[2] / "docs/guides/kubernetes.md"
+GUIDE = REPOSITORY / "docs/guides/kubernetes.md"
 
 
 @pytest.fixture(scope="module")

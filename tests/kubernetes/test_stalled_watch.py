@@ -7,8 +7,7 @@ from pathlib import Path
 import pytest
 from lightkube.resources.core_v1 import Pod
 
-from tests.conftest import Up
-from tests.support.clusters import eventually, publish
+from tests.support.clusters import Up, eventually, publish
 from tests.support.gate_scene import Scene, mount
 from tests.support.gates import join_kubernetes, running_gates
 from tests.support.kubernetes import control_plane

@@ -12,10 +12,11 @@ import pytest
 import yaml
 
 from tests.support.clusters import eventually, publish, run_replicas, weightline
+from tests.support.paths import REPOSITORY
 from tests.support.stores import free_port, installed, serving
 from weightline.lab.cluster import LocalCluster
 
-DEPLOY = Path(__file__).parents[2] / "deploy"
+DEPLOY = REPOSITORY / "deploy"
 RULES = {
     rule["alert"]: rule for rule in yaml.safe_load((DEPLOY / "alerts.yml").read_text())["groups"][0]["rules"]
 }

@@ -1,77 +1,25 @@
 """Machines evict, drain and are forgotten only once their bytes are confirmed to be elsewhere."""
 
 import asyncio
-import time
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from tests.origin.test_known_damage import WEIGHTS, Controllers, rot
+from tests.support.audits import WEIGHTS, Fleet, rot
 from tests.support.clusters import eventually, publish, run_replicas, weightline
 from tests.support.origin import write_folder
 from tests.support.transfer import until
-from weightline.controller.departures import Departures
-from weightline.controller.sessions.holders import Holders
 from weightline.controller.sessions.other_versions import OtherVersions
-from weightline.origin.examiner import Examiner
 from weightline.origin.layout import purged_key
 from weightline.policy.scheduler import machines
-from weightline.protocol.messages import Answer, GivingUp, HoldersReading, Needed, Vouched
+from weightline.protocol.messages import GivingUp, HoldersReading, Needed, Vouched
 from weightline.records.commands import ForgetMachines, SetDuty
 from weightline.records.custody import Custodian, Custody
-from weightline.records.machines import Duty, Enrolment, Inventory, Machine, MachineSpec
+from weightline.records.machines import Duty, Enrolment, Inventory
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.reports import CopyWork, Phase, Presence, Report
+from weightline.records.reports import CopyWork, Phase
 from weightline.records.versions import Archived, PurgedManifest, Version
-
-
-class Fleet(Controllers):
-    """Its machines answer a request to vouch as `conditions` says."""
-
-    def __init__(self, origin, folder) -> None:
-        super().__init__(origin, folder)
-        self.conditions: dict[str, str] = {}
-        self.catalog = SimpleNamespace(
-            state=self.cache.state,
-            loaded=True,
-            recovering=False,
-            barrier=AsyncMock(),
-            cluster="a",
-            generation=1,
-            format=3,
-        )
-        telemetry = SimpleNamespace(reports=self.reports, presence=self._presence)
-        self.holders = Holders(self.catalog, telemetry, self._ask, origin)
-        self.examiner = Examiner(origin.bucket, origin.copies)
-        self.departures = Departures(
-            self.catalog, self.holders, self.leader, self.examiner, self.reports, time.monotonic, AsyncMock()
-        )
-        self.cache.listen(Machine, lambda old, new: self.departures.catalog_changed([(old, new)]))
-
-    def add(self, name: str, *held: str, condition: str = "sound", remains: tuple[str, ...] = ()) -> None:
-        duty = Duty.DRAINING if condition == "draining" else Duty.ACTIVE
-        self.cache.write(Machine(name, MachineSpec("r0", 8, 0, 0, "", {}), 1, "process", duty=duty))
-        self.cache.write(Inventory(name, 1, 1, held, ""))
-        self.reports[name], self.conditions[name] = Report(name, 1, 1, 0, 0, remains=remains), condition
-
-    def _presence(self, name: str) -> Presence:
-        return Presence.SILENT if self.conditions[name] == "silent" else Presence.HEARD
-
-    async def _ask(self, name: str, question) -> Answer:
-        if self.conditions[name] == "hung":
-            await asyncio.Event().wait()
-        checked = (question.version,)
-        return Answer(0, checked=checked, damaged=checked * (self.conditions[name] == "damaged"))
-
-    async def drain(self, names: tuple[str, ...]) -> None:
-        machines.set_duty(self.cache, SetDuty(names, Duty.DRAINING))
-
-    async def refusal(self, *names: str):
-        with pytest.raises(WeightlineError) as refused:
-            await self.departures.confirm(names)
-        return refused.value.reason
 
 
 @pytest.fixture

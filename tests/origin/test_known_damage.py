@@ -1,59 +1,23 @@
 """Damage at the origin is recorded for every version that has the file, and ends only on proof."""
 
 import asyncio
-import os
-import time
-from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from tests.support.audits import WEIGHTS, Controllers, rot
 from tests.support.fake_bucket import fake_bucket, refusal
-from tests.support.origin import noise, save, write_folder
+from tests.support.origin import noise
 from tests.support.transfer import until
 from weightline.common.config import OriginAccess
-from weightline.controller.leader.audit import Audit
-from weightline.origin.examiner import Examiner
 from weightline.origin.layout import Kind, ObjectLink
 from weightline.origin.store import Origin
-from weightline.policy.scheduler import versions
-from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Report
-from weightline.records.versions import MAX_DAMAGE, Version
-
-WEIGHTS = noise(3_000_000)
-
-
-class Controllers:
-    """A catalog, and audits of it that share nothing else."""
-
-    def __init__(self, origin: Origin, folder: Path) -> None:
-        self.origin, self.folder = origin, folder
-        self.cache, self.reports = SchedulerCache(), {}
-        self.leader, self.standby = self._audit(), self._audit()
-
-    def _audit(self) -> Audit:
-        async def submit(command):
-            versions.record_damage(self.cache, command)
-
-        catalog = SimpleNamespace(state=self.cache.state, loaded=True, format=2, cluster="")
-        examiner = Examiner(self.origin.bucket, self.origin.copies)
-        audit = Audit(catalog, examiner, submit, lambda: True, time.time, self.reports, self.origin)
-        self.cache.listen(Version, lambda old, new: audit.catalog_changed([(old, new)]))
-        return audit
-
-    async def publish(self, name: str, **files: bytes) -> Version:
-        manifest = await save(self.origin, name, write_folder(self.folder / name, files))
-        self.cache.write(Version(name, manifest, 1, time.time()))
-        return self.cache.version(name)
-
-    def damaged(self, name: str) -> list[str]:
-        return [each.path for each in self.cache.version(name).damage]
+from weightline.records.versions import MAX_DAMAGE
 
 
 @pytest.fixture
@@ -77,14 +41,6 @@ async def on_s3(tmp_path):
     async with fake_bucket() as bucket:
         origin = Origin(OriginAccess(url="s3://origin/live", options=bucket.options))
         yield bucket, Controllers(origin, tmp_path)
-
-
-def rot(path: Path) -> None:
-    before = path.stat()
-    with path.open("r+b") as file:
-        file.seek(-3, os.SEEK_END)
-        file.write(b"rot")
-    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
 def refusing(code: str, part: str, methods=("GET",)):

@@ -7,9 +7,9 @@ from xml.etree import ElementTree
 
 import pytest
 
-from tests.origin.test_purge import Pauses
 from tests.support.fake_bucket import refusal
 from tests.support.origin import listing, noise, read_all, save, write_folder
+from tests.support.pauses import Pauses
 from tests.support.publishing import as_origin, bucket, s3
 from weightline.common.config import OriginAccess
 from weightline.origin import layout

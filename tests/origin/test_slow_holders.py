@@ -5,8 +5,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from tests.origin.test_departures import Fleet
-from tests.origin.test_known_damage import WEIGHTS
+from tests.support.audits import WEIGHTS, Fleet
 from weightline.controller.sessions import holders
 from weightline.origin.proof import Prover
 from weightline.protocol.messages import Answer, GivingUp, Vouched

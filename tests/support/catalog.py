@@ -9,8 +9,10 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
+import pytest
 from msgspec import msgpack
 
+from weightline.catalog import operations
 from weightline.catalog.catalog import Catalog
 from weightline.common.config import ControllerConfig, MemberConfig, OriginAccess
 from weightline.etcd.client import UnavailableError
@@ -211,3 +213,25 @@ def rot(path: Path, text: bytes) -> None:
         while (at := content.find(text, at + 1)) >= 0:
             file.seek(at + len(text) - 1)
             file.write(bytes([text[-1] ^ 1]))
+
+
+async def back_up(replicas: Replicas) -> Path:
+    path = replicas.folder / "backup"
+    await replicas.notes("c1")
+    blocks = await retried(lambda: operations.back_up(replicas.catalogs["c1"]))
+    path.write_bytes(b"".join([block async for block in blocks]))
+    return path
+
+
+async def is_compacted(replicas: Replicas, name: str, revision: int) -> bool:
+    try:
+        await replicas.catalogs[name].connection().get(b"any", revision)
+    except UnavailableError as error:
+        return "compacted" in str(error)
+    return False
+
+
+@pytest.fixture(name="replicas")
+async def replicas_fixture(tmp_path: Path) -> AsyncIterator[Replicas]:
+    async with running_replicas(tmp_path) as replicas:
+        yield replicas

@@ -15,6 +15,8 @@ from weightline.client import State
 from weightline.lab.cluster import LocalCluster
 from weightline.records.views import StartView
 
+Up = Callable[..., LocalCluster]
+CONTROLLERS = ("c0", "c1", "c2")
 T = TypeVar("T")
 
 PATIENCE_S = 90.0
@@ -84,3 +86,11 @@ def run_replicas(cluster: LocalCluster, version: str, replicas: int = 1, **optio
         starts = client.wait(client.start(version, replicas, **options), PATIENCE_S)
     assert [start for start in starts if start.state is not State.RUNNING] == []
     return starts
+
+
+def lose_every_disk(cluster: LocalCluster) -> None:
+    cluster.fault("kill", *CONTROLLERS)
+    for name in CONTROLLERS:
+        cluster.wipe(name)
+    cluster.fault("restart", *CONTROLLERS)
+    eventually(lambda: "catalog restore" in weightline("catalog", "status", cluster=cluster).stdout)

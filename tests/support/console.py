@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import io
 import random
 import re
 import shutil
@@ -11,15 +12,20 @@ from contextlib import contextmanager
 from urllib.parse import urlsplit
 
 import msgspec
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
-from playwright.sync_api import Page, sync_playwright
+from matplotlib.image import imread
+from playwright.sync_api import Page, expect, sync_playwright
 
+from tests.support.clusters import eventually
+from weightline.client import ClusterFile
 from weightline.controller.api.snapshot import BurstRow, MachineRow, Snapshot, VersionRow, WorkRow
 from weightline.records.reports import Phase
 from weightline.records.views import ClusterView, ControllerView
 
 CHROMIUM = shutil.which("chromium")
+needs_chromium = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on the PATH")
 
 
 @contextmanager
@@ -84,3 +90,24 @@ def made_up_snapshot(machines: int, progress: float, version: str = "llama-70b:v
         focus=None,
         detail=None,
     )
+
+
+@pytest.fixture
+def access(cluster):
+    return ClusterFile.load(cluster.layout.cluster_file)
+
+
+@pytest.fixture
+def page(access):
+    with browser_page() as page:
+        page.goto(f"{access.api[0]}/#token={access.token}")
+        expect(page.locator("#catalog")).to_contain_text("3 of 3 voting")
+        yield page
+
+
+def await_on_map(page, colour):
+    def painted():
+        pixels = (imread(io.BytesIO(page.locator("#map").screenshot()))[..., :3] * 255).round()
+        return (pixels == list(bytes.fromhex(colour))).all(axis=-1).sum() > 50
+
+    eventually(painted)

@@ -72,3 +72,15 @@ def run_until(fleet: Fleet, is_done: Callable[[], object], within_s: float = 600
 def versions(fleet: Fleet) -> list[str]:
     """Of the replicas that run."""
     return sorted(start.spec.version for start in fleet.running() if start.deployment == "chat")
+
+
+def restored() -> tuple[Fleet, str]:
+    """The backup's replica has ended long ago. Also returns the machine that has yet to report."""
+    fleet = deployed(2, 1)
+    (gone,) = fleet.running()
+    (late,) = fleet.catalog.machines.keys() - {gone.machine}
+    fleet.catalog.apply(chat(fleet).as_restored(fleet.now))
+    fleet.silence(late)
+    fleet.fail_over()
+    crash(fleet, gone)
+    return fleet, late

@@ -18,13 +18,14 @@ from lightkube.resources.core_v1 import Pod
 from tests.support.clusters import eventually, sha256_of_files, write_model
 from tests.support.kubelet import CHART_IMAGE, IMAGE, NODE, NODE_ADDRESS, Kubelet, kubelet, node_tools
 from tests.support.kubernetes import ControlPlane, control_plane, kubectl_program, pod_spec, server_program
+from tests.support.paths import REPOSITORY
 from tests.support.real_cluster import RealCluster
 from tests.support.sandbox import FIRST_HOST_ID, sandbox
 from weightline.client import Client
 from weightline.etcd.supervisor.binary import find_etcd, install_once
 from weightline.kubernetes.pods import NOT_READY_TAINT
 
-CHART = Path(__file__).parents[2] / "deploy" / "helm" / "weightline"
+CHART = REPOSITORY / "deploy" / "helm" / "weightline"
 DISK = "/var/lib/weightline"
 STORE = f"{DISK}/store"
 CHECK = "cd /models; find . -type f -exec sha256sum {} +; touch v0/new; echo checked"

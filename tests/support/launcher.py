@@ -1,6 +1,7 @@
 """An agent's launcher by itself: real keepers and servers, and the list of events that they cause."""
 
 import asyncio
+import sys
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
@@ -188,3 +189,15 @@ async def until(probe: Callable[[], T]) -> T:
         while not (result := probe()):
             await asyncio.sleep(0.01)
     return result
+
+
+def web(folder: Path, host: str = "{host}", **settings: object) -> dict[str, object]:
+    command = [sys.executable, "-m", "http.server", "-b", host, "-d", str(folder), "{port}"]
+    return {"command": command, "ready": {"http": "/health"}, **settings}
+
+
+def is_gone(process: psutil.Process) -> bool:
+    try:
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True

@@ -11,6 +11,7 @@ import psutil
 from msgspec import msgpack
 
 from tests.support.clusters import eventually, sha256_of_files, write_model
+from tests.support.paths import REPOSITORY
 from tests.support.real_cluster import RealCluster, real_cluster
 from weightline.etcd import codec
 
@@ -29,9 +30,8 @@ LASTING = {
 
 def build(release: str, folder: Path) -> Path:
     """The folder to put on PYTHONPATH."""
-    repository = Path(__file__).parents[2]
     subprocess.run(
-        ["git", "archive", "-o", folder / "all.tar", RELEASES[release]], cwd=repository, check=True
+        ["git", "archive", "-o", folder / "all.tar", RELEASES[release]], cwd=REPOSITORY, check=True
     )
     subprocess.run(["tar", "-xf", "all.tar"], cwd=folder, check=True)
     # It is built and not only unpacked, since it has a native module of its own.

@@ -8,13 +8,15 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from cryptography import x509
+
 from tests.support.origin import StandInOrigin, noise, origin_in_loop, save, write_folder
 from weightline.common.chunks import hash_chunks
 from weightline.common.config import AgentConfig
 from weightline.lab.cuts.network import network_of
 from weightline.lab.weights import weights
 from weightline.net.pki.authority import Authority
-from weightline.net.pki.identity import Role
+from weightline.net.pki.identity import Credentials, Role
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.transfer.codec import FloatCodec
@@ -145,3 +147,16 @@ async def until(condition: Callable[[], object]) -> None:
     async with asyncio.timeout(30):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+async def holder_of(rig: Rig, model: Model, **settings: object) -> Machine:
+    holder = await rig.machine(**settings)
+    holder.hold(model)
+    return holder
+
+
+def credential_of(machine: Machine) -> str:
+    certificate = x509.load_pem_x509_certificate(
+        Credentials(machine.config.credentials).certificate.read_bytes()
+    )
+    return str(certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value)

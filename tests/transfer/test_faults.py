@@ -7,31 +7,23 @@ import weakref
 from pathlib import Path
 
 import pytest
-from cryptography import x509
 
-from tests.support.transfer import Machine, Model, Rig, until, via
+from tests.support.transfer import CHUNK, Model, Rig, credential_of, holder_of, until, via
 from weightline.agent.store.leases import Lease
 from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.net.pki.authority import Authority
-from weightline.net.pki.identity import Credentials, Role
+from weightline.net.pki.identity import Role
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.routing import DOUBT_S
 
 ORIGIN = FetchPlan()
-CHUNK = 65536
 
 
 def flip(path: Path, offset: int) -> None:
     data = bytearray(path.read_bytes())
     data[offset] ^= 1
     path.write_bytes(data)
-
-
-async def holder_of(rig: Rig, model: Model, **settings: object) -> Machine:
-    holder = await rig.machine(**settings)
-    holder.hold(model)
-    return holder
 
 
 async def test_stale_holders_are_passed_over(rig: Rig, model: Model) -> None:
@@ -237,10 +229,3 @@ async def test_something_else_on_a_peers_port_harms_neither_side(rig: Rig, model
         stray.sendall(b"GET / HTTP/1.0\r\n\r\n")
         web_server = Peer("web", "r0", rig.origin.url.partition("//")[2])
         await machine.get(model, FetchPlan((Route((web_server, holder.peer), 600.0),)))
-
-
-def credential_of(machine: Machine) -> str:
-    certificate = x509.load_pem_x509_certificate(
-        Credentials(machine.config.credentials).certificate.read_bytes()
-    )
-    return str(certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value)

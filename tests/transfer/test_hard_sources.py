@@ -1,7 +1,7 @@
 """A fetch is not misled by its own pause, a holder that is away, or peers that only shake hands."""
 
 from tests.support import fanout
-from tests.transfer.test_stripe_machine import CHUNK, LINK, PEERS, A, World, from_time
+from tests.support.stripe_world import CHUNK, LINK, PEERS, A, World, from_time
 from weightline.records.plans import Route
 from weightline.records.reasons import Code, Reason
 from weightline.transfer import stripe_events as events

@@ -1,7 +1,6 @@
 """A machine reads nothing more from a peer that has been forgotten."""
 
-from tests.support.transfer import Model, Rig, until, via
-from tests.transfer.test_faults import CHUNK, credential_of, holder_of
+from tests.support.transfer import CHUNK, Model, Rig, credential_of, holder_of, until, via
 
 
 async def test_revoking_the_source_ends_a_transfer_under_way(rig: Rig, model: Model) -> None:

@@ -11,9 +11,10 @@ from typing import Any
 
 import huggingface_hub
 
+from tests.support.paths import REPOSITORY
 from tests.vllm.install import FOLDER
 
-SHIPPED = Path(__file__).parents[2] / "deploy/runtimes.toml"
+SHIPPED = REPOSITORY / "deploy/runtimes.toml"
 PROMPT = "The capital of France is"
 _MAKE_ADAPTER = """
 import sys, torch, safetensors.torch

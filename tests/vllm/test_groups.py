@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 import tomli_w
 
-from tests.conftest import Up
-from tests.support.clusters import eventually, weightline_json
+from tests.support.clusters import Up, eventually, weightline_json
+from tests.support.paths import REPOSITORY
 from tests.vllm import on_cpu
 from tests.vllm.install import FOLDER
 from weightline.client import State
@@ -18,7 +18,7 @@ from weightline.lab.cluster import LocalCluster
 pytestmark = pytest.mark.timeout(1200)
 READY_S = 540
 PYTHON = str(FOLDER / "bin/python")
-SERVER = str(Path(__file__).parents[2] / "examples/sharded_server.py")
+SERVER = str(REPOSITORY / "examples/sharded_server.py")
 MAKE_LAYER = """
 import sys, torch, safetensors.torch
 for rank, rows in enumerate(torch.arange(24.0).reshape(6, 4).chunk(3)):

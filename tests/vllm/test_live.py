@@ -10,8 +10,7 @@ from urllib.error import HTTPError
 import pytest
 import tomli_w
 
-from tests.conftest import Up
-from tests.support.clusters import eventually
+from tests.support.clusters import Up, eventually
 from tests.vllm import on_cpu
 from tests.vllm.on_cpu import complete, stream
 from weightline.client import Client, State, WeightlineError

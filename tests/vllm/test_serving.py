@@ -9,8 +9,7 @@ import psutil
 import pytest
 import tomli_w
 
-from tests.conftest import Up
-from tests.support.clusters import eventually, weightline_json
+from tests.support.clusters import Up, eventually, weightline_json
 from tests.support.launcher import marked
 from tests.vllm import on_cpu
 from tests.vllm.on_cpu import complete, stream

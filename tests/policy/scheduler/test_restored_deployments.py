@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.support.deployments import chat, crash, deployed
+from tests.support.deployments import chat, crash, restored
 from tests.support.scheduling import Fleet
 from weightline.controller.recovery import _commands_for
 from weightline.etcd.lasting import Enrolled, Lasting, release_digest
@@ -12,18 +12,6 @@ from weightline.records import commands
 from weightline.records.machines import Duty, Enrolment
 from weightline.records.reports import Holding, Phase
 from weightline.records.starts import StartSpec, State
-
-
-def restored() -> tuple[Fleet, str]:
-    """The backup's replica has ended long ago. Also returns the machine that has yet to report."""
-    fleet = deployed(2, 1)
-    (gone,) = fleet.running()
-    (late,) = fleet.catalog.machines.keys() - {gone.machine}
-    fleet.catalog.apply(chat(fleet).as_restored(fleet.now))
-    fleet.silence(late)
-    fleet.fail_over()
-    crash(fleet, gone)
-    return fleet, late
 
 
 @pytest.mark.parametrize("late_s", [0.25, 10, 20, 200])
