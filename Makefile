@@ -15,7 +15,7 @@ demo: setup
 
 # It needs root, to confine a real kubelet in a user namespace.
 demo-kubernetes: setup
-	$(BIN)/python -m tests.kubernetes.demo
+	$(BIN)/python -m tests.system.kubernetes.demo
 
 # A test cluster is a dozen processes, so one test worker gets four cores.
 test: setup
@@ -23,13 +23,13 @@ test: setup
 
 # It installs 3.5 GB on first use, and takes six to ten minutes.
 test-vllm: setup
-	$(BIN)/python -m tests.vllm.install
-	$(BIN)/pytest tests/vllm
+	$(BIN)/python -m tests.support.vllm.install
+	$(BIN)/pytest tests/system/vllm
 
 # It needs root, buildah and mmdebstrap.
 test-image: setup
-	tests/kubernetes/build_image.sh .venv/image.tar
-	WEIGHTLINE_TEST_IMAGE=.venv/image.tar $(BIN)/pytest tests/kubernetes/test_real_kubelet.py tests/kubernetes/test_controller_pods.py
+	tests/system/kubernetes/build_image.sh .venv/image.tar
+	WEIGHTLINE_TEST_IMAGE=.venv/image.tar $(BIN)/pytest tests/system/kubernetes/test_real_kubelet.py tests/system/kubernetes/test_controller_pods.py
 
 lint: setup
 	$(BIN)/ruff check .

@@ -26,7 +26,7 @@ the orders, and sends a command to adopt what they lack. Either can be first:
 2. A start is placed only if the report that shows its pin shows no live server on its GPUs. Until then it is queued, and an adoption moves it.
 3. So a placed rival can only mean that the adoption is late, and it is dropped.
 
-Rule 2 costs nothing otherwise, since GPUs are handed out only after an exit is reported. `tests/policy/scheduler/test_restore.py` runs the real agent
+Rule 2 costs nothing otherwise, since GPUs are handed out only after an exit is reported. `tests/unit/policy/scheduler/test_restore.py` runs the real agent
 and scheduler through restores to random backups, with both ways delayed. 600 seeds pass. Of the 30 in CI, 7 fail without rule 2 and 4 without rule 3.
 None fails without rule 1, because that agent reports again, so it has a test of its own.
 
@@ -67,4 +67,4 @@ a restore into a cluster made afresh on the same origin. So a restore compares v
 | 407, five kinds | b1d4aab | 3.5.30 | 110 | 3,870 | 5, 1 | 0 |
 | 408, `--hosts --controllers 5`, five kinds | b1d4aab | 3.4.16 | 94 | 3,608 | 1, 6 | 0 |
 
-A seed does not fix when a purge falls, so the second run of 405 need not have met the case. `tests/catalog/test_commands.py` always does.
+A seed does not fix when a purge falls, so the second run of 405 need not have met the case. `tests/system/catalog/test_commands.py` always does.

@@ -66,7 +66,7 @@ If its second pool is refused a thread, the answer is never delivered and no err
 | Reads ahead of the origin, and the client's buffers for them | 67 + 16 x 0.7 | 78 |
 | Sum | | 247 |
 
-The counts are enforced; the allowances for buffers inside OpenSSL and obstore are estimates. `tests/transfer/test_bounds.py` fetches 42
+The counts are enforced; the allowances for buffers inside OpenSSL and obstore are estimates. `tests/contract/transfer/test_bounds.py` fetches 42
 versions with the largest chunks at once, from the origin and a peer, while 96 peers ask and never read: 182, 188 and 197 MB.
 Outside the bound are chunk lists, which grow with the files being moved, and re-reads, whose workers are processes of their own.
 

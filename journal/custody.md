@@ -84,8 +84,8 @@ In `bench/planner_scale.py` a placement takes 172 and 183 µs, against 175 and 1
 
 ## Tests that changed
 
-`tests/simulation/losses.py` replaces two seeded tests whose controller was played by hand. It runs the real leader, and allows one thing more: a copy may go while a custodian's has rotted unseen.
-The tests of vouching between agents became stories in `tests/policy/test_custody.py`. A purged copy may now go on any list of the origin's other versions that was made for this catalog, where it needed one made after its purge.
+`tests/support/simulation/losses.py` replaces two seeded tests whose controller was played by hand. It runs the real leader, and allows one thing more: a copy may go while a custodian's has rotted unseen.
+The tests of vouching between agents became stories in `tests/unit/policy/test_custody.py`. A purged copy may now go on any list of the origin's other versions that was made for this catalog, where it needed one made after its purge.
 
 ## Against 0.6.0 on quiet cores
 

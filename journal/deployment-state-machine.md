@@ -12,7 +12,7 @@ Release 0.3.0 had one function for each symptom and no stated invariants. On run
 
 ## The decision
 `policy/scheduler/deployments/rollout.py` states eight invariants, and makes one pass in a fixed order: take a census, stop what is not needed, start
-what is missing, make room, explain. `tests/simulation/rollouts.py` judges the invariants from commits alone, under silent machines, unhealthy
+what is missing, make room, explain. `tests/support/simulation/rollouts.py` judges the invariants from commits alone, under silent machines, unhealthy
 servers, clock steps, new leaders, competing starts, and retired and purged versions.
 
 The simulation found four faults in the first draft, which the hand-written tests had passed:

@@ -6,7 +6,7 @@ Release 0.6.0 let a new cluster restore another's backup, and inferred whether t
 had ever enrolled. Each takeover could change the cluster's id, so the lasting facts had eleven fields and a merge that depended on order. A recovery then united the retirements of every
 cluster on the origin. Over twenty entries in `bugs/` mend this case by case, and four known issues were left, one of which lost data.
 
-Neither the simulation nor the fault suite had ever held a drill, so the first step was a simulation (`tests/simulation/disasters.py`). It runs two live fleets and any number of standbys on one origin.
+Neither the simulation nor the fault suite had ever held a drill, so the first step was a simulation (`tests/support/simulation/disasters.py`). It runs two live fleets and any number of standbys on one origin.
 The API's handlers, the founding, the recovery, the scheduler and the agents' logic are real; etcd and the bucket are dictionaries beneath the real clients. Each run takes 14 random steps, and in a drill the operator tries everything harmful.
 On 0.6.0's design, with the new refusals left out, 100 seeds gave these first failures:
 

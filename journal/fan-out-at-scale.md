@@ -29,7 +29,7 @@ and repeats of one setting differ by about 0.03, so only larger or repeated diff
 | 39 hops in steps | A tier's spare slots were at the bottom of its trees | One slot of each stripe is kept just below the top |
 | New connections stayed lossy | Their windows were two round trips plus 80 ms, and under load the least round trip includes the queues | The window is the larger of the two |
 
-In the fluid model of `tests/support/fanout.py`, with 4 stripes and racks of 40:
+In the fluid model of `tests/support/policy/fanout.py`, with 4 stripes and racks of 40:
 
 | Machines | Depth | Connections changed by a new leader | By each death, with 5% dead | Depth after that | After 5% more and a new leader |
 |---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 The tests of the Kubernetes code were written with it, and try one fault at a time. Nothing had run Pods under constant eviction
-while several things failed at once, or tried Pods that are valid but odd. So `tests/faults/pods` and a review were done apart from that code.
+while several things failed at once, or tried Pods that are valid but odd. So `tests/support/faults/pods` and a review were done apart from that code.
 The promises are listed in `docs/promises.md`. Unlike [the first suite](fault-testing.md), this one was written after reading the source.
 
 ## Decisions

@@ -8,7 +8,7 @@ and to explain violations. A few faults were added later.
 
 ## Decisions
 
-**Record first, judge later.** Clients, servers and faults append JSON lines; `tests/faults/checks` is a pure function of them. The same
+**Record first, judge later.** Clients, servers and faults append JSON lines; `tests/support/faults/checks` is a pure function of them. The same
 checker then serves one machine and many, a failure can be judged again, and each check is tested on a made-up record (`test_checks.py`).
 
 **No general linearizability search.** A start only moves forwards, so comparing each sighting with the first sighting of each distinct state
@@ -111,7 +111,7 @@ None of this found a fault in the product on the first records that it judged, 0
 
 ## Can the checker fail?
 
-`python -m tests.faults.sabotage`, 60 s of faults on four machines each:
+`python -m tests.support.faults.sabotage`, 60 s of faults on four machines each:
 
 | Switched off | Reported, among others |
 |---|---|
@@ -389,7 +389,7 @@ power loss is a fault of its own; the times above come from the witnesses' boots
 | Threads in `test_bounds.py` | The bound had grown from 228 to 836 with the reads in flight, and 175 are used. It is 226 plus the origin client's threads again |
 | Memory in `test_bounds.py` | From 280 to 601 MB, of which 450 to 500 are used. The manual's limits have changed to match |
 | Read-ahead in `test_fetch.py` | It follows the [new reader](origin-reader.md), but is weak: twelve times what has arrived soon covers a model of 4 MB, so it bounds little but the first window |
-| An unlisted pin in `tests/agent/scene.py` | Only on a slow disk, and only for the start's main version, as the manual says |
+| An unlisted pin in `tests/support/agent/scene.py` | Only on a slow disk, and only for the start's main version, as the manual says |
 
 The 30 s test once reported `slow_return` (18.2 s) at a load average of 110 to 230 on 32 cores. That was the host. The catalog had had only 400 keyed requests, too few for the fault above.
 Every step of reopening was slow: 5.3 s to the first invitation and 4.6 s for the first join, against 0.8 and 0.3 s when the same run began. The client, which does little, itself stood still for 5.7 of the 18 s,

@@ -36,7 +36,7 @@ must stay would bar a machine, which cannot happen on a real disk. So its old ve
 
 A block is charged once, when it is first sent to the disk. The first draft told files apart by path, which would have charged a copy again after its rename, and
 not at all if it was fetched again into a reused inode. It uses the inode's generation instead.
-If the write-back ever moves into native code, it will pass this by. `tests/lab/test_playing.py` then fails, since it times a start onto a slow disk.
+If the write-back ever moves into native code, it will pass this by. `tests/system/lab/test_playing.py` then fails, since it times a start onto a slow disk.
 
 The kernel's own background write-back is not modelled. That is true of files of this size, but it makes the baseline commit, which syncs only at the end, pay two floors.
 

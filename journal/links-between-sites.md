@@ -57,7 +57,7 @@ The first and third failed 6 of 16 seeds between them, and the second 3 of 100.
 | 256 shards of two-byte marks, as often wrong | 140 kB | 550 bytes |
 
 So a summary has parts, each of which replaces the last, and a token bucket for each link decides when changed parts go. Shards take turns with the small parts, which would otherwise wait minutes behind a first exchange.
-In `tests/sites/test_summaries.py`, with every part changing each second, a site sends 0.85 Mbit/s with headers and beats. A new link begins from nothing, so such a site's versions take up to five minutes to be whole there.
+In `tests/unit/sites/test_summaries.py`, with every part changing each second, a site sends 0.85 Mbit/s with headers and beats. A new link begins from nothing, so such a site's versions take up to five minutes to be whole there.
 Standbys hold the last summaries, so a change of leader loses none. A part used to be sent only when it changed. After a power cut, a test once saw a wrong count of machines for 90 s.
 We did not trace it. A standby that still takes itself for the leader drops what it is told, which would explain it. Parts are now repeated every 30 beats.
 

@@ -128,7 +128,7 @@ So the first pin after an agent's restart is three times slower than before if t
 
 ## Tests
 
-`tests/agent/test_residency.py` runs against the kernel, on ext4 and XFS: four kinds of writer with the time stamps put back, a writer who was there first, one who comes behind the hash,
+`tests/contract/agent/test_residency.py` runs against the kernel, on ext4 and XFS: four kinds of writer with the time stamps put back, a writer who was there first, one who comes behind the hash,
 and a memory cgroup at five limits with every page rotten beneath the cache. Swap was not tried. `test_real_memory.py` does the same with real agents and a restart, and
 `test_random_lives.py` mixes rot, reclaim and direct runtimes into its random faults.
 

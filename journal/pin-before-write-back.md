@@ -80,5 +80,5 @@ That took 1.02 s in four threads and 0.27 s in one, so small files no longer cou
 
 ## Tests
 
-`tests/agent/test_real_memory.py` runs real agents on a loop device whose writes fail or whose power is lost. It zeroes a staged page under a server, and follows the server's view through the commit.
+`tests/system/agent/test_real_memory.py` runs real agents on a loop device whose writes fail or whose power is lost. It zeroes a staged page under a server, and follows the server's view through the commit.
 `test_memory.py` loses power at every step of the flush on the fake disk.

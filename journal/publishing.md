@@ -36,8 +36,8 @@ Instead, each side writes before it looks (holds and marks; see `origin/purge.py
 delete hits only the copy that was marked. No clock is involved. Holds also protect versions that a restored catalog
 has forgotten.
 
-`tests/origin/test_purge.py` pauses both sides at seeded requests. With marks ignored, 3 of its 60 cases fail; with holds
-ignored, 24. `tests/publish/test_faults.py` runs the race on a live cluster while the origin and controllers are killed,
+`tests/contract/origin/test_purge.py` pauses both sides at seeded requests. With marks ignored, 3 of its 60 cases fail; with holds
+ignored, 24. `tests/system/publish/test_faults.py` runs the race on a live cluster while the origin and controllers are killed,
 paused and cut off: in the one run that was counted, 200 versions were published, read back and purged, and none lost a byte.
 
 Reading the API's code turned up a hole: publishing a purged version's bytes again revived it, and a paused purge would

@@ -47,7 +47,7 @@ Those rows used runs of 8 MiB. Each run takes its huge pages in one call, which 
 
 With that, 1.2 GB with AVX2 gave 1.09 GB/s on one core and 4.9 on four. Five hops cost 0.99 core-s/GB against 0.45 for one. Sixteen cores have not been timed. A file takes one write at a time, which will limit a release of one file.
 
-`python -m tests.faults.rebuilds`, with 2% changed, let 0.011 copies into each site, also with new machines, a damaged base, a kill or a cut. A site whose gateway read the origin for a guest took 0.022.
+`python -m tests.support.faults.rebuilds`, with 2% changed, let 0.011 copies into each site, also with new machines, a damaged base, a kill or a cut. A site whose gateway read the origin for a guest took 0.022.
 With a delta file gone or changed at the origin, 0.69 to 1.06 copies entered. A group of two moved to a new release of 120 MB in 0.24 to 0.30 s, where its first had taken 1.6 s.
 
 ## What went wrong

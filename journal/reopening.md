@@ -72,7 +72,7 @@ A founding still misses both the 5 s and the 15 s with such a history.
 
 ## How it was tested
 
-`tests/support/catalog_model.py` now resumes members too. At first it proved little: with any of the first three rules that we took out, 300 runs still passed. Its old disks came from earlier crashes, and
+`tests/support/catalog/model.py` now resumes members too. At first it proved little: with any of the first three rules that we took out, 300 runs still passed. Its old disks came from earlier crashes, and
 so from earlier eras. They now also come from the last second, and some runs are calmer, so that the catalog is open when it fails.
 
 The final rules passed 5,000 runs, half with three replicas and half with five, in which 25,396 members resumed. With one rule taken out, of 1,000 runs:
@@ -85,7 +85,7 @@ The final rules passed 5,000 runs, half with three replicas and half with five, 
 
 So those last four rest on the argument above, and the model does not show that they are enough.
 
-`tests/catalog/test_resumption.py` and `test_resumption_rules.py` therefore have a directed case for each rule, and real members with rolled-back and damaged disks.
+`tests/contract/catalog/test_resumption.py` and `test_resumption_rules.py` therefore have a directed case for each rule, and real members with rolled-back and damaged disks.
 We took 26 conditions out of the code, one at a time, and these cases noticed 25. The other repeats a check that is made again before a member starts.
 
 ## What a second reading found

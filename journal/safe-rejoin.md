@@ -52,7 +52,7 @@ counts only for a minority, which cannot be acknowledging writes.
 
 ## How it was tested
 
-`tests/support/catalog_model.py` runs the real decisions on a toy Raft, with news up to 8 s late and out of order, one-way cuts,
+`tests/support/catalog/model.py` runs the real decisions on a toy Raft, with news up to 8 s late and out of order, one-way cuts,
 pauses, crashes, a minority of disks that roll back to any earlier state, and a wall clock that stands still. The final code passed
 10,000 runs (5,000 seeds each for three and five replicas) with 106,862 foundings. With one rule taken out, of 600 runs:
 
@@ -66,7 +66,7 @@ pauses, crashes, a minority of disks that roll back to any earlier state, and a 
 | An invitation names one spell | 600 started a member twice |
 | Who has backed another founder does not found in that spell | none; it stays because the argument for rule 1 needs it |
 
-On real controllers, `tests/catalog/test_faults.py` ran 318 random faults (kill, crash, pause, cuts, wiped and rolled-back disks,
+On real controllers, `tests/system/catalog/test_faults.py` ran 318 random faults (kill, crash, pause, cuts, wiped and rolled-back disks,
 often in mid-recovery) over 24,305 acknowledged writes, lost none, and never needed an operator. 100 of those faults came before rule 3.
 Real power loss was not part of it; torn logs were written by hand.
 
@@ -115,7 +115,7 @@ The one that we install by ourselves is 3.4.16, past its end of life, because co
 | etcd's own release archives | We test without the internet, and an installer that has never run is worse than an old program |
 
 So the default stays, and a current etcd on PATH is the advice. Since no member is ever started twice, an upgrade is only a return: the new
-program joins empty and copies the catalog. Only a founder opens files that an older etcd wrote. `tests/install/test_upgrade.py` does both when a newer etcd is on PATH, and
+program joins empty and copies the catalog. Only a founder opens files that an older etcd wrote. `tests/system/install/test_upgrade.py` does both when a newer etcd is on PATH, and
 passed with 3.5.1, as did `tests/catalog`.
 
 Reading etcd's change log for what we rely on found one fault that touches a promise: a paused member could answer a linearizable read with old data

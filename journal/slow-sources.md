@@ -9,7 +9,7 @@ after 60 s. These decisions were mixed with sockets and clocks in one class, whe
 ## What is slow
 
 Nobody states a link's rate, and in a tree most waiting is somebody else's fault. These options were reasoned through, and the chosen
-ones are played on a made-up clock in `tests/transfer/test_stripe_machine.py`.
+ones are played on a made-up clock in `tests/unit/transfer/test_stripe_machine.py`.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

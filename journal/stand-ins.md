@@ -25,10 +25,10 @@ which changes the order of timers that are due at the same instant. Passing the 
 ## The fakes
 | Real thing | Stand-in | Shared tests |
 |---|---|---|
-| An agent's disk | `FakeDisk` | `tests/agent/test_disk_contract.py` |
-| The catalog on etcd | `FakeCatalog` | `tests/catalog/test_contract.py` |
-| An S3 server | The own origin, and `FakeBucket` | `tests/origin/test_bucket_contract.py` |
-| A kubelet | `tests/support/kubelets.py` | None. A real kubelet has tests of its own |
+| An agent's disk | `FakeDisk` | `tests/contract/agent/test_disk_contract.py` |
+| The catalog on etcd | `FakeCatalog` | `tests/contract/catalog/test_contract.py` |
+| An S3 server | The own origin, and `FakeBucket` | `tests/contract/origin/test_bucket_contract.py` |
+| A kubelet | `tests/support/kubernetes/kubelets.py` | None. A real kubelet has tests of its own |
 
 The bucket's contract showed that the fake could not delete, ignored conditional writes, and served ranges past the end. It does all three properly now.
 

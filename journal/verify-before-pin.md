@@ -106,7 +106,7 @@ sector would then kill the agent with SIGBUS.
 
 ## Holes in "recently read"
 
-Random orders and faults on a fake disk (`tests/agent/test_random_lives.py`), and thinking about what they showed, found these.
+Random orders and faults on a fake disk (`tests/simulation/agent/test_random_lives.py`), and thinking about what they showed, found these.
 
 | Hole | Fix |
 |---|---|

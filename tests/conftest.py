@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.clusters import Up
+from tests.support.clusters.local import Up
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
 

@@ -27,7 +27,7 @@ import tomli_w
 from bench.agent.warm_start import MAPPING_SERVER, timed_start
 from bench.bursts.slow_disks import slow_down
 from bench.memory import touch_free_memory
-from tests.support.clusters import eventually
+from tests.support.clusters.local import eventually
 from weightline.client import Client
 from weightline.lab.cluster import LocalCluster
 from weightline.records.units import parse_bytes, parse_rate

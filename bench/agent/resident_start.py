@@ -20,8 +20,8 @@ import tomli_w
 
 from bench.agent.memory import publish
 from bench.agent.warm_start import MAPPING_SERVER
-from tests.support.clusters import eventually, restart_agent
-from tests.support.loop_disk import drop_cache, own_cgroup
+from tests.support.agent.loop_disk import drop_cache, own_cgroup
+from tests.support.clusters.local import eventually, restart_agent
 from weightline.client import State
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder

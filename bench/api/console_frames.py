@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from tests.support.console import browser_page, made_up_snapshot
+from tests.support.clusters.console import browser_page, made_up_snapshot
 from weightline.client import ClusterFile
 from weightline.lab.cluster import LocalCluster
 

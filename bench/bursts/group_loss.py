@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from tests.support.clusters import eventually
+from tests.support.clusters.local import eventually
 from weightline.client import Client, ClusterFile
 from weightline.lab.bench.meters import Meters
 from weightline.lab.cluster import LocalCluster

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from statistics import median
 from tempfile import TemporaryDirectory
 
-from tests.support.clusters import eventually, publish
+from tests.support.clusters.local import eventually, publish
 from weightline.client import ClusterFile
 from weightline.lab.bench.meters import Meters
 from weightline.lab.cluster import LocalCluster

@@ -13,8 +13,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from statistics import median
 
-from tests.support.clusters import eventually, publish
-from tests.support.loop_disk import loop_disk, own_cgroup
+from tests.support.agent.loop_disk import loop_disk, own_cgroup
+from tests.support.clusters.local import eventually, publish
 from weightline.client import State
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder

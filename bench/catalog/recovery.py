@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from tests.support.clusters import eventually, publish
+from tests.support.clusters.local import eventually, publish
 from weightline.lab.cluster import LocalCluster
 from weightline.records.reasons import WeightlineError
 

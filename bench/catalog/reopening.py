@@ -17,7 +17,7 @@ from itertools import chain
 
 from aetcd import rpc
 
-from tests.support.clusters import eventually, publish
+from tests.support.clusters.local import eventually, publish
 from weightline.client import Client
 from weightline.common.config import ControllerConfig, load
 from weightline.etcd import codec, staging

@@ -20,7 +20,7 @@ from time import monotonic
 
 import uvloop
 
-from tests.support.catalog import Replicas, note, running_replicas, until
+from tests.support.catalog.replicas import Replicas, note, running_replicas, until
 from weightline.catalog import operations
 from weightline.records.catalog import Change, Fence
 from weightline.records.machines import Inventory

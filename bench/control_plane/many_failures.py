@@ -26,8 +26,8 @@ from tempfile import TemporaryDirectory
 from typing import TypeVar
 from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
-from tests.support.clusters import eventually
-from tests.support.crashable import run_at, write_runtimes, write_weights
+from tests.support.clusters.local import eventually
+from tests.support.servers.crashable import run_at, write_runtimes, write_weights
 from weightline.client import Client, ClusterFile, WeightlineError
 from weightline.lab.cluster import LocalCluster
 from weightline.records.views import StartView

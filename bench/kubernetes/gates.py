@@ -21,8 +21,8 @@ from lightkube import KubeConfig
 from lightkube.resources.core_v1 import Pod
 
 from bench.control_plane.fleet import Fleet, light_fleet
-from tests.support.gates import running_gates
-from tests.support.kubernetes import ControlPlane, control_plane, node, pod
+from tests.support.kubernetes.control_plane import ControlPlane, control_plane, node, pod
+from tests.support.kubernetes.gates import running_gates
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.watching import follow

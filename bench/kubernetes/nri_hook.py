@@ -18,8 +18,8 @@ from pathlib import Path
 from google.protobuf.empty_pb2 import Empty
 from google.protobuf.unknown_fields import UnknownFieldSet
 
-from tests.support.clusters import eventually
-from tests.support.installed_chart import Installation, container_pod, empty_cluster
+from tests.support.clusters.local import eventually
+from tests.support.kubernetes.installed_chart import Installation, container_pod, empty_cluster
 
 EMPTY, REAL = b"/var/lib/empty", b"/var/lib/real"
 _PLUGIN, _RUNTIME = 1, 2

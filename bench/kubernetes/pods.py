@@ -28,9 +28,9 @@ from lightkube import ApiError
 from lightkube.resources.apps_v1 import Deployment
 from lightkube.resources.core_v1 import Pod
 
-from tests.support.gates import join_kubernetes, running_gates
-from tests.support.kubelets import Kubelets, running_kubelets
-from tests.support.kubernetes import ControlPlane, control_plane, pod, pod_spec
+from tests.support.kubernetes.control_plane import ControlPlane, control_plane, pod, pod_spec
+from tests.support.kubernetes.gates import join_kubernetes, running_gates
+from tests.support.kubernetes.kubelets import Kubelets, running_kubelets
 from weightline.client import Client, ClusterFile
 from weightline.kubernetes.pods import GATE
 from weightline.lab.bench.meters import Meters

@@ -17,8 +17,8 @@ from statistics import median
 from typing import Any
 from urllib.request import urlopen
 
-from tests.support.clusters import eventually
-from tests.support.installed_chart import CHECK, Installation, container_pod, installed_chart
+from tests.support.clusters.local import eventually
+from tests.support.kubernetes.installed_chart import CHECK, Installation, container_pod, installed_chart
 from weightline.records.units import parse_bytes
 
 VERSION = "model:1"

@@ -12,8 +12,8 @@ import time
 from pathlib import Path
 from tempfile import gettempdir
 
-from tests.support.clusters import eventually, publish, sha256_of_files
-from tests.support.deltas import nudged
+from tests.support.clusters.local import eventually, publish, sha256_of_files
+from tests.support.publish.deltas import nudged
 from weightline.client import Client
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder

@@ -26,7 +26,7 @@ from blake3 import blake3
 from obstore.store import S3Store
 
 from bench.memory import touch_free_memory
-from tests.support.seaweed import s3_server
+from tests.support.origin.seaweed import s3_server
 from weightline.client import Client, ClusterFile
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder

@@ -17,7 +17,7 @@ from itertools import product
 from pathlib import Path
 
 from bench.memory import touch_free_memory
-from tests.support.deltas import delta_file, nudged
+from tests.support.publish.deltas import delta_file, nudged
 from weightline.agent.store.leases import Lease
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.common.config import AgentConfig, OriginAccess

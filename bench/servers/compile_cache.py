@@ -1,6 +1,6 @@
 """A real vLLM's start with an empty compile cache, against one with a cache that another machine built.
 
-    python -m tests.vllm.install && python -m bench.servers.compile_cache [--runs 3]
+    python -m tests.support.vllm.install && python -m bench.servers.compile_cache [--runs 3]
 
 Every start is on a machine that has never run the model, and is timed from the request to the first token, so
 fetching the weights and the cache counts. The last start is on a machine that has its own cache.
@@ -13,8 +13,8 @@ from pathlib import Path
 
 import tomli_w
 
-from tests.support.clusters import eventually
-from tests.vllm import on_cpu
+from tests.support.clusters.local import eventually
+from tests.support.vllm import on_cpu
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
 

@@ -26,7 +26,7 @@ import tomli_w
 from bench.agent.memory import STALE_S
 from bench.agent.warm_start import drop_pages
 from bench.memory import touch_free_memory
-from tests.support.clusters import eventually
+from tests.support.clusters.local import eventually
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree

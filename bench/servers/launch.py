@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tests.support.launcher import Launcher, kill_servers, launcher
+from tests.support.agent.launcher import Launcher, kill_servers, launcher
 from weightline.policy.agent.events import ServerExited, ServerReady
 
 IMPORTER = """

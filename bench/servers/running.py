@@ -1,7 +1,7 @@
 """What a prestart and a reload save, on a real local cluster with a full, throttled disk.
 
     python -m bench.servers.running prestart [--size 1GB] [--rate 125MB/s] [--runs 3]
-    python -m tests.vllm.install && python -m bench.servers.running vllm [--rate 25MB/s] [--runs 3]
+    python -m tests.support.vllm.install && python -m bench.servers.running vllm [--rate 25MB/s] [--runs 3]
 
 `prestart` times cold starts of a stand-in whose start-up sleeps for as long as the fetch should take, and
 which maps its files. `vllm` times a compiled vLLM to its first token: a new release by a restart, with and
@@ -18,9 +18,9 @@ from pathlib import Path
 
 import tomli_w
 
-from tests.support import engine
-from tests.support.clusters import eventually
-from tests.vllm import on_cpu
+from tests.support.clusters.local import eventually
+from tests.support.servers import engine
+from tests.support.vllm import on_cpu
 from weightline.client import Client, State
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder

@@ -14,7 +14,7 @@ from itertools import count, product
 from random import Random
 from statistics import fmean
 
-from tests.support.planning import Bench
+from tests.support.policy.planning import Bench
 from weightline.lab.workloads.summary import percentile
 from weightline.records.catalog import Deletion
 from weightline.records.deployments import Deployment

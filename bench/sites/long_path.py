@@ -16,8 +16,8 @@ from contextlib import AsyncExitStack, nullcontext, suppress
 from itertools import pairwise
 from pathlib import Path
 
-from tests.sites.behind_nat import PUBLIC, Gap, run
-from tests.support.transfer import Model, Rig, transfer_rig
+from tests.support.transfer.behind_nat import PUBLIC, Gap, run
+from tests.support.transfer.rig import Model, Rig, transfer_rig
 from weightline.lab.scratch import scratch_folder
 from weightline.net.pki.authority import Authority
 from weightline.policy.sites.entrances import gateway_at

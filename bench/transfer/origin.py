@@ -29,8 +29,8 @@ import psutil
 from blake3 import blake3
 
 from bench.memory import touch_free_memory
-from tests.support.origin import StandInOrigin, configure_origin, origin_process, save
-from tests.support.seaweed import s3_server
+from tests.support.origin.seaweed import s3_server
+from tests.support.origin.stand_in import StandInOrigin, configure_origin, origin_process, save
 from weightline.client import Client, ClusterFile, State
 from weightline.common import config
 from weightline.common.config import OriginAccess, OriginConfig

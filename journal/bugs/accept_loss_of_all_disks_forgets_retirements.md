@@ -8,7 +8,7 @@
 
 **Fix.** The founder keeps the id after an accepted loss too, and takes it from the others' news if it has never seen it. A version that is saved again from the origin stays retired or purged if any cluster's list there says so, which covers a new cluster on the same origin.
 
-**Test.** `test_accepting_the_loss_of_every_disk_keeps_the_lasting_facts` in `tests/catalog/test_operator_slips.py`.
+**Test.** `test_accepting_the_loss_of_every_disk_keeps_the_lasting_facts` in `tests/system/catalog/test_operator_slips.py`.
 
 **Cost.** One more listing of the origin in each recovery.
 

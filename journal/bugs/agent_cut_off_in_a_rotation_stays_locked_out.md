@@ -8,7 +8,7 @@
 
 **Fix.** The agent renews within about 20 s once five connections to controllers in a row have brought no message, or the origin has answered a fetch with 401.
 
-**Test.** `test_an_agent_that_missed_a_rotation_renews_as_soon_as_it_is_refused` in `tests/install/test_missed_changes.py`.
+**Test.** `test_an_agent_that_missed_a_rotation_renews_as_soon_as_it_is_refused` in `tests/system/install/test_missed_changes.py`.
 
 **Cost.** While every controller is frozen, or the origin refuses a good token, each agent concerned asks for a renewal every 10 to 20 s.
 

@@ -12,6 +12,6 @@ which a clone has only a copy of. A keeper of 0.5.0 lacks that, and counts as th
 
 **What lost.** The store's inode changes when it is wiped under running servers, whose GPUs would then be given away. The PID namespace alone misses containers that share the host's.
 
-**Test.** `tests/agent/test_neighbours.py`. Four of its cases failed before the fix. The other six hold an agent to adopting its own servers, also those of 0.5.0, after a wipe or a change of disk.
+**Test.** `tests/contract/agent/test_neighbours.py`. Four of its cases failed before the fix. The other six hold an agent to adopting its own servers, also those of 0.5.0, after a wipe or a change of disk.
 
 **Cost.** A few reads of `/proc` for each server's process when an agent starts. A neighbour of 0.5.0 that shares the PID namespace is still mistaken, as it mistakes this agent, until the servers that it launched have ended.

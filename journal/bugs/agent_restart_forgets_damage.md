@@ -17,8 +17,8 @@ other Pod that is held back gets the event `CopyDamaged`.
 the repair needs room that a full disk lacks, so the circle would remain. A fixed deadline for every budget would delete Pods
 whose successors are merely loading.
 
-**Test.** `test_a_pods_damage_is_still_reported_after_the_agent_restarts` and the test after it in `tests/agent/test_pods.py`, and
-the two tests of budgets in `tests/kubernetes/test_node_changes.py`.
+**Test.** `test_a_pods_damage_is_still_reported_after_the_agent_restarts` and the test after it in `tests/unit/policy/agent/test_pods.py`, and
+the two tests of budgets in `tests/system/kubernetes/test_node_changes.py`.
 
 **Cost.** In such a circle the Pods of one copy go together, which is more than their budget allows. The gate controller may now
 delete Pods and list budgets. A budget that allows no disruption still keeps its Pods on the damaged copy.

@@ -11,7 +11,7 @@ catalog was away.
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/kubernetes/test_steering.py`.
+**Test.** `tests/unit/kubernetes/test_steering.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A look fetches one byte, for the audit and for publishers alike, and an archive tier's refusal means that the object is gone. `AccessDenied` for an object in place, just after the origin has listed its link, counts as damage until the object is read. Any other refusal leaves that file unknown: it is neither flagged nor cleared, hides no damage in other files, and [passes no check](drain_wait_leaves_last_copy.md).
 
-**Test.** `test_an_archived_file_is_damaged_and_no_new_version_counts_on_it`, `test_an_object_in_place_that_nodes_are_denied_is_lost_until_it_is_read` and `test_a_refusal_neither_flags_nor_clears_a_file_nor_hides_another` in `tests/origin/test_known_damage.py`.
+**Test.** `test_an_archived_file_is_damaged_and_no_new_version_counts_on_it`, `test_an_object_in_place_that_nodes_are_denied_is_lost_until_it_is_read` and `test_a_refusal_neither_flags_nor_clears_a_file_nor_hides_another` in `tests/contract/origin/test_known_damage.py`.
 
 **Cost.** Files of one chunk cost the audit one more request. Taking away the nodes' right to read a bucket flags the versions that lie in it, since that answer cannot be told from a deletion.

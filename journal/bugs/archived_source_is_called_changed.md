@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing.
 
-**Test.** `test_an_archived_object_is_refused_as_such` in `tests/publish/test_azure.py`.
+**Test.** `test_an_archived_object_is_refused_as_such` in `tests/system/publish/test_azure.py`.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ And a ready server was adopted as `placed`. The pass in that same step took it f
 
 **Not changed.** A write that gives only a count confirms the backup's release, so the deployment rolls back to that release, within its limits.
 
-**Test.** `test_setting_it_does_not_end_the_wait_for_reports` and `test_a_ready_server_that_is_adopted_late_is_not_stopped_as_one_that_loads` in `tests/policy/scheduler/test_restored_deployments.py`.
+**Test.** `test_setting_it_does_not_end_the_wait_for_reports` and `test_a_ready_server_that_is_adopted_late_is_not_stopped_as_one_that_loads` in `tests/unit/policy/scheduler/test_restored_deployments.py`.
 `test_replicas_of_a_deployment_that_the_backup_lacks_serve_until_it_is_made_again` had passed because of this bug, which killed its third replica. It now requires that this one serves on and then drains.
 
 **Cost.** If a machine is silent at a restore, a new count or release takes effect up to 15 s later.

@@ -8,7 +8,7 @@
 
 **Fix.** `backup_target` follows links, and refuses anything that is not a plain file before it opens it. A restore refuses such a path too, and `-` is refused.
 
-**Test.** `tests/catalog/test_backup_files.py`.
+**Test.** `tests/system/catalog/test_backup_files.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The folder's name includes the version that fills it. A folder whose server ended before it was ready is deleted once it is idle, since it may hold a torn entry.
 
-**Test.** `test_a_bad_cache_reaches_no_other_release_and_a_torn_one_no_later_start` in `tests/agent/test_what_servers_leave.py`.
+**Test.** `test_a_bad_cache_reaches_no_other_release_and_a_torn_one_no_later_start` in `tests/contract/agent/test_what_servers_leave.py`.
 
 **Cost.** A start without `--with cache=` no longer gains from an earlier one with it, and a failed start costs its cache.

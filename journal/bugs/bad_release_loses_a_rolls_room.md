@@ -8,7 +8,7 @@
 
 **Fix.** The room of a replica that fails during a roll is due to its deployment again.
 
-**Test.** `test_a_roll_keeps_its_room_on_a_held_back_machine_when_a_new_server_fails` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_a_roll_keeps_its_room_on_a_held_back_machine_when_a_new_server_fails` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** On a full fleet, the machine stays closed to others during the roll's pause, unless a stand-in takes the room. A failover in that pause forgets the claim.
 

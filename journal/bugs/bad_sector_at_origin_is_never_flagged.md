@@ -8,6 +8,6 @@
 
 **Fix.** The origin logs the error and remembers the spot. It answers 404 for that object for as long as the spot cannot be read, and deletes nothing. A look whose read breaks off asks once more.
 
-**Test.** `test_a_file_is_lost_for_as_long_as_the_disk_cannot_read_it` in `tests/origin/test_disk_faults.py`.
+**Test.** `test_a_file_is_lost_for_as_long_as_the_disk_cannot_read_it` in `tests/contract/origin/test_disk_faults.py`.
 
 **Cost.** Each request for such an object reads the bad spot again. An error from `stat` or `open` still counts as an outage, so nothing is flagged and no last copy goes.

@@ -8,6 +8,6 @@
 
 **Fix.** It begins after them.
 
-**Test.** `test_the_trim_at_start_up_spares_an_adopted_servers_cache` in `tests/agent/test_what_servers_leave.py`.
+**Test.** `test_the_trim_at_start_up_spares_an_adopted_servers_cache` in `tests/contract/agent/test_what_servers_leave.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** The trial is held whenever the deciding failure was of a server that never got ready, and the failures are on one or two machines.
 
-**Test.** `test_a_machine_that_breaks_after_a_roll_does_not_undo_it` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_a_machine_that_breaks_after_a_roll_does_not_undo_it` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** Such a rollback comes one load later. The simulation now allows the earlier release to start, as that trial's replica only.
 

@@ -8,6 +8,6 @@
 
 **Fix.** After the last look or try they count only as long as a whole read would, or for 15 s. So they last through an outage only while somebody waits.
 
-**Test.** `test_a_try_that_comes_late_reads_it_all` in `tests/origin/test_resumed_proofs.py`.
+**Test.** `test_a_try_that_comes_late_reads_it_all` in `tests/contract/origin/test_resumed_proofs.py`.
 
 **Cost.** Rot that comes during an outage through which a start waits is missed in the part that was read, as is rot behind any read under way.

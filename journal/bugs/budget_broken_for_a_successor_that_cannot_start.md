@@ -8,7 +8,7 @@
 
 **Fix.** A start that is turned down because others use the damaged copy has the cause `awaits_repair`. The agent reports the Pods that wait for that reason, and only those count.
 
-**Test.** `test_a_successor_that_was_refused_for_another_reason_breaks_no_budget` and the last test of `tests/kubernetes/test_budget_waits.py`.
+**Test.** `test_a_successor_that_was_refused_for_another_reason_breaks_no_budget` and the last test of `tests/unit/kubernetes/test_budget_waits.py`.
 
 **Cost.** An agent or a controller of 0.5.0 does not pass that on, so until they are upgraded a budget and a repair wait for each other as they did in that release.
 The fix caused `budget_keeps_pods_on_rot_of_a_retired_version`, and missed `agent_restart_after_a_swap_breaks_the_budget`.

@@ -12,7 +12,7 @@ those and has no start that is under way, and the circle must last 5 s.
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `test_a_pod_that_needs_no_damaged_version_breaks_no_budget` in `tests/kubernetes/test_node_changes.py`.
+**Test.** `test_a_pod_that_needs_no_damaged_version_breaks_no_budget` in `tests/system/kubernetes/test_node_changes.py`.
 
 **Cost.** A real circle ends 5 s later, and only once the controllers run this release.
 

@@ -14,7 +14,7 @@ A Pod with a container that waits to start is deleted by itself, since the drive
 **Tried and dropped.** At first the Pods that could become healthy were worked out from the budget's `expectedPods`. A tester found that this counts ended Pods too,
 so one Failed Pod hid a circle for good. They are now the healthy ones, and the live ones that neither wait for a repair nor fit nowhere.
 
-**Test.** `tests/kubernetes/test_circles.py`, and `test_a_budget_does_not_wait_for_pods_that_cannot_start_again` on a real kubelet.
+**Test.** `tests/unit/kubernetes/test_circles.py`, and `test_a_budget_does_not_wait_for_pods_that_cannot_start_again` on a real kubelet.
 
 **Cost.** While a budget holds a damaged Pod, its namespace's budgets are listed once a second. A neighbour's budget that never allows a disruption keeps every Pod on that copy.
 

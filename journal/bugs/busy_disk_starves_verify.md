@@ -10,6 +10,6 @@ Beside it, a `verify` that was under way when the store was replaced answered th
 
 **Fix.** After 10 s the read runs beside the starts. One that is under way when the agent takes stock of its disk is refused, as a new one already was.
 
-**Test.** `tests/agent/test_asked_reads.py`.
+**Test.** `tests/unit/policy/agent/test_asked_reads.py`.
 
 **Cost.** Starts share the disk with such a read after those 10 s.

@@ -8,7 +8,7 @@
 
 **Fix.** They name those that have none, and `cache` is then refused like any other unused name.
 
-**Test.** The last test of `tests/policy/scheduler/test_further_versions.py`.
+**Test.** The last test of `tests/unit/policy/scheduler/test_further_versions.py`.
 
 **Cost.** It is still accepted while an agent of 0.5.0 has the runtime, and in a deployment that has it already.
 

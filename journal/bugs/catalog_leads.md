@@ -8,6 +8,6 @@
 
 **Fix.** A backup is given up once a write has waited a minute. A failed rebuild is tried again every 5 s, and that controller does not lead meanwhile. The check is repeated until it ends. Such a disk is never given up over an exit of etcd.
 
-**Test.** `tests/controller/test_bounded_work.py`, and `test_a_disk_that_does_not_say_which_etcd_wrote_it_is_not_given_up` in `tests/catalog/test_bad_disks.py`. The hourly check has no test of its own.
+**Test.** `tests/unit/controller/test_bounded_work.py`, and `test_a_disk_that_does_not_say_which_etcd_wrote_it_is_not_given_up` in `tests/contract/catalog/test_bad_disks.py`. The hourly check has no test of its own.
 
 **Cost.** A backup into a pipe that stalls for a minute fails.

@@ -14,7 +14,7 @@ deployment or a machine's trouble.
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/faults/test_excuses.py`.
+**Test.** `tests/unit/fault_checks/test_excuses.py`.
 
 **Cost.** The load writes to its deployments every few seconds, so the last rule seldom applies in a real run. On separate
 machines a killed child still excuses every server there.

@@ -12,7 +12,7 @@ since a fine-tune's frozen tensors match too. That attempt also let any exclude 
 **Fix.** No part counts as left over. It is passed only if its file is not wanted, or an exclude spells its name out. The same now holds for a visible part, such as rclone's,
 that the patterns leave out beside an older file. Folders such as `.partial` count as rsync's too.
 
-**Test.** `test_new_rights_do_not_make_a_part_a_leftover` in `tests/publish/test_unfinished_copies.py`, and `test_a_part_counts_until_it_is_excluded_even_if_its_file_is_there`
+**Test.** `test_new_rights_do_not_make_a_part_a_leftover` in `tests/contract/publish/test_unfinished_copies.py`, and `test_a_part_counts_until_it_is_excluded_even_if_its_file_is_there`
 in `test_other_tools.py`, which replaces the test of the exception.
 
 **Cost.** A true leftover is refused until it is deleted or excluded.

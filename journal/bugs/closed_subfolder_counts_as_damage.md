@@ -8,7 +8,7 @@
 
 **Fix.** The survey gives the agent back its rights to such a folder before it lists it.
 
-**Test.** `test_a_closed_subfolder_of_a_copy_is_listed_if_it_is_the_agents_own` in `tests/agent/test_what_servers_leave.py`.
+**Test.** `test_a_closed_subfolder_of_a_copy_is_listed_if_it_is_the_agents_own` in `tests/contract/agent/test_what_servers_leave.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** All read the file with `tokens_in`: a token is a line of one word of at least 16 characters, comments are dropped, and a byte order mark is understood. A controller whose file holds no token says so in `status`.
 
-**Test.** `test_only_whole_lines_of_the_origins_file_are_tokens` in `tests/install/test_withdrawn_tokens.py`.
+**Test.** `test_only_whole_lines_of_the_origins_file_are_tokens` in `tests/contract/install/test_withdrawn_tokens.py`.
 
 **Cost.** A read token of under 16 characters stops working, and must be rotated before the upgrade.
 

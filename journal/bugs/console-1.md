@@ -9,7 +9,7 @@ rows.
 
 **Fix.** The square is red, the card counts all running servers and says how many do not answer, and each row has its reason.
 
-**Test.** `tests/console/test_truthfulness.py`, in Chromium: `test_a_machine_whose_servers_fail_is_marked`.
+**Test.** `tests/system/console/test_truthfulness.py`, in Chromium: `test_a_machine_whose_servers_fail_is_marked`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ and dated a loss by its request.
 **Fix.** Ready means serving now. A row has both the waiting starts' reason and the last failure, and an ended burst is dated by
 that failure.
 
-**Test.** `tests/console/test_truthfulness.py`, in Chromium: `test_a_burst_tells_what_is_so_now`.
+**Test.** `tests/system/console/test_truthfulness.py`, in Chromium: `test_a_burst_tells_what_is_so_now`.
 
 **Cost.** None.
 

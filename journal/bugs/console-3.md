@@ -10,7 +10,7 @@ failover never went.
 **Fix.** Each part dims while its own call is overdue, and all calls begin again when the page moves. The page asks its own
 controller in the background, and goes back when it answers.
 
-**Test.** `tests/console/test_truthfulness.py`, in Chromium: `test_old_starts_are_never_shown_as_live`.
+**Test.** `tests/system/console/test_truthfulness.py`, in Chromium: `test_old_starts_are_never_shown_as_live`.
 
 **Cost.** One small call at a time to a controller that is away.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The search knows exact words such as `machine=m1`, and links use them.
 
-**Test.** `tests/console/test_truthfulness.py`, in Chromium: `test_a_link_leads_to_exactly_its_starts`.
+**Test.** `tests/system/console/test_truthfulness.py`, in Chromium: `test_a_link_leads_to_exactly_its_starts`.
 
 **Cost.** None.
 

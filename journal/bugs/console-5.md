@@ -8,7 +8,7 @@
 
 **Fix.** A sign-out clears the map's data and its canvas directly.
 
-**Test.** `tests/console/test_truthfulness.py`, in Chromium: `test_signing_out_leaves_no_map`.
+**Test.** `tests/system/console/test_truthfulness.py`, in Chromium: `test_signing_out_leaves_no_map`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ was counted.
 
 **Fix.** The list says when it is filtered, a roll is compared with its target, and every version of a start counts.
 
-**Test.** `tests/console/test_truthfulness.py`, in Chromium: `test_counts_and_lists_agree`.
+**Test.** `tests/system/console/test_truthfulness.py`, in Chromium: `test_counts_and_lists_agree`.
 
 **Cost.** None.
 

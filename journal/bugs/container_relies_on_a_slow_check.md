@@ -8,7 +8,7 @@
 
 **Fix.** It first compares the files' stamps and the folder with what the check saw, and checks in full if they differ. The disk is then read behind the start, so damage that moves no stamp gets the Pod evicted.
 
-**Test.** `test_a_start_that_relies_on_a_slow_check_is_refused_after_a_write_and_followed_by_a_read` in `tests/agent/test_container_checks.py`.
+**Test.** `test_a_start_that_relies_on_a_slow_check_is_refused_after_a_write_and_followed_by_a_read` in `tests/unit/policy/agent/test_container_checks.py`.
 
 **Cost.** One more read of the copy behind such a start, which includes the first container on a copy that is not resident.
 

@@ -33,8 +33,8 @@ restart. fanotify's permission events need the host's `CAP_SYS_ADMIN`, so the co
 process. Taking the mount away misses a `subPath`, and damage that nobody has found yet. An NRI plugin is the runtime's own hook, but needs containerd 1.7 and its setting.
 A FUSE mount beneath the copy could hold the runtime, at the price of a file system of our own.
 
-**Test.** `test_a_container_never_restarts_on_bytes_that_were_damaged_since_the_mount` and `tests/kubernetes/test_container_starts.py`, on a real kubelet;
-`tests/kubernetes/test_barrier.py` and `tests/agent/test_container_checks.py`.
+**Test.** `test_a_container_never_restarts_on_bytes_that_were_damaged_since_the_mount` and `tests/system/kubernetes/test_container_starts.py`, on a real kubelet;
+`tests/kubernetes/test_barrier.py` and `tests/unit/policy/agent/test_container_checks.py`.
 
 **Cost.** Each container's start, a sidecar's too, waits for the agent and a check, which is a full read of a copy that is not resident. The fix rests on
 how the kubelet writes a file, which Kubernetes does not promise. After an upgrade each running Pod's copies are read once.

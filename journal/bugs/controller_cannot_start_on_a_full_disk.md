@@ -8,7 +8,7 @@
 
 **Fix.** It goes on with the certificate that it has, and the hourly renewal logs the cause and tries again. Beside it, from a lead: `weightline agent` refuses a folder whose certificate is another user's, since one run as root left files that the unit's user could not read.
 
-**Test.** `tests/install/test_awkward_starts.py`.
+**Test.** `tests/system/install/test_awkward_starts.py`.
 
 **Cost.** To run an enrolled agent as another user, give that user its folder first.
 

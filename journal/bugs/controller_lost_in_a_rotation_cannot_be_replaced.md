@@ -8,7 +8,7 @@
 
 **Fix.** It certifies the successor as the last step that was taken would have.
 
-**Test.** `test_a_controller_is_replaced_between_two_steps_of_replacing_the_authorities` in `tests/install/test_missed_changes.py`.
+**Test.** `test_a_controller_is_replaced_between_two_steps_of_replacing_the_authorities` in `tests/system/install/test_missed_changes.py`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing.
 
-**Test.** `test_a_new_controller_takes_neither_the_own_origins_address_nor_its_name` in `tests/install/test_init.py`.
+**Test.** `test_a_new_controller_takes_neither_the_own_origins_address_nor_its_name` in `tests/contract/install/test_init.py`.
 
 **Cost.** None. Another name for the origin's host is not recognised.
 

@@ -11,7 +11,7 @@ allows no disruption.
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `test_the_controllers_can_be_scaled_to_zero` in `tests/kubernetes/test_controller_pods.py`.
+**Test.** `test_the_controllers_can_be_scaled_to_zero` in `tests/system/kubernetes/test_controller_pods.py`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Applying the revocations of every cluster's list was dropped without being run. Another cluster's revoked key could have had a machine of the same name declared dead while it waited to enrol again, and backups would still have been refused.
 
-**Test.** `test_a_controllers_copy_from_before_a_takeover_knows_of_the_takeover_and_of_later_revocations` in `tests/catalog/test_restoring.py`.
+**Test.** `test_a_controllers_copy_from_before_a_takeover_knows_of_the_takeover_and_of_later_revocations` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** With such copies, revocations hold only once the origin answers. A standby that is put back to copies from before a drill goes on under the id that it took over, so set it up afresh instead. If the controller that recovers has got a new certificate since the list was written, the id is not found.
 

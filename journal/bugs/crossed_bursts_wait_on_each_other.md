@@ -8,6 +8,6 @@
 
 **Fix.** Between two awaited fetches of like size, the first by name takes the file, on every machine alike.
 
-**Test.** `tests/agent/test_shared_fetches.py`.
+**Test.** `tests/unit/policy/agent/test_shared_fetches.py`.
 
 **Cost.** A fetch that is taken over begins its connections again, and its chunks are hashed once more.

@@ -15,7 +15,7 @@ the interrupt is being handled. `demo`, `bench` and the benchmarks all get this 
 **Tried and dropped.** Both were dropped on paper. Short waits in the player would have mended only that one wait. Sending SIGINT
 again would have cut short the removal of a run's versions from an existing cluster.
 
-**Test.** `tests/lab/test_interrupts.py`.
+**Test.** `tests/system/lab/test_interrupts.py`.
 
 **Cost.** One sleeping thread during a lab run.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The fleet's gauges are served only after a barrier. A controller's own are always served.
 
-**Test.** `tests/monitoring/test_cut_off.py`.
+**Test.** `tests/system/monitoring/test_cut_off.py`.
 
 **Cost.** A scrape of a cut-off controller takes 3 s, and while the catalog is closed the fleet's gauges have a gap.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The shortcut is gone. Files become resident only on ext4, XFS, Btrfs and tmpfs. Adding the change time to the proof would have passed the script, but misses a mapped writer.
 
-**Tests.** `test_damage_that_moves_no_time_stamp_is_found_however_soon_the_launch_follows_the_pin` in `tests/agent/test_last_check.py`, and `test_a_write_beneath_an_overlay_is_found` in `tests/agent/test_residency.py`. The first fails if a launch within a second of the pin skips its check.
+**Tests.** `test_damage_that_moves_no_time_stamp_is_found_however_soon_the_launch_follows_the_pin` in `tests/unit/policy/agent/test_last_check.py`, and `test_a_write_beneath_an_overlay_is_found` in `tests/contract/agent/test_residency.py`. The first fails if a launch within a second of the pin skips its check.
 
 **Cost.** A copy that cannot be resident, or whose runtime has `direct_io`, is read twice for each start and not once. That now includes every copy on other file systems, such as ZFS.

@@ -8,6 +8,6 @@
 
 **Fix.** It cancels every read of that file, and they begin again.
 
-**Test.** `test_a_peers_complaint_is_not_cleared_by_a_read_that_began_before_it` in `tests/agent/test_last_check.py`.
+**Test.** `test_a_peers_complaint_is_not_cleared_by_a_read_that_began_before_it` in `tests/unit/policy/agent/test_last_check.py`.
 
 **Cost.** The read is repeated. The copy still leaves the catalog only when a read has found it wrong, since the fault may be in its chunk list.

@@ -8,6 +8,6 @@
 
 **Fix.** It now counts as a lack of room for that version.
 
-**Test.** `test_room_is_made_for_files_that_must_be_copied_to_be_moved` in `tests/agent/test_salvage.py`.
+**Test.** `test_room_is_made_for_files_that_must_be_copied_to_be_moved` in `tests/contract/agent/test_salvage.py`.
 
 **Cost.** None.

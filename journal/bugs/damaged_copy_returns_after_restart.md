@@ -10,7 +10,7 @@
 The mark is not inside the copy, where it would be a stray file, and not in a new folder, which might be somebody else's. The withdrawal does not wait for it, and a failed write is tried again.
 Recovery keeps a marked copy withdrawn while it is pinned, and repairs it otherwise. The first job of the new copy removes the mark. Release 0.5.0 deletes it as a stray record.
 
-**Test.** `tests/agent/test_known_damage.py`, the first three tests.
+**Test.** `tests/unit/policy/agent/test_known_damage.py`, the first three tests.
 
 **Cost.** One write and one sync for each damaged copy. The mark does not say which file is wrong, so after a restart the copy's sound files are not offered to peers until it is repaired.
 An agent that dies before the mark is written, or whose disk takes no writes, still forgets. The next pin reads the copy.

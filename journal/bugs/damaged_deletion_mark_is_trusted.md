@@ -10,7 +10,7 @@
 
 **What failed.** The learner cannot make this check, because etcd refuses it watches and hashes.
 
-**Test.** `test_a_damaged_deletion_is_not_undone_by_a_reopening`, and the case `deletion` of `test_the_leaders_damage_does_not_replace_a_sound_copy`, in `tests/catalog/test_bad_disks.py`.
+**Test.** `test_a_damaged_deletion_is_not_undone_by_a_reopening`, and the case `deletion` of `test_the_leaders_damage_does_not_replace_a_sound_copy`, in `tests/contract/catalog/test_bad_disks.py`.
 
 **Cost.** Each invitation waits for a read of up to two minutes of history. A mark whose key turned into that of another live record passed this check, which was [a bug of its own](rotten_key_names_another_record.md).
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is open, and no code was tried. It errs on the safe side, and the manual now says to `forget` such a machine.
 
-**Test.** `test_a_machine_that_was_given_up_after_a_takeover_is_not_awaited_again` in `tests/catalog/test_later_keys.py` is an expected failure.
+**Test.** `test_a_machine_that_was_given_up_after_a_takeover_is_not_awaited_again` in `tests/contract/catalog/test_later_keys.py` is an expected failure.
 
 **Cost.** None.
 

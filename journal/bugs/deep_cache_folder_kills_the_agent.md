@@ -8,6 +8,6 @@
 
 **Fix.** `agent/trees.py` lists and deletes with a loop, for the caches and the store. What lies too deep for a path is moved up before it is deleted, and a removal stops at a mount.
 
-**Test.** The first three tests of `tests/agent/test_what_servers_leave.py`, as root and as an ordinary user.
+**Test.** The first three tests of `tests/contract/agent/test_what_servers_leave.py`, as root and as an ordinary user.
 
 **Cost.** A cache that is too deep to measure is deleted once it is idle.

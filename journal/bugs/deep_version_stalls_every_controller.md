@@ -8,7 +8,7 @@
 
 **Fix.** A folder with one entry always takes one block, so only folders with several are listed, in one pass over the sorted paths. The check that no file is also a folder compares neighbours in the same way. The results are unchanged, so versions that are already saved gain too.
 
-**Test.** `tests/policy/test_footprint.py` compares the result with the old method on seeded trees, and bounds the cost.
+**Test.** `tests/unit/policy/test_footprint.py` compares the result with the old method on seeded trees, and bounds the cost.
 
 **Cost.** None. An agent that fetches such a version still lists, and makes, every folder.
 

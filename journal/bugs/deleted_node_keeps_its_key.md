@@ -11,7 +11,7 @@ a Node is still refused.
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `test_a_machine_that_still_answers_is_forgotten_once_its_node_stays_deleted` in `tests/kubernetes/test_gate.py`.
+**Test.** `test_a_machine_that_still_answers_is_forgotten_once_its_node_stays_deleted` in `tests/system/kubernetes/test_gate.py`.
 
 **Cost.** The gate's token can now remove a Kubernetes node that answers, by stating that its Node is deleted. The two promises
 could not both hold, since only that token speaks for Kubernetes.

@@ -11,7 +11,7 @@ still counts the volume as possibly mounted, and needs that record.
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `test_a_waiting_pod_can_be_deleted_after_the_kubelet_has_restarted` in `tests/kubernetes/test_node_changes.py`. The
+**Test.** `test_a_waiting_pod_can_be_deleted_after_the_kubelet_has_restarted` in `tests/system/kubernetes/test_node_changes.py`. The
 fault suite's `bad_status` now judges `ABORTED` as it judged the old status.
 
 **Cost.** One more call from the kubelet when a refused Pod is deleted.

@@ -8,7 +8,7 @@
 
 **Fix.** Every new start is admitted by one count (`policy/scheduler/load.py`), and a deployment that meets the limit shows it as its reason. A `PATCH` that creates a deployment is now refused by a full catalog, like a `PUT`.
 
-**Test.** `test_deployments_keep_to_the_limit_on_queued_starts` in `tests/policy/scheduler/test_bounds.py`, and the test of a patch in `tests/controller/test_term.py`. Each fails with its fix undone.
+**Test.** `test_deployments_keep_to_the_limit_on_queued_starts` in `tests/unit/policy/scheduler/test_bounds.py`, and the test of a patch in `tests/unit/controller/test_term.py`. Each fails with its fix undone.
 
 **Cost.** While deployments fill the queue, other starts still get 429.
 

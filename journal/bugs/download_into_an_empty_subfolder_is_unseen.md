@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Requiring the repository's weights there too, on paper: a folder whose finished files were moved away would be refused.
 
-**Test.** `test_a_subfolder_counts_before_its_first_file_has_arrived` in `tests/publish/test_hub_downloads.py`.
+**Test.** `test_a_subfolder_counts_before_its_first_file_has_arrived` in `tests/contract/publish/test_hub_downloads.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A machine's view has its `default_runtime`, and the command falls back on that.
 
-**Test.** `tests/client/test_drain_names_pins.py`.
+**Test.** `tests/unit/cli/test_drain_names_pins.py`.
 
 **Cost.** One more field. A controller of 0.5.0 does not give it.

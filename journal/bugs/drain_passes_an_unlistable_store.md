@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Having the leader carry the last whole inventory over, on paper. A restored or new cluster has none to carry.
 
-**Test.** `test_a_machine_that_cannot_list_its_store_goes_only_once_it_can_or_is_dead` and `test_a_machine_that_has_never_listed_its_store_is_not_taken_for_empty` in `tests/origin/test_departures.py`, and `test_the_catalog_is_told_for_as_long_as_the_store_cannot_be_listed` in `tests/agent/test_salvage.py`.
+**Test.** `test_a_machine_that_cannot_list_its_store_goes_only_once_it_can_or_is_dead` and `test_a_machine_that_has_never_listed_its_store_is_not_taken_for_empty` in `tests/system/origin/test_departures.py`, and `test_the_catalog_is_told_for_as_long_as_the_store_cannot_be_listed` in `tests/contract/agent/test_salvage.py`.
 
 **Cost.** An inventory has one more field. A machine whose disk has failed for good, or that has not been back since a restore, must be declared dead with its agent stopped before it is forgotten. An agent of 0.5.0 sets no mark and a controller of 0.5.0 drops it, so the check needs both upgraded.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It counts only replicas that stay, and keys them by the whole release.
 
-**Test.** `test_a_replacement_does_not_join_the_surviving_replica`, `test_rolls_of_an_adapter_keep_replicas_spread` in `tests/policy/scheduler/test_small_deployments.py`. The simulation in `tests/simulation/small_rolls.py` also finds it in the earlier code.
+**Test.** `test_a_replacement_does_not_join_the_surviving_replica`, `test_rolls_of_an_adapter_keep_replicas_spread` in `tests/unit/policy/scheduler/test_small_deployments.py`. The simulation in `tests/support/simulation/small_rolls.py` also finds it in the earlier code.
 
 **Cost.** Such a replacement may have to fetch.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The census and the drain of plain starts use one rule for what serves an outside server. `drain` names such replicas too.
 
-**Test.** `test_a_drain_leaves_a_deployments_pin_to_its_owner` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_a_drain_leaves_a_deployments_pin_to_its_owner` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** Such a drain now waits for the pin's owner.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both use `controller/departures.py`. Each version on those machines, unlisted remains included, needs a holder that stays and vouches for it, or a full read of the origin. The check goes on between calls, and one that is unfinished or failed has not passed. `forget` commits only if the holders that it relies on are still staying.
 
-**Test.** `tests/origin/test_departures.py`.
+**Test.** `tests/system/origin/test_departures.py`.
 
 **Cost.** Both wait for a holder's disk or for the origin, and do not end while the origin is away and a version has no other holder. A program that calls `forget` may get 409 and must repeat it. `drain --wait` needs upgraded controllers, since it uses a new call.

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Folders named by a certificate's serial, on paper, since serials change. Undoing the earlier fix, on paper, since that would have left the two other bugs of the same cause.
 
-**Test.** `test_a_drill_changes_nothing_in_production` in `tests/catalog/test_drills.py`, and `tests/catalog/test_takeover_facts.py`.
+**Test.** `test_a_drill_changes_nothing_in_production` in `tests/system/catalog/test_drills.py`, and `tests/catalog/test_takeover_facts.py`.
 
 **Cost.** `lasting.json` has other optional fields, and loses one that no release wrote. A cluster's backups after a takeover name its own id, so the cluster that it took over from refuses them while it has versions. That cluster cannot tell a real takeover from a drill, so if it is brought back with its own backup it expects the machines' old keys. A drill that enrolled a machine counts as a real takeover for any backup that is older than it. The order of a backup and a takeover is taken from two clusters' clocks. A standby that 0.5.0 restored still has production's id. A purge in a drill still deletes the origin's files, and a version that production saves again from the origin is still retired if any cluster retired it.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing.
 
-**Test.** `test_a_drill_changes_nothing_in_production` in `tests/catalog/test_drills.py`.
+**Test.** `test_a_drill_changes_nothing_in_production` in `tests/system/catalog/test_drills.py`.
 
 **Cost.** As in that entry.
 

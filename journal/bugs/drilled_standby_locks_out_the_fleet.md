@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Refusing such a backup, on paper. The operator would have had to set up a cluster in the middle of an outage.
 
-**Test.** `test_a_drill_changes_nothing_at_the_real_takeover` in `tests/catalog/test_drills.py`, and `tests/catalog/test_takeover_facts.py`.
+**Test.** `test_a_drill_changes_nothing_at_the_real_takeover` in `tests/system/catalog/test_drills.py`, and `tests/catalog/test_takeover_facts.py`.
 
 **Cost.** That restore needs the origin. Afterwards the standby refuses the backups that it made during the drill. If the standby restores a backup from before its drill, what the drill forgot or retired stays so.
 

@@ -13,7 +13,7 @@ longer has a view of the store of its own.
 **Tried and dropped.** Sending the folder's device and inode was rejected on paper. It would refuse the wrong bytes, but no Pod
 could start until somebody restarted the driver.
 
-**Test.** `test_a_pod_mounts_from_the_disk_that_the_agent_has_verified` in `tests/kubernetes/test_node_changes.py`.
+**Test.** `test_a_pod_mounts_from_the_disk_that_the_agent_has_verified` in `tests/system/kubernetes/test_node_changes.py`.
 
 **Cost.** One short-lived thread for each mount. The driver must share the agent's PID namespace, as it does in the chart.
 

@@ -8,6 +8,6 @@
 
 **Fix.** After two peers in a row have connected and sent nothing, the origin is preferred for 8 s, doubling to a minute, and those peers are reported as unreachable.
 
-**Test.** `test_peers_that_connect_and_send_nothing_do_not_keep_a_fetch_from_the_origin` in `tests/transfer/test_hard_sources.py`.
+**Test.** `test_peers_that_connect_and_send_nothing_do_not_keep_a_fetch_from_the_origin` in `tests/unit/transfer/test_hard_sources.py`.
 
 **Cost.** More reads of the origin while two sources in a row hang.

@@ -8,6 +8,6 @@
 
 **Fix.** An early eviction leaves out the last copy that has such a file.
 
-**Test.** `test_a_victim_that_is_confirmed_early_keeps_the_file_that_the_newcomer_shares` in `tests/agent/test_last_copies.py`.
+**Test.** `test_a_victim_that_is_confirmed_early_keeps_the_file_that_the_newcomer_shares` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** That victim may have to be confirmed again.

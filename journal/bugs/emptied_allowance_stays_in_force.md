@@ -15,8 +15,8 @@ the starts that may make no new mount, and the agent grants a mount only for a s
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/kubernetes/test_chart_values.py`, the tests of withdrawals in `tests/agent/test_pods.py` and
-`tests/policy/scheduler/test_pods.py`, and two in `tests/kubernetes/test_gate.py`.
+**Test.** `tests/system/kubernetes/test_chart_values.py`, the tests of withdrawals in `tests/unit/policy/agent/test_pods.py` and
+`tests/unit/policy/scheduler/test_pods.py`, and two in `tests/system/kubernetes/test_gate.py`.
 
 **Cost.** Values with unknown names now fail `helm`. A change of allowances sends new orders to every node that has a Pod. An
 agent of 0.5.0 ignores the new field, so there only queued starts are refused.

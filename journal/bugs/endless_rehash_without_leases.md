@@ -8,6 +8,6 @@
 
 **Fix.** A file that cannot be mapped ends the wish to load its copies.
 
-**Test.** `test_a_copy_that_cannot_be_mapped_is_not_hashed_for_ever` in `tests/agent/test_background_reads.py`.
+**Test.** `test_a_copy_that_cannot_be_mapped_is_not_hashed_for_ever` in `tests/unit/policy/agent/test_background_reads.py`.
 
 **Cost.** None.

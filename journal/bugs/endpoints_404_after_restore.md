@@ -8,7 +8,7 @@
 
 **Fix.** Adopting a replica of an unknown deployment makes one up, marked as restored, with the first replica's release. Its count follows the adopted replicas until it is next set.
 
-**Test.** `test_a_deployment_that_was_made_since_the_backup_is_found_again` in `tests/catalog/test_restoring.py`.
+**Test.** `test_a_deployment_that_was_made_since_the_backup_is_found_again` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** A new optional field in `Deployment`. Its limits for a roll are the defaults, and if it was in a roll, its release may be either.
 

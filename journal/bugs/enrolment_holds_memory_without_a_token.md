@@ -8,7 +8,7 @@
 
 **Fix.** The parser no longer inflates. One function reads every JSON body within a limit, which is 16 KiB for enrolment, and every call has the deadline. Connections that have shown no token share a budget of bytes and are closed after a minute without a call (`controller/api/connections.py`).
 
-**Test.** `tests/api/test_strangers.py`.
+**Test.** `tests/system/api/test_strangers.py`.
 
 **Cost.** Bodies are inflated only for gzip and deflate, and a backup that is sent for a restore not at all.
 

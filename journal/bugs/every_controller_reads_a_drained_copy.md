@@ -8,6 +8,6 @@
 
 **Fix.** The answer is 409, which is final. A check that nobody has asked about for 30 s is cancelled.
 
-**Test.** `test_a_look_that_is_unfinished_or_fails_has_not_passed` in `tests/origin/test_departures.py`.
+**Test.** `test_a_look_that_is_unfinished_or_fails_has_not_passed` in `tests/system/origin/test_departures.py`.
 
 **Cost.** None. The Python client's `manage("forget", ...)` still asks a second controller when the first is slow to answer.

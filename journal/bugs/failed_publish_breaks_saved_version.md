@@ -9,7 +9,7 @@
 **Fix.** Reads and the check before a save go on after any error of a link, and raise that error only if no copy serves. A reader
 tries a link that has failed last.
 
-**Test.** `tests/origin/test_leftovers.py`, the first test.
+**Test.** `tests/contract/origin/test_leftovers.py`, the first test.
 
 **Cost.** Each agent pays for one failed request, or one timeout, on each bad link.
 

@@ -14,7 +14,7 @@ lacks commits it. Any other claim gets a message that says how to go on.
 **Tried and dropped.** Taking a claim back, or writing it after the commit, was rejected on paper. With a crash and a restore,
 either could give a saved name other bytes.
 
-**Test.** `tests/api/test_saving.py`.
+**Test.** `tests/system/api/test_saving.py`.
 
 **Cost.** A read of an unknown version asks the origin once, for at most a second. Lists and starts see an interrupted save only
 after such a read.

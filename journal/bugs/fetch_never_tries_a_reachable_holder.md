@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Skipping the holders that reports call unreachable was considered. A report names only eight, and a holder can also fail by lacking the file.
 
-**Test.** `tests/policy/test_unreachable_holders.py`. With the fix, the script's twelve starts ran on their first attempt, within 15 s.
+**Test.** `tests/unit/policy/fanout/test_unreachable_holders.py`. With the fix, the script's twelve starts ran on their first attempt, within 15 s.
 
 **Cost.** A stranded machine gets a new plan every 5 s. One reachable holder among many takes 2.5 s for each that is tried before it, so beyond about sixty a start can still fail first. Nothing changes while the origin works.
 

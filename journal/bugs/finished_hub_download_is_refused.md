@@ -13,9 +13,9 @@ that failed, so it is still refused. The message now names the file, also in the
 
 **Why no rule can tell them apart.** A later model listed every file's size and time, after a stopped `hf download` (2.9.0) and again after the second one with `--exclude`.
 Nothing had changed, with `--local-dir` or in the cache. So the folder that must be refused and the one that should pass are the same folder. Both were saved with the same
-`--exclude` given to `publish`, which the manual now says. `test_a_file_that_a_stopped_download_had_begun_must_be_excluded` in `tests/publish/test_hub_downloads.py` shows both answers.
+`--exclude` given to `publish`, which the manual now says. `test_a_file_that_a_stopped_download_had_begun_must_be_excluded` in `tests/contract/publish/test_hub_downloads.py` shows both answers.
 
-**Test.** `test_a_small_model_may_be_chosen_from_a_series` in `tests/publish/test_hub_downloads.py`.
+**Test.** `test_a_small_model_may_be_chosen_from_a_series` in `tests/contract/publish/test_hub_downloads.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Until there is a certificate, root is refused in a folder that is another user's. An agent that root has already enrolled goes on.
 
-**Test.** `tests/install/test_first_enrolment.py`.
+**Test.** `tests/system/install/test_first_enrolment.py`.
 
 **Cost.** Whoever wants a new agent to run as root must give root its folder.
 

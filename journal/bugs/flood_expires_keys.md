@@ -8,7 +8,7 @@
 
 **Fix.** A request's refused starts differ only in their ids, so its key's record keeps one, without labels and params, and a repeat rebuilds the rest. No record of an `Idempotency-Key` is deleted within its day: at 2 GiB, writes under a new key get 429 `keys_full`. Calls without a key have a series of their own, which a flood can cut to ten minutes. Once the keys are full, that also takes the calls that cannot act twice after ten minutes, so a flood stops neither starts nor the command line.
 
-**Test.** `tests/controller/test_flooded_keys.py`.
+**Test.** `tests/system/controller/test_flooded_keys.py`.
 
 **Cost.** The key of a request with refused starts takes up to 700 bytes. Records of keys may take 2 GiB, not 256 MiB. While they are full, a timed key that is repeated over ten minutes late may get `out_of_time` instead of its first answer. A leader of 0.5.0 keeps its own limits, and does not expire the new series.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A holder's word counts only if the leaving machines were draining before it was asked. `forget` drains them when it needs that word, and asks again. A controller accepts a holder's answer only after its mirror has caught up.
 
-**Test.** `test_nobody_relies_on_a_machine_that_is_forgotten_on_the_strength_of_another` in `tests/origin/test_departures.py`.
+**Test.** `test_nobody_relies_on_a_machine_that_is_forgotten_on_the_strength_of_another` in `tests/system/origin/test_departures.py`.
 
 **Cost.** A `forget` that is refused after that step leaves the machines drained. Each vouched eviction costs one read of the catalog's revision.

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** On paper: noting the key among `older_keys`. The recovery would still have undone `declare-dead`, and repeating an earlier revocation of that name could have revoked the live key too.
 
-**Test.** `tests/catalog/test_later_keys.py`.
+**Test.** `tests/contract/catalog/test_later_keys.py`.
 
 **Cost.** One more read of the enrolments at a restore. A key that only another controller knows, or only the origin while that is away or when a loss is accepted, still arrives after the catalog has opened.
 

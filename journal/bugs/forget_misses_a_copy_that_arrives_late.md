@@ -8,6 +8,6 @@
 
 **Fix.** A machine that holds anything is drained once a first check has passed, and only a check that began after that counts. It must cover all that the machine holds when its result is used, and its holders must still answer and stay. A holder's word is kept between the rounds of one drain, or each poll would have it read its copies again.
 
-**Test.** `test_a_copy_that_arrives_during_the_check_is_checked_too` and the two after it, in `tests/origin/test_departures.py`.
+**Test.** `test_a_copy_that_arrives_during_the_check_is_checked_too` and the two after it, in `tests/system/origin/test_departures.py`.
 
 **Cost.** One more commit and one more look for each `forget`. One that is refused by the later check leaves the machine drained.

@@ -8,6 +8,6 @@
 
 **Fix.** The committed inventory names the remains too. Refusing every machine without a report was the alternative, and would have held up `forget` for all that are switched off. Both checks read the archived manifest.
 
-**Test.** `test_a_damaged_copy_counts_although_its_machine_has_not_reported_to_this_controller` and the next in `tests/origin/test_departures.py`, and `test_the_catalog_is_told_of_what_remains` in `tests/agent/test_salvage.py`.
+**Test.** `test_a_damaged_copy_counts_although_its_machine_has_not_reported_to_this_controller` and the next in `tests/system/origin/test_departures.py`, and `test_the_catalog_is_told_of_what_remains` in `tests/contract/agent/test_salvage.py`.
 
 **Cost.** A commit whenever a machine's remains change. A leader of 0.5.0 drops the field.

@@ -8,6 +8,6 @@
 
 **Fix.** Each return to work voids the words, and any round that is under way.
 
-**Test.** `test_a_holder_is_asked_again_if_the_machine_has_been_back_at_work` in `tests/origin/test_departures.py`.
+**Test.** `test_a_holder_is_asked_again_if_the_machine_has_been_back_at_work` in `tests/system/origin/test_departures.py`.
 
 **Cost.** The holders read again.

@@ -8,7 +8,7 @@
 
 **Fix.** The step names the call's key, and the leader refuses it if that has been used.
 
-**Test.** `tests/api/test_late_steps.py`.
+**Test.** `tests/unit/controller/api/test_late_steps.py`.
 
 **Cost.** The leader reads one more key for that step. A leader of 0.5.0 ignores it.
 

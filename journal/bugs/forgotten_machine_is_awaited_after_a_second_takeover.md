@@ -12,7 +12,7 @@ A takeover writes every key that they or the backup have for a name into its `ol
 
 **Tried and dropped.** Never counting a replaced key as lost, on paper. A controller that merges an old list before it has heard of the takeover could take each of two keys for replaced by the other, and the machine would not be awaited.
 
-**Test.** `test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too` in `tests/policy/scheduler/test_restored_deployments.py`, and `test_a_takeover_notes_every_key_that_a_machine_has_had` in `tests/catalog/test_operations.py`.
+**Test.** `test_forgetting_a_machine_that_enrolled_again_revokes_its_lost_key_too` in `tests/unit/policy/scheduler/test_restored_deployments.py`, and `test_a_takeover_notes_every_key_that_a_machine_has_had` in `tests/contract/catalog/test_operations.py`.
 
 **Cost.** The lasting facts and the catalog keep one more key for each machine and takeover, until it is forgotten.
 

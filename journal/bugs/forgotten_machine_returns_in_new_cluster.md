@@ -8,7 +8,7 @@
 
 **Fix.** A takeover keeps the backup's key in the enrolment as `released_key`, and `forget` revokes that too.
 
-**Test.** `test_machines_that_a_new_cluster_forgot_stay_forgotten_when_the_lost_ones_backup_is_restored` in `tests/catalog/test_restoring.py`.
+**Test.** `test_machines_that_a_new_cluster_forgot_stay_forgotten_when_the_lost_ones_backup_is_restored` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** An enrolment has one more field, which older controllers drop. A takeover by an earlier release did not keep the key, so there a forgotten machine returns once more.
 

@@ -9,7 +9,7 @@
 **Fix.** A process that did not make the idle connections closes its descriptors of them. One hang after a fork, which the finder
 saw once over HTTPS, was not diagnosed.
 
-**Test.** `tests/client/test_giving_up.py`, the last test.
+**Test.** `tests/contract/client/test_giving_up.py`, the last test.
 
 **Cost.** None.
 

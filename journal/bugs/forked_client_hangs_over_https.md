@@ -9,7 +9,7 @@ That is inferred from where the children hung and from what cured it. A child al
 
 **Fix.** A fork waits until those threads have gone, and a child drops its parent's look-ups. The same loop then gave 0 of 6,509.
 
-**Test.** `tests/client/test_forking.py`.
+**Test.** `tests/contract/client/test_forking.py`.
 
 **Cost.** A fork waits up to a second if a call is under way. A fork while another thread of the program keeps making calls is still unsafe, as with any library.
 

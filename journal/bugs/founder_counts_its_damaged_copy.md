@@ -10,7 +10,7 @@
 
 A founder whose copy had reached etcd's own quota also compacted before its check, which then skipped the count. It now compares the counts first. A leader that etcd refuses all writes can take no census, so there is none to compare until it takes writes again.
 
-**Test.** `test_a_founder_takes_no_census_before_its_copy_is_checked` in `tests/catalog/test_rotten_keys.py`, and the test after it, in which the full quota is only pretended.
+**Test.** `test_a_founder_takes_no_census_before_its_copy_is_checked` in `tests/contract/catalog/test_rotten_keys.py`, and the test after it, in which the full quota is only pretended.
 
 **Cost.** The first compaction waits for the check.
 

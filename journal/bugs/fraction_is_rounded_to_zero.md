@@ -10,7 +10,7 @@ meant the default cluster, and `--label a=1,b-` set one odd label.
 **Fix.** One converter for all options refuses fractions for counts, and numbers that are not finite. An empty `--cluster` is
 refused, and a removal may follow a comma.
 
-**Test.** `tests/client/test_options.py`.
+**Test.** `tests/unit/cli/test_options.py`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **What failed.** At first a full disk tried to found before it gave way. That attempt appends an entry under a new term, after which no other log can match it. So the disk is tested before the attempt.
 
-**Test.** `test_a_disk_that_cannot_be_used_is_not_taken_for_empty` and `test_the_others_reopen_beside_a_freshest_disk_that_cannot_be_used` in `tests/catalog/test_bad_disks.py`. The model in `tests/support/catalog_model.py` got disks that fill and hang, for `test_nor_is_one_lost_while_disks_also_fill_and_hang`.
+**Test.** `test_a_disk_that_cannot_be_used_is_not_taken_for_empty` and `test_the_others_reopen_beside_a_freshest_disk_that_cannot_be_used` in `tests/contract/catalog/test_bad_disks.py`. The model in `tests/support/catalog/model.py` got disks that fill and hang, for `test_nor_is_one_lost_while_disks_also_fill_and_hang`.
 
 **Cost.** The catalog stays closed while the only disk with a write is unusable. A replica does not found with under 64 MB free. Each survey makes one more synced write.
 

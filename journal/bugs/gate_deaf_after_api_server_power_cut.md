@@ -12,7 +12,7 @@ dead, and the objects are listed again.
 
 **Tried and dropped.** TCP keepalive was rejected on paper, since it does not notice a proxy that still answers for a dead server.
 
-**Test.** `test_a_watch_whose_connection_has_vanished_is_given_up` in `tests/kubernetes/test_watching.py`.
+**Test.** `test_a_watch_whose_connection_has_vanished_is_given_up` in `tests/contract/kubernetes/test_watching.py`.
 
 **Cost.** Each gate controller makes up to one more request a second. An API server that stalls for 4 s causes a new listing.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Its writes have timed keys, and it uses up the key of one that it gave up before it makes the next. The steps and refusals of a node's `forget` are tied to the call's key.
 
-**Test.** `tests/kubernetes/test_gate_writes.py`, with real controllers.
+**Test.** `tests/system/kubernetes/test_gate_writes.py`, with real controllers.
 
 **Cost.** One more call after each that was given up. The last call of a gate controller that dies can still land within its 9 s. Its successor corrects allowances and Nodes within a second.
 

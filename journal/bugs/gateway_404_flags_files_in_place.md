@@ -8,6 +8,6 @@
 
 **Fix.** There, a 404 counts only with the store's own error code in its body. Any other is an outage.
 
-**Test.** `test_an_object_in_place_is_lost_only_if_its_store_says_so` in `tests/origin/test_known_damage.py`.
+**Test.** `test_an_object_in_place_is_lost_only_if_its_store_says_so` in `tests/contract/origin/test_known_damage.py`.
 
 **Cost.** A store that sends no such code never has a lost object flagged. The object still passes no check.

@@ -8,7 +8,7 @@
 
 **Fix.** The command uses a timed key. The keys of a call's steps and slices hold its time too, so the leader alone judges them.
 
-**Test.** The two tests of `forget` in `tests/api/test_late_calls.py`.
+**Test.** The two tests of `forget` in `tests/system/api/test_late_calls.py`.
 
 **Cost.** A large call under a timed key does not go on after its caller has given up.
 

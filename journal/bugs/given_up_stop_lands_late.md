@@ -12,7 +12,7 @@ Two siblings are fixed too. A deployment's write ignored its `Idempotency-Key` h
 
 **Tried and dropped.** Making a request for starts use up its key for other writes too. Under 0.5.0 a program can give a start and its later stop one key, and it would then get 409. The API's page now says that a request for starts gives up no other call.
 
-**Test.** `tests/api/test_given_up_keys.py`, and the last tests of `tests/api/test_late_steps.py` and `tests/controller/test_flooded_keys.py`.
+**Test.** `tests/system/api/test_given_up_keys.py`, and the last tests of `tests/unit/controller/api/test_late_steps.py` and `tests/system/controller/test_flooded_keys.py`.
 
 **Cost.** Two stops of different ids under one key get 409, like any other two writes. A stop with a key needs a commit even if its starts have ended. Its record is a brief one if the key is timed or the keys are full, so that stops neither fill that room nor wait for it. A controller of 0.5.0 still ignores the key.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Names of different kinds count as the same GPU unless `nvidia-smi -L` says otherwise, and a beginning of a UUID counts as that UUID. Its numbers are believed only if all GPUs are of one model, or CUDA is told to use its order.
 
-**Test.** `test_a_busy_gpu_is_not_given_under_another_name` in `tests/agent/test_changing_machines.py`, with a stand-in for `nvidia-smi`.
+**Test.** `test_a_busy_gpu_is_not_given_under_another_name` in `tests/contract/agent/test_changing_machines.py`, with a stand-in for `nvidia-smi`.
 
 **Cost.** Without an answer, nothing is launched on a GPU until the earlier servers have gone.

@@ -9,7 +9,7 @@
 **Fix.** A file of which only that time has moved is read again and compared, and the source is then looked at once more, up to
 five times.
 
-**Test.** `tests/publish/test_changing_sources.py`, `test_a_new_hard_link_is_no_change`. The test of `cp -a` still passes.
+**Test.** `tests/contract/publish/test_changing_sources.py`, `test_a_new_hard_link_is_no_change`. The test of `cp -a` still passes.
 
 **Cost.** One more read of such a file.
 

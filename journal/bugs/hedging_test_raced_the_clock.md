@@ -11,7 +11,7 @@ A forced pause gives the same 16 MiB in all. The product was right.
 
 **Tried and dropped.** Nothing.
 
-**Test.** `tests/origin/test_hedging.py`.
+**Test.** `tests/unit/origin/test_hedging.py`.
 
 **Cost.** None.
 

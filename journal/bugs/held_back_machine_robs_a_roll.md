@@ -8,7 +8,7 @@
 
 **Fix.** A deployment that lacks replicas and room claims what its stopping replicas free (`policy/scheduler/deployments/room.py`). This follows from the records, so a new leader or release finds the same claims. A claim is counted in replicas and outranks a hold or another claim by that many, so two rolls can clear one machine. Only a silent or stuck replica is left out of `max_surge` and of `settled`, by one rule in `census.py`.
 
-**Test.** `test_a_waiting_deployment_gets_none_of_the_room_that_a_roll_frees`, `test_two_rolls_that_clear_one_machine_each_keep_their_room`, `test_replicas_whose_workers_end_slowly_count_against_the_surge_and_are_waited_for` in `tests/policy/scheduler/test_small_deployments.py`. The simulation in `tests/simulation/small_rolls.py` also finds it in the earlier code.
+**Test.** `test_a_waiting_deployment_gets_none_of_the_room_that_a_roll_frees`, `test_two_rolls_that_clear_one_machine_each_keep_their_room`, `test_replicas_whose_workers_end_slowly_count_against_the_surge_and_are_waited_for` in `tests/unit/policy/scheduler/test_small_deployments.py`. The simulation in `tests/support/simulation/small_rolls.py` also finds it in the earlier code.
 
 **Cost.** Rolls and `--wait` now wait for slow workers. On a full fleet a machine is also closed to others while a replica that was stopped by hand drains there.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It counts from its beginning, for as long as a read at 500 MB/s takes. The first bytes of a new read would be as old by its end. Machines that ask in a burst still share a read.
 
-**Test.** `test_a_holder_does_not_vouch_for_a_disk_that_has_rotted_since_it_was_last_read` in `tests/agent/test_last_copies.py`.
+**Test.** `test_a_holder_does_not_vouch_for_a_disk_that_has_rotted_since_it_was_last_read` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** Nearly every eviction now waits for a holder to read its copy from its disk. Rot during or just after that read is still missed.

@@ -8,7 +8,7 @@
 
 **Fix.** A replica whose call to its disk has lasted 10 s, or whose log cannot be read, says that it is sidelined. The others treat it as absent, which the rules already allow for, and `status` names it. It is never taken for empty. A disk that can be read but takes no writes counts as unusable, so the others reopen without it.
 
-**Test.** `test_a_disk_that_cannot_be_read_is_named_and_waited_for` and `test_a_learner_that_is_stuck_does_not_keep_others_out` in `tests/catalog/test_bad_disks.py`.
+**Test.** `test_a_disk_that_cannot_be_read_is_named_and_waited_for` and `test_a_learner_that_is_stuck_does_not_keep_others_out` in `tests/contract/catalog/test_bad_disks.py`.
 
 **Cost.** A log that gives read errors used to count as empty. Now the operator must mend the disk, or stop that controller and accept the loss.
 

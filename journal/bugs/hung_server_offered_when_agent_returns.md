@@ -8,6 +8,6 @@
 
 **Fix.** Adopted servers get half a second to answer before the agent reports. One that does not is unhealthy until a probe succeeds.
 
-**Test.** `test_a_server_that_hung_while_no_agent_ran_is_adopted_as_unhealthy` in `tests/agent/test_what_servers_leave.py`.
+**Test.** `test_a_server_that_hung_while_no_agent_ran_is_adopted_as_unhealthy` in `tests/contract/agent/test_what_servers_leave.py`.
 
 **Cost.** A restart takes up to half a second longer, and a server that is slower than that leaves the endpoints until it answers.

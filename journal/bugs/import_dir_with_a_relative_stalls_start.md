@@ -8,6 +8,6 @@
 
 **Fix.** Each candidate is hashed once and looked up among the wanted files. Wrong ones are no progress, and the folder is left once they have taken 4 s longer than the right ones.
 
-**Test.** `test_an_import_reads_each_file_of_the_right_size_once_and_shows_no_progress_for_it` in `tests/agent/test_changing_machines.py`.
+**Test.** `test_an_import_reads_each_file_of_the_right_size_once_and_shows_no_progress_for_it` in `tests/contract/agent/test_changing_machines.py`.
 
 **Cost.** A folder with many wrong files of the right sizes may be left before its right ones are reached.

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Taking `CMakeLists.txt` for the end of a package of sources: the constants follow it.
 
-**Test.** `test_an_interrupted_compiled_package_is_refused` and `test_finished_compiled_packages_pass` in `tests/publish/test_interrupted_saves.py`.
+**Test.** `test_an_interrupted_compiled_package_is_refused` and `test_finished_compiled_packages_pass` in `tests/contract/publish/test_interrupted_saves.py`.
 
 **Cost.** None. Still open: a package that stops between its library and its first weight, or between two models. It has the same members as a sound one whose user supplies the weights, and its metadata does not tell them apart. `test_a_compiled_package_that_stopped_before_its_first_weight_is_refused` is expected to fail.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing.
 
-**Test.** `by-value.pt` in `test_an_interrupted_export_is_refused` and `test_finished_exports_pass`, in `tests/publish/test_interrupted_saves.py`.
+**Test.** `by-value.pt` in `test_an_interrupted_export_is_refused` and `test_finished_exports_pass`, in `tests/contract/publish/test_interrupted_saves.py`.
 
 **Cost.** None.
 

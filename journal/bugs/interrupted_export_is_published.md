@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Requiring `models/*.json` in an exported archive, on paper: compiled packages and those with only extra files have none.
 
-**Test.** `test_an_interrupted_export_is_refused` and `test_finished_exports_pass` in `tests/publish/test_interrupted_saves.py`.
+**Test.** `test_an_interrupted_export_is_refused` and `test_finished_exports_pass` in `tests/contract/publish/test_interrupted_saves.py`.
 
 **Cost.** One more read for an `.npz` file. Not seen: an `.npz` file that ends between two arrays or in an array of records or objects, and an export or a package that stops after its first program.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Refusing every shard that the index does not name, on paper: whole checkpoints such as `model_00050.weights.h5` have the same names.
 
-**Test.** `test_an_interrupted_sharded_save_of_keras_is_refused` in `tests/publish/test_layouts.py`.
+**Test.** `test_an_interrupted_sharded_save_of_keras_is_refused` in `tests/contract/publish/test_layouts.py`.
 
 **Cost.** A shard that is left over from an earlier, larger save, or a lone whole checkpoint numbered 00000, is refused until it is deleted, excluded or allowed. Not seen: an interrupt between the index's write and the next shard's creation.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing. No header shows that a piece of a deflated stream was dropped.
 
-**Test.** `test_an_archive_whose_last_write_was_counted_but_lost_is_refused` in `tests/publish/test_interrupted_saves.py`.
+**Test.** `test_an_archive_whose_last_write_was_counted_but_lost_is_refused` in `tests/contract/publish/test_interrupted_saves.py`.
 
 **Cost.** The last array of a compressed `.npz` file is read once more, and unpacked on one core.
 

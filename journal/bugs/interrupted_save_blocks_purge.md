@@ -10,7 +10,7 @@
 while a save claims and then looks for the mark, so a wrong clock fails the save and loses nothing. On S3 and Google a purge also
 aborts our multipart uploads of that age.
 
-**Test.** `tests/origin/test_leftovers.py`. It pauses the purge at each request, and aborts uploads on SeaweedFS; Google's side
+**Test.** `tests/contract/origin/test_leftovers.py`. It pauses the purge at each request, and aborts uploads on SeaweedFS; Google's side
 has not been run.
 
 **Cost.** Two HEADs for each save, and up to four more listings for each purge.

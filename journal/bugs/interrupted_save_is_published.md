@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Reading the pickle through `zipfile`, on paper: it insists on a CRC, which PyTorch can be told to omit.
 
-**Test.** `tests/publish/test_interrupted_saves.py`.
+**Test.** `tests/contract/publish/test_interrupted_saves.py`.
 
 **Cost.** One or two more reads for each such file. Not seen: an HDF5 file that was flushed or closed early, which is sound in every way, and missing storages of a pickle that is compressed or over 64 MiB.
 

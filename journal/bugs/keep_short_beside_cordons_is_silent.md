@@ -8,6 +8,6 @@
 
 **Fix.** The notice counts the machines that fetches go to, leaves out those that have declined, and says how many are cordoned, silent or set aside.
 
-**Test.** `test_a_notice_says_that_cordons_keep_a_request_short` in `tests/planner/test_kept_copies.py`.
+**Test.** `test_a_notice_says_that_cordons_keep_a_request_short` in `tests/unit/policy/planner/test_kept_copies.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `test_the_seccomp_profile_lets_a_controller_shorten_its_etcds_keepalive` in `tests/kubernetes/test_controller_pods.py`,
+**Test.** `test_the_seccomp_profile_lets_a_controller_shorten_its_etcds_keepalive` in `tests/system/kubernetes/test_controller_pods.py`,
 on containerd. It shows that the call works under the profile. No partition between Pods was run.
 
 **Cost.** The profile now also allows tracing among the container's own processes.

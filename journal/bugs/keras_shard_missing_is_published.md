@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Taking the shards' names for a series, on paper. Checkpoints that are named by their epoch look the same, so shards without their index still pass.
 
-**Test.** The last in `tests/publish/test_interrupted_saves.py`.
+**Test.** The last in `tests/contract/publish/test_interrupted_saves.py`.
 
 **Cost.** None.
 

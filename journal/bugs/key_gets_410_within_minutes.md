@@ -8,7 +8,7 @@
 
 **Fix.** No record is deleted for their number until it is a day old. Refused starts are kept in a series of their own, with 256 MiB, so that they push out no others.
 
-**Test.** `test_a_flood_of_refused_starts_pushes_out_no_other` in `tests/controller/test_history.py`.
+**Test.** `test_a_flood_of_refused_starts_pushes_out_no_other` in `tests/unit/controller/test_history.py`.
 
 **Cost.** The bounds in bytes remained, and were [dealt with later](flood_expires_keys.md). A leader of 0.5.0 does not expire the new series; the next newer one does.
 

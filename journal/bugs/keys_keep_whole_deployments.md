@@ -8,7 +8,7 @@
 
 **Fix.** It keeps the desired state, `halted` and `reason`, which the reply shows.
 
-**Test.** The last test of `tests/api/test_late_calls.py`. It needs the new property, so it shows nothing about the old code.
+**Test.** The last test of `tests/system/api/test_late_calls.py`. It needs the new property, so it shows nothing about the old code.
 
 **Cost.** None. The desired state has to stay, since a repeated call must get the same reply.
 

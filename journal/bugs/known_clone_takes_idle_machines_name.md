@@ -8,7 +8,7 @@
 
 **Fix.** A host that is on record as the machine's rival stays refused until the machine is dead.
 
-**Test.** `test_a_known_clone_stays_out_while_an_idle_original_restarts` in `tests/policy/scheduler/test_bounds.py`.
+**Test.** `test_a_known_clone_stays_out_while_an_idle_original_restarts` in `tests/unit/policy/scheduler/test_bounds.py`.
 
 **Cost.** If the original is really gone, its copy waits for `dead_after_s` or `declare-dead`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every slice has the key that 0.5.0 gives it, and a refusal uses up the first slice's. A command that changes nothing takes the call's own key, so that a smaller call cannot share it.
 
-**Test.** `tests/api/test_large_fleet_calls.py`.
+**Test.** `tests/unit/controller/api/test_large_fleet_calls.py`.
 
 **Cost.** One more commit for a call of over 100 machines.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every eviction now waits for a confirmation of its own. The agent tells its controller, which asks other holders to vouch. A holder answers only after it has read from its disk, and drops any promise that it has itself asked of others, so no circle can form. Without such a holder the origin is read. Advice now only orders the victims. The holder that is asked first never gives way to the asker, and an agent waits longer for several holders than for one, so that a burst of evictions does not read the origin once for each machine.
 
-**Test.** `tests/agent/test_last_copies.py`, `tests/origin/test_departures.py`, and the seeded `tests/agent/test_random_losses.py`. With the guard limited to the advised holder, all three seeded cases fail. Removing the rule against circles fails only `test_two_holders_do_not_rely_on_each_other`, not the seeded test.
+**Test.** `tests/unit/policy/agent/test_last_copies.py`, `tests/system/origin/test_departures.py`, and the seeded `tests/agent/test_random_losses.py`. With the guard limited to the advised holder, all three seeded cases fail. Removing the rule against circles fails only `test_two_holders_do_not_rely_on_each_other`, not the seeded test.
 
 **Cost.** Each eviction waits for a question through a controller. A holder that has not read its copy for six hours reads all of it first, and so does one whose version has no file under 1 MiB. Beside controllers of 0.5.0 only the origin can confirm, so an outage then holds up every eviction. Agents of 0.5.0 stay exposed.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `MachineEntry.first_to_evict` counts links. An operator's copy or a rescue may also take the room of any idle copy, since only the agent knows which it can give up safely. Rescues count only holders that are heard, go to cordoned machines if there are no others, and have a notice when they lack room.
 
-**Test.** `tests/planner/test_kept_copies.py`.
+**Test.** `tests/unit/policy/planner/test_kept_copies.py`.
 
 **Cost.** Choosing victims now takes time in proportion to the files on that machine. A holder that is silent for a few seconds can cause one more rescue.

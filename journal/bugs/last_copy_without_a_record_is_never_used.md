@@ -12,7 +12,7 @@ so the copy is listed again and the ordinary rescue follows. This also covers a 
 
 **Tried and dropped.** Having the agent ask about each such folder when it starts was only considered. It would read the origin after every crash in a fetch, and miss a later loss.
 
-**Test.** `tests/planner/test_salvage.py`.
+**Test.** `tests/unit/policy/planner/test_salvage.py`.
 
 **Cost.** Remains that lack the lost file are read in vain, once for each start of that agent and each new leader, and may take room from idle copies meanwhile. The start that first reveals the origin's loss can still fail.
 

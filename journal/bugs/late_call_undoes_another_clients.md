@@ -12,7 +12,7 @@ there corrects its clock and tries again under a new key.
 
 **Considered.** Making each change conditional on a read just before it. That doubles the calls, and only deployments have an `etag`.
 
-**Test.** `tests/api/test_late_calls.py`. Writing it overwrote an older test of that name by mistake, which a tester noticed. That one is back, unchanged, as `test_late_reads.py`.
+**Test.** `tests/system/api/test_late_calls.py`. Writing it overwrote an older test of that name by mistake, which a tester noticed. That one is back, unchanged, as `test_late_reads.py`.
 
 **Cost.** A client whose clock is off makes one more call, once. A 0.5.0 leader or client behaves as before. The call of a process that is killed can land until its time limit.
 A clock that is ahead lets a call land that much later: by up to a second, or by more in a process's first change, if a proxy holds it for just that long.

@@ -10,7 +10,7 @@
 
 **Not changed.** A deployment of the backup that has moved to such a machine gets replacements on the others after 15 s, and `endpoints` then lists those.
 
-**Test.** `test_a_machine_that_enrolled_after_a_lost_clusters_backup_may_have_the_replicas` in `tests/api/test_unknown_endpoints.py`.
+**Test.** `test_a_machine_that_enrolled_after_a_lost_clusters_backup_may_have_the_replicas` in `tests/unit/controller/api/test_unknown_endpoints.py`.
 
 **Cost.** Until each such machine has enrolled or is forgotten, a name that no deployment has gets a 503 in place of a 404.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A placed start first gets `PrepareLaunch`, which does all that may wait. Only then is the last check due, and `Servers.launch` is no longer a coroutine.
 
-**Test.** `tests/agent/test_last_check.py`, the first two tests. The first fails if the launch follows the preparation directly.
+**Test.** `tests/unit/policy/agent/test_last_check.py`, the first two tests. The first fails if the launch follows the preparation directly.
 
 **Cost.** One more turn of the event loop for each launch.

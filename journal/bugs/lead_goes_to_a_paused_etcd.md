@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Going by lag alone, on paper. After one lapsed offer every replica lags, since their writes were dropped too.
 
-**Test.** The last in `tests/catalog/test_member.py`. The model of rejoining now has handovers and paused members too, in `test_the_lead_can_be_handed_over_beside_two_paused_members`.
+**Test.** The last in `tests/unit/etcd/test_member.py`. The model of rejoining now has handovers and paused members too, in `test_the_lead_can_be_handed_over_beside_two_paused_members`.
 
 **Cost.** None. A member that was paused under a second ago can still get one offer.
 

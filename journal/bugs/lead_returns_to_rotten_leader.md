@@ -8,7 +8,7 @@
 
 **Fix.** It gives way again after 10 s, and then after pauses that double up to five minutes. The voters get the offer in turn, so two rotten ones do not pass the lead between them.
 
-**Test.** The last in `tests/catalog/test_member.py`.
+**Test.** The last in `tests/unit/etcd/test_member.py`.
 
 **Cost.** A learner that keeps exiting for a cause of its own makes each voter give up etcd's lead, in the end once in five minutes.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A learner whose etcd exits on the file that it was sent, with room on its disk, says so and names the sender. The leader then checks every value. If the learner fails on that checked copy too, etcd's lead goes to another voter, once until that learner votes. At first that was once for each run of a member, and a second tester showed that a rolling restart then hung when the lead came back to the rotten one. The test for that also showed a sound voter handing the lead straight back, over an invitation that had long succeeded, so those are forgotten too. A resumed member without a header counts as damaged.
 
-**Test.** The last two in `tests/catalog/test_rotten_bookkeeping.py`.
+**Test.** The last two in `tests/contract/catalog/test_rotten_bookkeeping.py`.
 
 **Cost.** A learner that keeps exiting for a cause of its own makes each voter give up etcd's lead once, and the leader check its values before each try.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** An image's own dates, on paper. Many builders set them all alike.
 
-**Test.** `test_a_part_that_may_be_left_over_is_named` in `tests/publish/test_copied_downloads.py`.
+**Test.** `test_a_part_that_may_be_left_over_is_named` in `tests/contract/publish/test_copied_downloads.py`.
 
 **Cost.** Such a source needs one deletion, or `--allow-incomplete`.
 

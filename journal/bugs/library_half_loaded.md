@@ -12,7 +12,7 @@ let one go on with half of it. Release 0.5.0 loads it in the same way.
 **Tried and dropped.** A test that delayed only the first thread passed without the fix, since that thread then noticed the circle
 itself.
 
-**Test.** `tests/origin/test_first_use.py`.
+**Test.** `tests/contract/origin/test_first_use.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is also refused if the link leads there, or to a folder above, since runtimes differ on the result.
 
-**Test.** `test_a_layer_may_not_reach_the_model_through_a_link` in `tests/publish/test_images.py`.
+**Test.** `test_a_layer_may_not_reach_the_model_through_a_link` in `tests/contract/publish/test_images.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each file remembers the changes of its stamp that the agent made under a lease, and stamps are compared through them.
 
-**Test.** `test_versions_that_arrive_with_a_shared_file_do_not_void_its_read` in `tests/agent/test_background_reads.py`.
+**Test.** `test_versions_that_arrive_with_a_shared_file_do_not_void_its_read` in `tests/unit/policy/agent/test_background_reads.py`.
 
 **Cost.** A link that ends in the same instant as the read still voids that one read.

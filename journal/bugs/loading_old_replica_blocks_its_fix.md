@@ -8,7 +8,7 @@
 
 **Fix.** It is kept only if the new release can start beside it. Later in a roll, stand-ins that have yet to serve are the first to be stopped for room.
 
-**Test.** `test_an_old_replica_that_hangs_while_loading_does_not_keep_the_next_release_out`, `test_a_stand_in_that_hangs_while_loading_gives_way_within_max_unavailable` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_an_old_replica_that_hangs_while_loading_does_not_keep_the_next_release_out`, `test_a_stand_in_that_hangs_while_loading_gives_way_within_max_unavailable` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** None known.
 

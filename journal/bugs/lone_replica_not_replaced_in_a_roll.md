@@ -8,7 +8,7 @@
 
 **Fix.** That number is committed as the deployment's `standing`. Until a replica of the new release is running and healthy, losses are replaced first. A second release leaves such a replacement loading if there is room for both, and loading replicas give way if a scale-down has left it no place under `max_surge`.
 
-**Test.** `test_a_replica_that_is_lost_in_a_roll_is_replaced_with_the_good_release`, `test_loading_replicas_leave_a_place_for_a_stand_in_after_a_scale_down` in `tests/policy/scheduler/test_small_deployments.py`. The simulation in `tests/simulation/small_rolls.py` also finds it in the earlier code.
+**Test.** `test_a_replica_that_is_lost_in_a_roll_is_replaced_with_the_good_release`, `test_loading_replicas_leave_a_place_for_a_stand_in_after_a_scale_down` in `tests/unit/policy/scheduler/test_small_deployments.py`. The simulation in `tests/support/simulation/small_rolls.py` also finds it in the earlier code.
 
 **Cost.** A new optional field. On a full fleet, the room of a lost old replica now goes to the old release, so it no longer moves a waiting roll on.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Reading the whole pickle at once, on paper: the older format does not say how long its pickles are.
 
-**Test.** `test_a_long_pickle_is_not_read_opcode_by_opcode` in `tests/publish/test_interrupted_saves.py`.
+**Test.** `test_a_long_pickle_is_not_read_opcode_by_opcode` in `tests/contract/publish/test_interrupted_saves.py`.
 
 **Cost.** Up to 4 KiB are read past a pickle's end. The pickle's values are still built in memory.
 

@@ -8,7 +8,7 @@
 
 **Fix.** They hold enrolments too, which are repeated after a restore if the name is free. Each has its generation, so that a new cluster does not take over a lost one's keys.
 
-**Test.** `test_a_machine_that_enrolled_since_the_backup_can_be_revoked_while_it_is_off` in `tests/catalog/test_operator_slips.py`.
+**Test.** `test_a_machine_that_enrolled_since_the_backup_can_be_revoked_while_it_is_off` in `tests/system/catalog/test_operator_slips.py`.
 
 **Cost.** `lasting.json` and its copy at the origin have an entry for each machine, and are written after enrolments, at most five times a second.
 

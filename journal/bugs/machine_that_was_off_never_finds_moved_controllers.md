@@ -8,7 +8,7 @@
 
 **Fix.** An enrolled agent also dials each controller in `--join` that its configuration lacks, and learns the rest from it.
 
-**Test.** `test_a_machine_that_was_off_finds_the_controllers_that_it_is_told_to_join` in `tests/install/test_missed_changes.py`.
+**Test.** `test_a_machine_that_was_off_finds_the_controllers_that_it_is_told_to_join` in `tests/system/install/test_missed_changes.py`.
 
 **Cost.** A `--join` that names a dead host can delay an agent's first connection by half a second.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `Relay.begin_generation` clears the tables and hangs up on the other controllers, which introduce their agents again when they redial, as 0.5.0 does too. `AgentNews` names its generation, and reports and inventories of another are ignored. `Telemetry.expect` keeps a claimed machine heard. `accept-loss` takes the same path.
 
-**Test.** `tests/controller/test_generations.py`.
+**Test.** `tests/unit/controller/test_generations.py`.
 
 **Cost.** One redial between controllers for each restore, and a new optional field in `AgentNews`.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing.
 
-**Test.** `test_the_manuals_command_gives_the_origin_a_new_clusters_keys_and_keeps_its_settings` in `tests/install/test_init.py`.
+**Test.** `test_the_manuals_command_gives_the_origin_a_new_clusters_keys_and_keeps_its_settings` in `tests/contract/install/test_init.py`.
 
 **Cost.** If the origin's address changes, `listen` is edited by hand.
 

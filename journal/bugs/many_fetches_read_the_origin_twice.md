@@ -8,6 +8,6 @@
 
 **Fix.** It stops asking, and gives up its thread once the rest has come.
 
-**Test.** `test_a_turn_ends_only_once_what_was_asked_of_the_origin_has_come` in `tests/transfer/test_hard_sources.py`.
+**Test.** `test_a_turn_ends_only_once_what_was_asked_of_the_origin_has_come` in `tests/unit/transfer/test_hard_sources.py`.
 
 **Cost.** Turns on a slow origin are longer.

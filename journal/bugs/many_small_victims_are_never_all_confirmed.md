@@ -8,6 +8,6 @@
 
 **Fix.** A confirmed victim waits at most 5 s for the others of its plan, and then goes. Versions of up to 8 MiB are read side by side.
 
-**Test.** `test_victims_that_are_confirmed_one_after_another_all_go` in `tests/agent/test_last_copies.py`.
+**Test.** `test_victims_that_are_confirmed_one_after_another_all_go` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** A start that fails in the end may have evicted some copies in vain.

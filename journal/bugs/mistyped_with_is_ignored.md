@@ -10,7 +10,7 @@
 uses the name. `pin`, `checksum`, Pods and `cache` are spared, and so are names that a deployment has already, so that an upgrade
 stops no replacement.
 
-**Test.** `tests/policy/scheduler/test_further_versions.py`.
+**Test.** `tests/unit/policy/scheduler/test_further_versions.py`.
 
 **Cost.** A runtime must reach some machine before a start can give its new name. `--with cache=` on a runtime with no
 `{cache_dir}` is still taken, since machines do not report that.

@@ -12,7 +12,7 @@ a bad header after the first for the archive's end.
 entries on the way to the folder, and links are followed name by name. Only zeros may follow the last header. Also refused now: an
 index with two images for one platform, a tar or gzip archive named as weights, and weights cut inside their first eight bytes.
 
-**Test.** `tests/publish/test_images.py`, and the last test of `tests/publish`.
+**Test.** `tests/contract/publish/test_images.py`, and the last test of `tests/publish`.
 
 **Cost.** One more request for an image with titled layers. A model's folder that is a link is refused, and the message names its
 target.

@@ -8,6 +8,6 @@
 
 **Fix.** A keeper also carries a digest of its agent's key. With the same key in the same PID namespace, it is the agent's own.
 
-**Test.** `test_an_agent_with_a_copy_of_the_key_adopts_only_in_the_same_pid_namespace` in `tests/agent/test_neighbours.py`.
+**Test.** `test_an_agent_with_a_copy_of_the_key_adopts_only_in_the_same_pid_namespace` in `tests/contract/agent/test_neighbours.py`.
 
 **Cost.** A clone that shares the PID namespace and the store's path adopts the original's servers. The controllers take it for a restart of the original too.

@@ -8,7 +8,7 @@
 
 **Fix.** In that case alone, etcd uses the C library's resolver, with a limit of a second for each try. The script's three controllers then voted after 42 s, on an overloaded machine.
 
-**Test.** `test_a_command_that_cannot_be_given_the_file_soon_leaves_a_silent_name_server` in `tests/catalog/test_hosts.py` shows the setting. Only the script shows its effect.
+**Test.** `test_a_command_that_cannot_be_given_the_file_soon_leaves_a_silent_name_server` in `tests/contract/catalog/test_hosts.py` shows the setting. Only the script shows its effect.
 
 **Cost.** It covers one dead name server, and an etcd that is linked with the C library, as Debian's is. A static etcd ignores the setting; for it, `options timeout:1` in `/etc/resolv.conf` should do the same, which was not tried.
 

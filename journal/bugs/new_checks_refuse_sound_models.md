@@ -8,7 +8,7 @@
 
 **Fix.** Each rank must have some file, not every file. Checksums and excluded parts do not count, and a piece's number may stand anywhere in its name.
 
-**Test.** `test_what_only_looks_like_a_gap_passes` in `tests/publish/test_layouts.py`, and the tests of pieces and of folders in `test_disguised_damage.py`.
+**Test.** `test_what_only_looks_like_a_gap_passes` in `tests/contract/publish/test_layouts.py`, and the tests of pieces and of folders in `test_disguised_damage.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A new cluster that restores such a backup takes the retirements and purges of every list at the origin. A first fix did so for any backup, which was [a bug](restore_retires_what_another_cluster_retired.md).
 
-**Test.** `test_a_backup_that_names_no_cluster_brings_no_retired_version_back_in_a_new_one` in `tests/catalog/test_restoring.py`.
+**Test.** `test_a_backup_that_names_no_cluster_brings_no_retired_version_back_in_a_new_one` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** That restore needs the origin, and also retires what any other cluster on it has retired.
 

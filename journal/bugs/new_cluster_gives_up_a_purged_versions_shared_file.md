@@ -11,7 +11,7 @@ The same holds for a version that the new cluster itself has published and purge
 
 **Tried and dropped.** Keeping such a copy until the catalog knows its name, on paper. A cluster that is never restored would keep it for good. Also on paper: asking the origin at each eviction, which no purged copy would pass in an outage, and a mark made by `purge`, which versions purged by 0.5.0 would lack.
 
-**Test.** `test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that_others_have` in `tests/origin/test_departures.py`. The next two tests there are for a version that the new cluster has purged.
+**Test.** `test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that_others_have` in `tests/system/origin/test_departures.py`. The next two tests there are for a version that the new cluster has purged.
 
 **Cost.** Giving up such a copy costs a read of every record at the origin that the catalog lacks. In any cluster, each controller lists the origin's versions after a purge, and at its start if any version is purged. If the origin is away just after a purge, that version's copies stay until it is back. See `purged_copy_blocks_a_start_in_an_outage.md` for restarts.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Refusing while the catalog has no versions, on paper. It is the first publish that brings evictions.
 
-**Test.** `test_a_version_that_only_the_origin_remembers_is_checked_like_any_other` in `tests/origin/test_departures.py`.
+**Test.** `test_a_version_that_only_the_origin_remembers_is_checked_like_any_other` in `tests/system/origin/test_departures.py`.
 
 **Cost.** A copy of an unknown version cannot go while the origin is away, and one with no record costs a listing of the versions. If the origin has lost the record too, the copy still counts as another cluster's.
 

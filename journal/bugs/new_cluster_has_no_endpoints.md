@@ -8,7 +8,7 @@
 
 **Fix.** While most of a deployment's running replicas are on machines that have no key, its endpoints get a 503 that names one and says what to do. So do those of an unknown deployment while most machines have no key.
 
-**Test.** `test_routers_are_not_told_that_replicas_are_gone_while_their_machines_must_enrol_again` in `tests/catalog/test_restoring.py`.
+**Test.** `test_routers_are_not_told_that_replicas_are_gone_while_their_machines_must_enrol_again` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** A router that starts in that time gets no list. Once half of the replicas are back, the list has only those.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A restored or unknown deployment with no running replica gets the 503 while any live machine has yet to enrol.
 
-**Test.** `tests/api/test_unknown_endpoints.py`.
+**Test.** `tests/unit/controller/api/test_unknown_endpoints.py`.
 
 **Cost.** Until then a mistyped name gets 503 and not 404.
 

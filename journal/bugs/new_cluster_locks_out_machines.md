@@ -8,7 +8,7 @@
 
 **Fix.** When a new cluster takes over, the founder frees the names. A machine that has no key is neither declared dead nor replaced, and `status` names it. The takeover is a lasting fact (`keys_since`), so restoring an old backup a second time does the same. The new cluster's own revocations are kept.
 
-**Test.** `test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers` in `tests/catalog/test_restoring.py`.
+**Test.** `test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** A machine that never returns must be declared dead by hand. `lasting.json` has a new optional field.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Noting whom the controllers turn away, on paper. The agent does not trust the new authority, so it hangs up before it gives its name, and it may not even know the new addresses.
 
-**Test.** `test_a_new_cluster_names_the_machines_that_enrolled_since_the_backup` in `tests/catalog/test_restoring.py`.
+**Test.** `test_a_new_cluster_names_the_machines_that_enrolled_since_the_backup` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** One optional field in an enrolment, and one in `lasting.json`. A machine is not named if the lost cluster never got its enrolment to the origin, which 0.5.0 did not do.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing.
 
-**Test.** `test_so_may_one_that_was_dead_or_had_yet_to_register_at_that_backup` in `tests/api/test_unknown_endpoints.py`.
+**Test.** `test_so_may_one_that_was_dead_or_had_yet_to_register_at_that_backup` in `tests/unit/controller/api/test_unknown_endpoints.py`.
 
 **Cost.** After a takeover, each machine that was long gone but never forgotten needs a `declare-dead`. Until then a deployment with no replica that is known to run, and an unknown name, get 503.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A fold or an epoch must be a word of its own, with an unpadded total. Sizes of one model must be named as sizes. A nameless part counts wherever the patterns would take weights.
 
-**Test.** `test_no_exception_covers_missing_weights` and the test of a series, in `tests/publish/test_layouts.py`.
+**Test.** `test_no_exception_covers_missing_weights` and the test of a series, in `tests/contract/publish/test_layouts.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A new leader counts from the beginning of its term.
 
-**Test.** `test_a_standby_that_takes_the_lead_gives_a_queued_start_its_full_time` in `tests/policy/scheduler/test_awaited.py`.
+**Test.** `test_a_standby_that_takes_the_lead_gives_a_queued_start_its_full_time` in `tests/unit/policy/scheduler/test_awaited.py`.
 
 **Cost.** Each change of leader gives a stalled start its full time again.
 

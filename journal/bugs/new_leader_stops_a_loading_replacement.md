@@ -8,6 +8,6 @@
 
 **Fix.** A replica that does not answer never displaces one that is starting.
 
-**Test.** `test_a_new_leader_keeps_the_loading_replacement_of_a_silent_replica` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_a_new_leader_keeps_the_loading_replacement_of_a_silent_replica` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** After a scale-down, a loading replica may stay until a silent one answers or has been silent for 15 s.

@@ -14,7 +14,7 @@ not whole, are for another name, or predate the chart's authority.
 **Tried and dropped.** Dropping credentials whenever the authorities differ was rejected on paper, since a chart that lags behind
 a rotation would lock every node out.
 
-**Test.** `tests/kubernetes/test_joining.py`, two tests in `tests/kubernetes/test_node_changes.py`, and
+**Test.** `tests/unit/kubernetes/test_joining.py`, two tests in `tests/system/kubernetes/test_node_changes.py`, and
 `test_a_node_with_another_store_or_address_is_no_clone_of_itself`.
 
 **Cost.** A change of the store's path lists all Pods once. A reinstall with an older setup than the node last had still needs its

@@ -8,7 +8,7 @@
 
 **Fix.** A node also enrols again if its configuration cannot be loaded, or its certificate has expired.
 
-**Test.** `test_a_damaged_configuration_is_dropped`, and the case `expired` in `tests/kubernetes/test_joining.py`.
+**Test.** `test_a_damaged_configuration_is_dropped`, and the case `expired` in `tests/unit/kubernetes/test_joining.py`.
 
 **Cost.** A node that was off for over a year, or whose clock is that far ahead when its agent starts, gets a new key although its old one might have been renewed.
 

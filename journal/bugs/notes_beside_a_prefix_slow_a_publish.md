@@ -8,7 +8,7 @@
 
 **Fix.** A folder's notes are read only if one of them is of a file under the prefix.
 
-**Test.** `test_the_notes_of_a_download_beside_the_prefix_are_not_read` in `tests/publish/test_copied_downloads.py`.
+**Test.** `test_the_notes_of_a_download_beside_the_prefix_are_not_read` in `tests/contract/publish/test_copied_downloads.py`.
 
 **Cost.** None. A subfolder of that same large download still has all its notes read, since they tell the commit.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A listing first looks for new names if the folder has changed.
 
-**Test.** `test_a_file_that_is_put_back_is_served_without_a_restart` in `tests/origin/test_disk_faults.py`.
+**Test.** `test_a_file_that_is_put_back_is_served_without_a_restart` in `tests/contract/origin/test_disk_faults.py`.
 
 **Cost.** Up to 2% of one thread's time while objects are being written.

@@ -8,7 +8,7 @@
 
 **Fix.** It counts unless the newest commit lists it with the same hash.
 
-**Test.** `test_a_file_that_the_new_commit_has_dropped_is_refused` in `tests/publish/test_hub_downloads.py`.
+**Test.** `test_a_file_that_the_new_commit_has_dropped_is_refused` in `tests/contract/publish/test_hub_downloads.py`.
 
 **Cost.** A folder into which two repositories were downloaded needs `--allow-incomplete`.
 

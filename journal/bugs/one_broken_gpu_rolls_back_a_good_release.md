@@ -8,7 +8,7 @@
 
 **Fix.** The trial is of a replica that has yet to start, and is held for two machines too. The pause goes on growing afterwards.
 
-**Test.** `test_no_release_is_rolled_back_when_every_free_gpu_is_broken` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_no_release_is_rolled_back_when_every_free_gpu_is_broken` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** One broken GPU sets its whole machine aside. Three broken machines still get a release rolled back if it has run nowhere else.
 

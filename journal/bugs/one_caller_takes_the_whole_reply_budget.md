@@ -8,7 +8,7 @@
 
 **Fix.** No caller may hold more than is left, as with calls in progress. The budget is now 256 MiB, so one caller still has 128.
 
-**Test.** `test_one_caller_whose_lists_all_move_leaves_room_for_another` in `tests/api/test_unread_replies.py`. It fails if the budget is not shared out.
+**Test.** `test_one_caller_whose_lists_all_move_leaves_room_for_another` in `tests/system/api/test_unread_replies.py`. It fails if the budget is not shared out.
 
 **Cost.** Many callers together can hold twice as much.
 

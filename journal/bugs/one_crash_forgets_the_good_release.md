@@ -8,7 +8,7 @@
 
 **Fix.** That rule is undone. It is not needed, since a release that keeps dying is now rolled back at its third failure. A retired release no longer takes the place of one in a crash loop.
 
-**Test.** `test_only_a_release_that_keeps_dying_loses_its_place_as_the_last_good_one` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_only_a_release_that_keeps_dying_loses_its_place_as_the_last_good_one` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** None.
 

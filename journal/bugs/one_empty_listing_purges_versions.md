@@ -13,7 +13,7 @@ hold, and a record that came as a page or a 404 was passed over.
 answers 404 for the witness, so an emptied bucket still counts as damage. A purge now leaves `versions/HASH.purged`. With neither
 that nor a hold, a version counts as purged only if a file of it is gone, or if the controllers' own list says so.
 
-**Test.** `tests/origin/test_false_listings.py`: the tests of recoveries, of lost holds and of readers.
+**Test.** `tests/contract/origin/test_false_listings.py`: the tests of recoveries, of lost holds and of readers.
 
 **Cost.** One more listing when a file is missing, and two new kinds of empty object, which 0.5.0 passes over. Publishers skip the
 proof, since a false absence only costs them an upload.

@@ -8,6 +8,6 @@
 
 **Fix.** Once no eviction waits, the open questions are called off. The oldest goes on if a later one has overtaken it, since its copy is the next to go.
 
-**Test.** `test_a_read_that_no_eviction_needs_ends_unless_its_copy_is_next_in_line` in `tests/agent/test_last_copies.py`.
+**Test.** `test_a_read_that_no_eviction_needs_ends_unless_its_copy_is_next_in_line` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Whenever the origin answers that a file is missing or wrong, every peer's pause is cut to 5 s.
 
-**Test.** The last test of `tests/transfer/test_stripe_machine.py`. With a holder that stays wrong, the fetch still fails within 30 s.
+**Test.** The last test of `tests/unit/transfer/test_stripe_machine.py`. With a holder that stays wrong, the fetch still fails within 30 s.
 
 **Cost.** Such a holder is asked a few more times.

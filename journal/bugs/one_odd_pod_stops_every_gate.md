@@ -11,7 +11,7 @@ object by itself, and passes over one that fails, by name.
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/kubernetes/test_watching.py`, and `test_a_pod_that_the_clients_models_cannot_hold_stops_no_gate` with the real
+**Test.** `tests/contract/kubernetes/test_watching.py`, and `test_a_pod_that_the_clients_models_cannot_hold_stops_no_gate` with the real
 API server.
 
 **Cost.** Each object's metadata is decoded three times, and the unused fields no longer at all. The sum was not measured.

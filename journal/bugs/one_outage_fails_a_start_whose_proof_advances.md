@@ -8,6 +8,6 @@
 
 **Fix.** The ranges that were read right are kept, with the object's ETag and date, for ten minutes after the last try that got further. That also serves `drain --wait` and `forget`. A new range is progress, and so is a holder's read, whatever the origin had sent before.
 
-**Test.** `tests/origin/test_resumed_proofs.py`, and `test_a_try_that_goes_on_from_a_failed_read_is_progress_at_once` in `tests/agent/test_last_copies.py`.
+**Test.** `tests/contract/origin/test_resumed_proofs.py`, and `test_a_try_that_goes_on_from_a_failed_read_is_progress_at_once` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** One entry in memory for each 8 MiB of a read that is unfinished. A proof's first bytes may be older by the outages that it lasted through.

@@ -8,7 +8,7 @@
 
 **Fix.** `controller/leader/sizes.py` refuses oversized parts of Pods, nodes, allowances and agents' descriptions before anything is decided. Should a record still come out over 8 MiB, the commit is refused before any of it is staged, the largest command of the batch gets 413, and the term ends.
 
-**Test.** `tests/api/test_oversized.py`.
+**Test.** `tests/contract/api/test_oversized.py`.
 
 **Cost.** The second guard costs a change of leader.
 

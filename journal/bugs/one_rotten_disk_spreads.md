@@ -10,7 +10,7 @@
 
 **What failed.** `test_a_replica_that_reads_a_damaged_value_gets_a_new_copy` wrote its garbage through Raft, so every copy was damaged and it passed only because of this bug. It now flips a bit in one file, and also reads the record afterwards.
 
-**Test.** `test_the_leaders_damage_does_not_replace_a_sound_copy` and `test_a_record_whose_tag_is_damaged_is_not_taken_for_a_strangers` in `tests/catalog/test_bad_disks.py`. The model of rejoining now lets a learner take a while to adopt its copy.
+**Test.** `test_the_leaders_damage_does_not_replace_a_sound_copy` and `test_a_record_whose_tag_is_damaged_is_not_taken_for_a_strangers` in `tests/contract/catalog/test_bad_disks.py`. The model of rejoining now lets a learner take a while to adopt its copy.
 
 **Cost.** Each return takes one check of every value longer. `journal/reopening.md` has 4 to 5 s for that on its largest catalog; it was not measured again. With three controllers, the catalog closes for a few seconds while the damaged leader and the returning controller are both out. Beside a damaged leader of 0.5.0, a learner stays out and `status` says whom to restart.
 

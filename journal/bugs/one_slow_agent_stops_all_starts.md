@@ -8,7 +8,7 @@
 
 **Fix.** A machine that is heard is awaited for 4 s, and named by `status` after 15 s. While any machine is usable, no start is held for over 4 s. Its placed and stopping starts show `stalled` meanwhile; the fault suite's new `restart_on_hung_disk` found that they had no reason. When a term ends, the news of machines whose removal was not committed is given to the scheduler again.
 
-**Test.** `test_an_agent_that_never_reports_is_awaited_briefly_and_then_named` in `tests/policy/scheduler/test_awaited.py`, and `a_forget_that_was_never_committed_holds_up_no_start` in `tests/simulation/scenes.py`.
+**Test.** `test_an_agent_that_never_reports_is_awaited_briefly_and_then_named` in `tests/unit/policy/scheduler/test_awaited.py`, and `a_forget_that_was_never_committed_holds_up_no_start` in `tests/support/simulation/scenes.py`.
 
 **Cost.** A start that only a slowly restarting machine could take is refused after 4 s, where it used to get 503.
 

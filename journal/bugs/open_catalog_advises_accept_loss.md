@@ -8,6 +8,6 @@
 
 **Fix.** Each replica also says whether its etcd member has a leader, and nobody speaks of waiting while one does. The rules for starting and stopping members are unchanged.
 
-**Test.** `tests/catalog/test_advice.py`.
+**Test.** `tests/contract/catalog/test_advice.py`.
 
 **Cost.** None. A controller that hears nobody and is cut off from etcd too still gives the advice, and the command then refuses because the others answer.

@@ -8,6 +8,6 @@
 
 **Fix.** A failed sync spoils the whole draft, under a lock, and the upload is then unknown, so the publisher sends the file again. A link whose folder could not be synced is removed, so that the next try makes it anew.
 
-**Test.** `test_a_file_is_sent_again_whole_after_the_sync_of_one_part_has_failed` and `test_a_link_whose_sync_has_failed_is_made_anew` in `tests/origin/test_disk_faults.py`.
+**Test.** `test_a_file_is_sent_again_whole_after_the_sync_of_one_part_has_failed` and `test_a_link_whose_sync_has_failed_is_made_anew` in `tests/contract/origin/test_disk_faults.py`.
 
 **Cost.** The parts of one upload are synced one at a time.

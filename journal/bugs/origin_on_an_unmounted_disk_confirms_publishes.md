@@ -8,6 +8,6 @@
 
 **Fix.** The origin notes its folder beside its settings, and refuses to start if that folder later has no `objects/`. The message says how to go on with an empty one.
 
-**Test.** `test_the_origin_does_not_start_without_the_disk_that_it_has_served_from` in `tests/origin/test_disk_faults.py`.
+**Test.** `test_the_origin_does_not_start_without_the_disk_that_it_has_served_from` in `tests/contract/origin/test_disk_faults.py`.
 
 **Cost.** A disk that is lost for good takes one `mkdir`. The guard begins with the first start of this release, and needs a settings folder that the origin can write to.

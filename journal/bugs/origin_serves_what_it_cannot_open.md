@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Opening the file for each request, on paper. Hundreds of readers would each take a descriptor.
 
-**Test.** The last in `tests/origin/test_disk_faults.py`.
+**Test.** The last in `tests/contract/origin/test_disk_faults.py`.
 
 **Cost.** None.
 

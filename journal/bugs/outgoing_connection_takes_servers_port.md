@@ -8,6 +8,6 @@
 
 **Fix.** Reserved ports are now preferred. Failing those, the agent takes ports of the parity that Linux gives to connections only once the other half of the range has run out. Keeping a socket bound was not done, since a server without `SO_REUSEADDR` would then always fail.
 
-**Test.** The second case in `tests/agent/test_ports.py`.
+**Test.** The second case in `tests/contract/agent/test_ports.py`.
 
 **Cost.** Half as many ports on such a machine. A program that binds port 0, or that uses up half the range, can still take one unless they are reserved.

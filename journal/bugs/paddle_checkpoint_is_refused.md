@@ -8,7 +8,7 @@
 
 **Fix.** Only names like `__0_0.distcp` are.
 
-**Test.** `test_each_part_of_a_distributed_checkpoint_needs_metadata` in `tests/publish/test_layouts.py`.
+**Test.** `test_each_part_of_a_distributed_checkpoint_needs_metadata` in `tests/contract/publish/test_layouts.py`.
 
 **Cost.** Paddle's own metadata is not asked for.
 

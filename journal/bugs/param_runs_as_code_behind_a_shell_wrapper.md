@@ -8,6 +8,6 @@
 
 **Fix.** It counts as a program if the script mentions `$0`. Otherwise a plain `-c` after it is still guarded, as in 0.5.0.
 
-**Test.** Three cases of `test_a_param_in_a_script_is_found_however_the_option_is_spelt` in `tests/agent/test_commands.py`.
+**Test.** Three cases of `test_a_param_in_a_script_is_found_however_the_option_is_spelt` in `tests/unit/agent/test_commands.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `agent/launcher/commands.py` reads the options of shells and of Python by their own rules, also as a container's entry point, and knows the code options of some other programs. A param that stands where an option could makes every later param count as code.
 
-**Test.** The first three tests of `tests/agent/test_commands.py`.
+**Test.** The first three tests of `tests/unit/agent/test_commands.py`.
 
 **Cost.** Params in those places may hold only a plain word.

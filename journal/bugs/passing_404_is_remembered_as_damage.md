@@ -8,6 +8,6 @@
 
 **Fix.** Only wrong bytes are remembered.
 
-**Test.** `test_a_404_in_the_midst_of_a_read_is_not_remembered_as_wrong_bytes` in `tests/origin/test_known_damage.py`.
+**Test.** `test_a_404_in_the_midst_of_a_read_is_not_remembered_as_wrong_bytes` in `tests/contract/origin/test_known_damage.py`.
 
 **Cost.** An object that always lacks one range is read up to there at each look.

@@ -8,6 +8,6 @@
 
 **Fix.** One read counts for at most 2 s, since it never waits that long for its source.
 
-**Test.** `test_a_pause_of_this_machine_is_not_blamed_on_its_source` in `tests/transfer/test_hard_sources.py`.
+**Test.** `test_a_pause_of_this_machine_is_not_blamed_on_its_source` in `tests/unit/transfer/test_hard_sources.py`.
 
 **Cost.** None.

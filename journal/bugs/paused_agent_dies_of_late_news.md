@@ -8,6 +8,6 @@
 
 **Fix.** The answer is given only once the question's task has ended, so no news follows it.
 
-**Test.** `test_no_news_follows_the_answer_of_an_agent_that_was_paused` in `tests/agent/test_confirming.py`.
+**Test.** `test_no_news_follows_the_answer_of_an_agent_that_was_paused` in `tests/unit/agent/test_confirming.py`.
 
 **Cost.** None.

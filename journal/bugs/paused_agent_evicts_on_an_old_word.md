@@ -11,7 +11,7 @@ A controller also checks, when a holder's word arrives, that the holder still an
 
 **Tried and dropped.** Asking again whenever an answer took over 10 s would never end with a slow holder, which reads its copy again, or with a look at thousands of files.
 
-**Test.** `test_a_word_that_has_waited_for_a_paused_agent_does_not_count` in `tests/agent/test_confirming.py`, and `test_a_word_that_comes_late_counts_only_if_its_holder_still_does` in `tests/origin/test_departures.py`.
+**Test.** `test_a_word_that_has_waited_for_a_paused_agent_does_not_count` in `tests/unit/agent/test_confirming.py`, and `test_a_word_that_comes_late_counts_only_if_its_holder_still_does` in `tests/system/origin/test_departures.py`.
 
 **Cost.** A pause can cost a holder's read. A shorter pause adds to the 10 s, and so does one between the decision and the deletion.
 

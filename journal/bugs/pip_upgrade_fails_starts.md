@@ -8,7 +8,7 @@
 
 **Fix.** None is possible for 0.3.0 without code that is kept only for it. Its agent is released, and runs `weightline.agent.keeper` from the files on disk with a charter in its own format. A later release can only put a program of that name there, which reads that format and leaves the records that this agent expects: that is 0.3.0's keeper. For 0.5.0 a test now holds the helpers' modules to what that agent expects. The manual says to restart each host straight after its install.
 
-**Test.** `test_an_old_agent_starts_servers_between_the_install_and_its_restart` in `tests/install/test_upgrade.py`. It is an expected failure from 0.3.0.
+**Test.** `test_an_old_agent_starts_servers_between_the_install_and_its_restart` in `tests/system/install/test_upgrade.py`. It is an expected failure from 0.3.0.
 
 **Cost.** None.
 

@@ -15,7 +15,7 @@
 
 **Fix.** Any controller gives a start that has been placed for 7 s a reason, if it has none. That goes by the committed time of placing, so no failover or restart begins it again. A controller that may be missing a machine's news says so, for queued starts too. The same case now takes 7.0 s.
 
-**Test.** `tests/controller/test_late_reasons.py`.
+**Test.** `tests/unit/controller/test_late_reasons.py`.
 
 **Cost.** None. Nothing is committed or decided by these reasons.
 

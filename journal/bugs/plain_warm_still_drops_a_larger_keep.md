@@ -8,7 +8,7 @@
 
 **Fix.** A version records when its `keep` was set. The guess is left for records that 0.5.0 wrote.
 
-**Test.** `tests/policy/scheduler/test_repeated_keeps.py`.
+**Test.** `tests/unit/policy/scheduler/test_repeated_keeps.py`.
 
 **Cost.** A version has a new optional field.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The survey also passes over a refused permission in a folder inside a copy. That copy is then treated like any other that has a stray entry or cannot be deleted. Other errors, and a copy whose own folder cannot be listed, still fail the survey.
 
-**Test.** `test_a_private_folder_inside_a_copy_fails_no_survey` in `tests/agent/test_what_servers_leave.py`.
+**Test.** `test_a_private_folder_inside_a_copy_fails_no_survey` in `tests/contract/agent/test_what_servers_leave.py`.
 
 **Cost.** What the private folder holds is not counted towards the cap.

@@ -15,7 +15,7 @@ Bytes with no record are spared if a saved file of that size has no stored copy,
 **Tried and dropped.** Listing a known key in a second request was rejected on paper: a gateway that fails one request, or one
 prefix, passes it.
 
-**Test.** `tests/origin/test_false_listings.py` replaces each listing of a purge in turn, for one, four or all later requests.
+**Test.** `tests/contract/origin/test_false_listings.py` replaces each listing of a purge in turn, for one, four or all later requests.
 
 **Cost.** Each of a purge's listings reads up to 1,000 keys more.
 

@@ -11,7 +11,7 @@ another host's.
 **Fix.** The purge uses the controllers' agreed time. The commit looks for the mark on every stored copy, so the two exclude each
 other whatever any clock says.
 
-**Test.** `tests/origin/test_false_listings.py`, `test_fresh_bytes_that_a_purge_has_marked_are_not_counted_on`.
+**Test.** `tests/contract/origin/test_false_listings.py`, `test_fresh_bytes_that_a_purge_has_marked_are_not_counted_on`.
 
 **Cost.** One more HEAD for each file over 64 KiB when a version is saved.
 

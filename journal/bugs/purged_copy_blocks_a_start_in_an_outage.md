@@ -11,7 +11,7 @@ After a restart that list serves until the origin has answered again. A file tha
 
 **Tried and dropped.** On paper: writing the file only when the origin has no other version. A cluster that shares its origin with a lost one would have kept the bug.
 
-**Test.** `test_that_list_outlasts_a_restart_if_it_is_whole_and_of_this_catalog` in `tests/origin/test_departures.py`.
+**Test.** `test_that_list_outlasts_a_restart_if_it_is_whole_and_of_this_catalog` in `tests/system/origin/test_departures.py`.
 
 **Cost.** A new file, written after a purge, a restore and a start. A controller that has no list for a version still keeps its copies until the origin is back. That takes a purge just before the outage, or a controller that is new, newly upgraded or was down since before the purge.
 

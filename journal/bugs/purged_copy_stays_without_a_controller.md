@@ -11,6 +11,6 @@
 **Tried and dropped.** A second look found nothing at the origin that says that a file is needed by nobody. The purge's mark is written before it decides what to delete, and it removes its marks on files along with them.
 A list of the deleted files would not do either. A controller of 0.5.0 writes none, and the same bytes may be published again under another name and then be lost. Every way left deletes a copy because a record seems absent.
 
-**Test.** `test_without_a_controller_the_files_of_a_purged_version_are_not_called_lost` in `tests/agent/test_confirming.py`.
+**Test.** `test_without_a_controller_the_files_of_a_purged_version_are_not_called_lost` in `tests/unit/agent/test_confirming.py`.
 
 **Cost.** Such a copy keeps its room until an upgraded controller answers.

@@ -8,7 +8,7 @@
 
 **Fix.** Just before `placed` is committed, the machine must again pass the rules that no waiting changes, and have the start's GPUs. Otherwise the start moves, or waits with the reason.
 
-**Test.** `test_a_queued_start_is_not_placed_on_a_machine_that_no_longer_suits_it` in `tests/policy/scheduler/test_bounds.py`.
+**Test.** `test_a_queued_start_is_not_placed_on_a_machine_that_no_longer_suits_it` in `tests/unit/policy/scheduler/test_bounds.py`.
 
 **Cost.** The fetch finishes before the start moves.
 

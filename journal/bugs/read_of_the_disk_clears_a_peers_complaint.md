@@ -8,6 +8,6 @@
 
 **Fix.** A right read of the disk leaves it, so the file is then read through the cache.
 
-**Test.** `test_a_peers_complaint_is_not_cleared_by_a_read_of_the_disk_beneath_the_wrong_pages` in `tests/agent/test_last_check.py`.
+**Test.** `test_a_peers_complaint_is_not_cleared_by_a_read_of_the_disk_beneath_the_wrong_pages` in `tests/unit/policy/agent/test_last_check.py`.
 
 **Cost.** One more read in that case.

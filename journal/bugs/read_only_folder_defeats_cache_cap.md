@@ -8,6 +8,6 @@
 
 **Fix.** A removal gives the owner its rights back first, and logs what it cannot delete. The survey excuses errors outside the agent's own folders.
 
-**Test.** The first two tests of `tests/agent/test_what_servers_leave.py`.
+**Test.** The first two tests of `tests/contract/agent/test_what_servers_leave.py`.
 
 **Cost.** What others keep out of the agent's sight is not counted against the cap. Files that a container wrote as root still cannot be deleted by an ordinary agent, which now says so.

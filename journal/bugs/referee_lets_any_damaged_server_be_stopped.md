@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** The rule is in `tests/simulation/referee.py`. It was not run against an agent that breaks it.
+**Test.** The rule is in `tests/support/simulation/referee.py`. It was not run against an agent that breaks it.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ passed its check and forgot the machine.
 
 **Fix.** It runs inside. A late copy under a used key also no longer drains the machines.
 
-**Test.** `tests/api/test_outcomes.py`, the last test.
+**Test.** `tests/system/api/test_outcomes.py`, the last test.
 
 **Cost.** One commit for each refusal, and a repeat needs a new key. The client and the command make one anyway.
 

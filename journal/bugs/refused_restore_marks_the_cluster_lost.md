@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Writing it after the restore, on paper. A crash in between would lose it.
 
-**Test.** `test_a_refused_restore_does_not_tell_the_origin_that_the_backups_cluster_is_lost` in `tests/catalog/test_restoring.py`.
+**Test.** `test_a_refused_restore_does_not_tell_the_origin_that_the_backups_cluster_is_lost` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** None. A restore that loses to a simultaneous one still leaves the note.
 

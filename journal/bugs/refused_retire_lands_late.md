@@ -12,7 +12,7 @@ fleet call with an unknown machine, and the checks before `forget` were refused 
 first uses up the key with a command that does nothing (`controller/api/refusals.py`). For a large fleet call it uses up
 [the first slice's key](large_fleet_call_applies_twice.md).
 
-**Test.** `tests/api/test_outcomes.py`: the first three tests.
+**Test.** `tests/system/api/test_outcomes.py`: the first three tests.
 
 **Cost.** One commit for each such refusal.
 

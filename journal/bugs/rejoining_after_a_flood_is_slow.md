@@ -8,7 +8,7 @@
 
 **Fix.** A leader whose copy is trusted gives that check 2 s. Then it compacts the history, which removes any damaged mark from its file, and checks what is left. The same case then took 14.6 s beside other tests on those cores, and 12.9 s alone.
 
-**Test.** `test_a_history_that_takes_long_to_read_is_dropped_with_its_damage` in `tests/catalog/test_rotten_keys.py`.
+**Test.** `test_a_history_that_takes_long_to_read_is_dropped_with_its_damage` in `tests/contract/catalog/test_rotten_keys.py`.
 
 **Cost.** After such a compaction, an event stream cannot resume at the restarted controller from before it, and gets 410. A founder, whose keys come from the file, still reads all of the history, and so does the leader of a catalog of over 2 GiB, where a compaction takes longer.
 

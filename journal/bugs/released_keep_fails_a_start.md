@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Doubting the guidance after each reconnection was considered. It would miss the same race on a steady connection.
 
-**Test.** `test_a_start_is_refused_for_a_kept_copy_only_by_advice_that_knows_of_it` in `tests/agent/test_space.py`, and `test_a_new_leader_tells_a_machine_that_it_need_no_longer_keep_a_copy` in `tests/planner/test_kept_copies.py`. The second case was not shown on the real system.
+**Test.** `test_a_start_is_refused_for_a_kept_copy_only_by_advice_that_knows_of_it` in `tests/unit/policy/agent/test_space.py`, and `test_a_new_leader_tells_a_machine_that_it_need_no_longer_keep_a_copy` in `tests/unit/policy/planner/test_kept_copies.py`. The second case was not shown on the real system.
 
 **Cost.** On a machine with kept copies, a refusal for room comes up to 8 s later if no guidance names the version.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The catalog has the manifest, so every examination of a version, a repair's included, writes a lost or damaged record again. It deletes one only after a listing has borne out what was read.
 
-**Test.** `test_a_damaged_record_of_a_name_is_not_believed_and_is_written_again` in `tests/origin/test_known_damage.py`.
+**Test.** `test_a_damaged_record_of_a_name_is_not_believed_and_is_written_again` in `tests/contract/origin/test_known_damage.py`.
 
 **Cost.** One more request for each version that is examined.

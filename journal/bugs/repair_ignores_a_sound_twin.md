@@ -8,6 +8,6 @@
 
 **Fix.** If the staged file is wrong and the other one is right, that one is copied over it. Both are hashed first, since the staged file may have the last good bytes.
 
-**Test.** `test_a_repair_keeps_whichever_private_file_is_right_if_the_origin_has_none` in `tests/agent/test_real_store.py`.
+**Test.** `test_a_repair_keeps_whichever_private_file_is_right_if_the_origin_has_none` in `tests/system/agent/test_real_store.py`.
 
 **Cost.** A repair or a resumed fetch reads such a file once more, and its twin too if it is wrong. That was not measured.

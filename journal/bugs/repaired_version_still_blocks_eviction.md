@@ -8,6 +8,6 @@
 
 **Fix.** Before a start is refused, the losses that were found before it came are forgotten, so the origin is asked again.
 
-**Test.** `test_no_start_is_refused_for_a_loss_that_was_found_before_it_came` in `tests/agent/test_last_copies.py`.
+**Test.** `test_no_start_is_refused_for_a_loss_that_was_found_before_it_came` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** Each such start waits for a look at the origin, or for a read if only that shows the loss.

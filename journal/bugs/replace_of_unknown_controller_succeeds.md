@@ -8,7 +8,7 @@
 
 **Fix.** The new folder records whom it replaces, and only a run for the same name finishes it.
 
-**Test.** `test_a_replacement_that_was_cut_short_is_finished_by_repeating_it` in `tests/catalog/test_operator_slips.py`.
+**Test.** `test_a_replacement_that_was_cut_short_is_finished_by_repeating_it` in `tests/system/catalog/test_operator_slips.py`.
 
 **Cost.** None.
 

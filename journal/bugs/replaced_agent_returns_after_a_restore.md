@@ -8,7 +8,7 @@
 
 **Fix.** A machine's record notes the generation beside the incarnation. An agent whose pair is the lower was replaced, and is refused.
 
-**Test.** The last two in `tests/policy/scheduler/test_several_clones.py`.
+**Test.** The last two in `tests/unit/policy/scheduler/test_several_clones.py`.
 
 **Cost.** A new optional field. A record that a leader of 0.5.0 wrote lacks it, and is unguarded until its agent restarts.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `catalog replace` and `add` ask a running controller for its limits, rates, budgets and origin, through `GET /v1/catalog/settings`. If that controller is of 0.5.0, the command warns.
 
-**Test.** `test_a_new_controller_gets_the_settings_that_the_cluster_runs_with` in `tests/catalog/test_operator_slips.py`.
+**Test.** `test_a_new_controller_gets_the_settings_that_the_cluster_runs_with` in `tests/system/catalog/test_operator_slips.py`.
 
 **Cost.** One more call in the API. Controllers still do not compare their settings.
 

@@ -12,7 +12,7 @@ A Pod cannot be held back, so it is evicted afterwards. The `checksum` runtime c
 Locking the pages was not chosen: it needs a privilege that the unit lacks, and does nothing for direct readers.
 A first version read every copy behind the launch. It stopped the script's server before it had begun, where a repair would have let it run.
 
-**Tests.** `tests/agent/test_last_check.py`, from `test_a_server_on_sound_pages_over_a_rotten_disk_is_never_offered` on, and `test_rot_beneath_sound_pages_is_found_for_a_server_that_does_not_check_what_it_reads` in `tests/agent/test_real_memory.py`. Those of the first file fail if the read behind the launch, or the one before a small copy's pin, is taken out.
+**Tests.** `tests/unit/policy/agent/test_last_check.py`, from `test_a_server_on_sound_pages_over_a_rotten_disk_is_never_offered` on, and `test_rot_beneath_sound_pages_is_found_for_a_server_that_does_not_check_what_it_reads` in `tests/system/agent/test_real_memory.py`. Those of the first file fail if the read behind the launch, or the one before a small copy's pin, is taken out.
 
 **Since 0.7.0** the pages are locked and the start does not wait: see [warm-starts](../warm-starts.md).
 

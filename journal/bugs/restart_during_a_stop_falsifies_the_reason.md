@@ -8,6 +8,6 @@
 
 **Fix.** It is written to the keeper's notes before the signal, and the keeper stays until an agent has read it.
 
-**Test.** `test_the_reason_for_a_stop_outlasts_the_agent` in `tests/agent/test_what_servers_leave.py`.
+**Test.** `test_the_reason_for_a_stop_outlasts_the_agent` in `tests/contract/agent/test_what_servers_leave.py`.
 
 **Cost.** None.

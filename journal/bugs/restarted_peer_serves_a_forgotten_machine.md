@@ -8,7 +8,7 @@
 
 **Fix.** An agent serves no peer until a controller has sent the list. A list on disk would have missed whoever was forgotten while the agent was down.
 
-**Test.** `tests/install/test_forgotten_peer.py`.
+**Test.** `tests/system/install/test_forgotten_peer.py`.
 
 **Cost.** An agent that restarts while no controller answers feeds no peer until one does. Fetches use other holders or the origin.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It first checks that its disk takes writes and has room for the backup and etcd's log. If not, or if the upload cannot be written, it answers 409 with the cause.
 
-**Test.** `test_a_controller_without_room_refuses_a_restore_and_stops_nobody` in `tests/catalog/test_operator_slips.py`, and `test_a_backup_that_does_not_fit_on_the_disk_is_refused_with_the_cause` in `tests/api/test_taking_over.py`.
+**Test.** `test_a_controller_without_room_refuses_a_restore_and_stops_nobody` in `tests/system/catalog/test_operator_slips.py`, and `test_a_backup_that_does_not_fit_on_the_disk_is_refused_with_the_cause` in `tests/api/test_taking_over.py`.
 
 **Cost.** The command does not try another controller by itself. A restore that would just have fitted once the member had stopped is refused too. The check is an estimate, so a disk that fills during the founding still costs that minute.
 

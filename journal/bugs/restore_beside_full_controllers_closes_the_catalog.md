@@ -10,7 +10,7 @@
 
 **Still open.** A controller of 0.5.0 does not report its room. It counts as having enough, since otherwise no restore would work during an upgrade.
 
-**Test.** `tests/catalog/test_room.py`, where the open case is an expected failure.
+**Test.** `tests/contract/catalog/test_room.py`, where the open case is an expected failure.
 
 **Cost.** The news has one more field, which older controllers ignore. The check is an estimate from the size of the backup or of the largest copy. It refuses some commands that would just have fitted, such as an `accept-loss` whose founder is the full controller. A disk that fills after the check, or a database that is much larger than its backup, can still keep the catalog closed until space is freed.
 

@@ -12,7 +12,7 @@
 
 **Tried and dropped.** Examining before the recovery ends, on paper. Every list of versions would get 503 for as long as those reads take. Flagging on the mark alone would be wrong for a copy that a purge has marked.
 
-**Test.** The last in `tests/origin/test_known_damage.py`, whose second case is an expected failure.
+**Test.** The last in `tests/contract/origin/test_known_damage.py`, whose second case is an expected failure.
 
 **Cost.** One listing of `files/` after a restore, by each controller that comes to lead.
 

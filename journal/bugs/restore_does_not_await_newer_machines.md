@@ -12,8 +12,8 @@ The leader also waits, within the same 15 s, for every enrolment that has no mac
 
 **Not covered, from reading.** A machine that is dead in the backup and has come back is not awaited. A name that was forgotten and then enrolled again is awaited only once its new key has been repeated.
 
-**Test.** `test_a_machine_that_enrolled_since_the_backup_is_awaited_unless_forgotten` in `tests/policy/scheduler/test_restored_deployments.py`,
-and `test_a_restored_catalog_opens_with_the_names_of_machines_that_enrolled_since` in `tests/catalog/test_operations.py`.
+**Test.** `test_a_machine_that_enrolled_since_the_backup_is_awaited_unless_forgotten` in `tests/unit/policy/scheduler/test_restored_deployments.py`,
+and `test_a_restored_catalog_opens_with_the_names_of_machines_that_enrolled_since` in `tests/contract/catalog/test_operations.py`.
 
 **Cost.** A machine that enrolled, and is gone but was never forgotten, makes each restore wait the whole 15 s.
 

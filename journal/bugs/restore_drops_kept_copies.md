@@ -8,7 +8,7 @@
 
 **Fix.** The latest request for each version is a lasting fact, and recovery repeats it if it is later than the catalog's and keeps more.
 
-**Test.** `test_copies_that_were_to_be_kept_since_the_backup_are_kept` in `tests/catalog/test_restoring.py`.
+**Test.** `test_copies_that_were_to_be_kept_since_the_backup_are_kept` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** `lasting.json` has a new optional field. Only the clock orders two requests, so a later release of copies is not repeated.
 

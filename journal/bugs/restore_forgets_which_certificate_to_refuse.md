@@ -8,7 +8,7 @@
 
 **Fix.** The serial numbers are lasting facts, and a founder lays the latest over the backup's.
 
-**Test.** `test_a_controller_that_is_newer_than_the_backup_is_still_shut_out_once_it_is_replaced` in `tests/install/test_missed_changes.py`.
+**Test.** `test_a_controller_that_is_newer_than_the_backup_is_still_shut_out_once_it_is_replaced` in `tests/system/install/test_missed_changes.py`.
 
 **Cost.** `lasting.json` has a new optional field.
 

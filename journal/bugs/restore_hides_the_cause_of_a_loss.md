@@ -8,6 +8,6 @@
 
 **Fix.** A live sighting does not count if it came after the end, and a recorded loss of writes may have undone that end. The same record now has no violation.
 
-**Test.** `test_a_loss_that_a_restore_undid_is_judged_by_its_own_time` in `tests/faults/test_excuses.py`. Its two cases with a cause failed before. No cause, an old one, a later one and another machine's are still reported.
+**Test.** `test_a_loss_that_a_restore_undid_is_judged_by_its_own_time` in `tests/unit/fault_checks/test_excuses.py`. Its two cases with a cause failed before. No cause, an old one, a later one and another machine's are still reported.
 
 **Cost.** None.

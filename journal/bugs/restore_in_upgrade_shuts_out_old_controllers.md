@@ -8,7 +8,7 @@
 
 **Fix.** It writes the lowest level among the controllers that it hears. A backup of a format above that is refused before any replica stops.
 
-**Test.** `test_a_restore_in_an_upgrade_keeps_the_format_that_all_can_read` in `tests/catalog/test_operator_slips.py`.
+**Test.** `test_a_restore_in_an_upgrade_keeps_the_format_that_all_can_read` in `tests/system/catalog/test_operator_slips.py`.
 
 **Cost.** None.
 

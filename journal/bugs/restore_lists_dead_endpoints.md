@@ -11,7 +11,7 @@ so routers keep their lists. A leader of 0.5.0 may never clear the mark, so it c
 
 **Still open.** A deployment that the backup lacks has no mark. It gets a 404 and then the replicas that have been adopted so far, all of which are alive.
 
-**Test.** `test_no_list_is_given_before_todays_replicas_could_be_adopted` in `tests/api/test_unknown_endpoints.py`.
+**Test.** `test_no_list_is_given_before_todays_replicas_could_be_adopted` in `tests/unit/controller/api/test_unknown_endpoints.py`.
 
 **Cost.** If a machine is silent at a restore, routers get no new list for 15 s. A deployment's record has one more optional field.
 

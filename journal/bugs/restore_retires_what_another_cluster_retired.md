@@ -8,7 +8,7 @@
 
 **Fix.** Other clusters' lists are applied only if the backup names no cluster, and only at that restore.
 
-**Test.** `test_a_new_cluster_does_not_retire_what_an_earlier_one_on_that_origin_retired` in `tests/catalog/test_restoring.py`.
+**Test.** `test_a_new_cluster_does_not_retire_what_an_earlier_one_on_that_origin_retired` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** None.
 

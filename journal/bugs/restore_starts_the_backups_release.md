@@ -10,7 +10,7 @@
 
 **Still open.** A machine that reports later than that, as one that must enrol again may, finds its replica replaced with the backup's release. Nothing tells it from a machine that is lost.
 
-**Test.** `tests/policy/scheduler/test_restored_deployments.py`, with an expected failure for the late machine.
+**Test.** `tests/unit/policy/scheduler/test_restored_deployments.py`, with an expected failure for the late machine.
 
 **Cost.** While a machine is silent, a restored deployment replaces nothing and shows no new reason for 15 s.
 

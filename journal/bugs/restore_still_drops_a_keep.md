@@ -8,7 +8,7 @@
 
 **Fix.** A repeated request is not checked for size. A version's date counts for `keep` only if its last request was to keep or to release.
 
-**Test.** `tests/policy/scheduler/test_repeated_keeps.py`.
+**Test.** `tests/unit/policy/scheduler/test_repeated_keeps.py`.
 
 **Cost.** The command has a new optional field, which a leader of 0.5.0 ignores.
 

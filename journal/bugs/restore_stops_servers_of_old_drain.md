@@ -8,7 +8,7 @@
 
 **Fix.** After `restore` or `accept-loss`, the founder turns each drain into a cordon, also one that is kept in an enrolment.
 
-**Test.** `test_an_old_drain_comes_back_as_a_cordon` in `tests/catalog/test_restoring.py`.
+**Test.** `test_an_old_drain_comes_back_as_a_cordon` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** A drain that is still wanted must be repeated.
 

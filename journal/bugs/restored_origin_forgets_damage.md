@@ -8,6 +8,6 @@
 
 **Fix.** A file on record as damaged passes only by a fresh read, or by a copy whose id is later than the finding (`Damage.newest`). A record that is full puts all of the version's files under that rule. A new version is saved only after the marks of its damaged files have been made again.
 
-**Test.** The first four tests in `tests/origin/test_known_damage.py`.
+**Test.** The first four tests in `tests/contract/origin/test_known_damage.py`.
 
 **Cost.** Each version that shares a file reads it again when it is put back. A leader of 0.5.0 drops the new field, which only causes a read.

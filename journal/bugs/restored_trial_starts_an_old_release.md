@@ -8,7 +8,7 @@
 
 **Fix.** A restore ends every trial. A halt that was shown stays, as it would in a backup from after the verdict. Otherwise the next failure begins a new trial.
 
-**Test.** `test_a_restore_ends_a_trial_and_keeps_the_halt_that_it_showed` in `tests/catalog/test_operations.py`.
+**Test.** `test_a_restore_ends_a_trial_and_keeps_the_halt_that_it_showed` in `tests/contract/catalog/test_operations.py`.
 
 **Cost.** A release that was cleared after the backup shows as halted again. Its replicas run on until the deployment is set, and it takes another release in between to roll to it again.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A replay that would begin inside a staged commit begins before its marker. If that is compacted, the listener gets 410.
 
-**Test.** `test_a_replay_that_begins_inside_a_staged_commit_has_all_of_it` in `tests/catalog/test_order_of_commits.py`.
+**Test.** `test_a_replay_that_begins_inside_a_staged_commit_has_all_of_it` in `tests/contract/catalog/test_order_of_commits.py`.
 
 **Cost.** One more read for each replay.
 

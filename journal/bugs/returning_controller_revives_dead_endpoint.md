@@ -8,7 +8,7 @@
 
 **Fix.** A repeated claim revives a silent machine only after 3 s, by when its controller would have withdrawn it. A new claim counts at once.
 
-**Test.** `a_controller_that_wakes_revives_no_machine` in `tests/simulation/scenes.py`.
+**Test.** `a_controller_that_wakes_revives_no_machine` in `tests/support/simulation/scenes.py`.
 
 **Cost.** A machine that stayed with a controller that went unheard for over 4 s is silent for 3 s longer.
 

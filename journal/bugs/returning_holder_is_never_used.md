@@ -8,6 +8,6 @@
 
 **Fix.** The origin's readers are placed again when a holder comes.
 
-**Test.** `test_the_origins_readers_are_given_a_holder_that_comes_back` in `tests/transfer/test_hard_sources.py`.
+**Test.** `test_the_origins_readers_are_given_a_holder_that_comes_back` in `tests/unit/transfer/test_hard_sources.py`.
 
 **Cost.** None measured.

@@ -8,6 +8,6 @@
 
 **Fix.** The agent reports a server as unchecked until that check has ended, and a roll waits for it.
 
-**Test.** `test_a_roll_does_not_rely_on_a_server_that_hangs_as_soon_as_it_is_ready` in `tests/client/test_deployment_calls.py`.
+**Test.** `test_a_roll_does_not_rely_on_a_server_that_hangs_as_soon_as_it_is_ready` in `tests/system/client/test_deployment_calls.py`.
 
 **Cost.** One more report for each server with a port. Agents of 0.5.0 do not send the field, so their servers are relied on as before.

@@ -11,7 +11,7 @@ unless its fetch has begun, and leaves an event with the reason.
 
 **Rejected on paper.** Evicting every bound Pod that has no start would also hit one that never uses its volume.
 
-**Test.** `tests/kubernetes/test_evictions.py`. In one run on a real kubelet the Pod went after 303 s, and one without GPUs stayed.
+**Test.** `tests/unit/kubernetes/test_evictions.py`. In one run on a real kubelet the Pod went after 303 s, and one without GPUs stayed.
 
 **Cost.** Such a Pod no longer starts if room comes later than that, and one without an owner is not made again. The next Pod may land on the same node.
 The five minutes begin anew when the gate controllers change over or the agent restarts.

@@ -8,7 +8,7 @@
 
 **Fix.** The manual has the steps, and lists every secret of a controller's folder. `init` explains the entry in a comment. The controllers already read the file again when it changes.
 
-**Test.** `test_the_manual_rotates_every_token_file_of_a_controller` in `tests/install/test_withdrawn_tokens.py` fails without the steps, and `test_rotating_the_origins_write_token` in `tests/install/test_operating.py` follows them.
+**Test.** `test_the_manual_rotates_every_token_file_of_a_controller` in `tests/contract/install/test_withdrawn_tokens.py` fails without the steps, and `test_rotating_the_origins_write_token` in `tests/system/install/test_operating.py` follows them.
 
 **Cost.** None.
 

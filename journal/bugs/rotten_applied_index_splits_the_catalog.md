@@ -12,7 +12,7 @@
 2. Every commit replaces the fence. So a member whose fence is one that a commit in its log was to replace has skipped that commit, and counts as damaged.
 3. Resumed members compare at the highest revision that any has hashed. One that the whole log does not bring there ends the resumption.
 
-**Test.** `tests/catalog/test_rotten_bookkeeping.py`. The case of a founder whose number is far beyond its log passed before too.
+**Test.** `tests/contract/catalog/test_rotten_bookkeeping.py`. The case of a founder whose number is far beyond its log passed before too.
 
 **Cost.** A reopening reads the end of the log once more, and makes one more empty write. Weightline now parses a few pages of etcd's file.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Each transaction that deletes records also writes the checksums of their keys, and the check of the history compares the marks with that list. Before each compaction etcd's leader stores how many keys there are (`etcd/census.py`), and a founder, a learner or a resumed member whose copy is checked counts them again. A live record that the history shows as created must not have existed before.
 
-**Test.** `tests/catalog/test_rotten_keys.py`. Five of its six cases failed before; the sixth holds that a deletion by 0.5.0 is no damage.
+**Test.** `tests/contract/catalog/test_rotten_keys.py`. Five of its six cases failed before; the sixth holds that a deletion by 0.5.0 is no damage.
 
 **Cost.** Five bytes for each deletion, and a count of the keys and a small write every 10 s. etcd applies no write while it counts, so from 256 MiB on the count leaves out ended starts and request keys, and one of those could still vanish in this way. What a leader of 0.5.0 writes or compacts has neither guard.
 

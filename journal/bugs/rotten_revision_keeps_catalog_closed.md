@@ -8,7 +8,7 @@
 
 **Fix.** The same gap twice in a row is damage, so the replica is passed over. A check that cannot be finished for any other reason is named by `status` after 10 s.
 
-**Test.** `test_a_founder_with_a_damaged_revision_is_passed_over` and `test_a_check_that_cannot_be_finished_is_named` in `tests/catalog/test_bad_disks.py`.
+**Test.** `test_a_founder_with_a_damaged_revision_is_passed_over` and `test_a_check_that_cannot_be_finished_is_named` in `tests/contract/catalog/test_bad_disks.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A file that failed is read at every look, and the same error is logged once.
 
-**Test.** `test_a_change_that_could_not_be_read_at_first_is_read_again` in `tests/agent/test_runtimes.py`.
+**Test.** `test_a_change_that_could_not_be_read_at_first_is_read_again` in `tests/contract/agent/test_runtimes.py`.
 
 **Cost.** A bad file is parsed twice a second.

@@ -1,9 +1,9 @@
 # Three sabotages were missed, and a fault run crashed on a link in `staging`
 
-**Found by** the model that led the round, in runs of `tests.faults.sabotage` and of `tests.faults run --seed 5102 --hosts`. All four lay in the suite.
+**Found by** the model that led the round, in runs of `tests.support.faults.sabotage` and of `tests.support.faults run --seed 5102 --hosts`. All four lay in the suite.
 
 **`flip_arriving` crashed with ELOOP.** A commit swaps a staged folder with the link that stood in for it, so for an instant the link is in `staging` and leads to itself.
-The suite expected only that a file might vanish. `unless_moved` in `tests/faults/local.py` now passes over both, there and in `copies_with` and `_plant`, and over no other error.
+The suite expected only that a file might vanish. `unless_moved` in `tests/support/faults/local.py` now passes over both, there and in `copies_with` and `_plant`, and over no other error.
 
 **`lasting-facts` never came up.** Its edit dropped three arguments, and `Lasting` has since gained fields after them, which slid into their places. It now empties the three sets.
 
@@ -17,7 +17,7 @@ One way was then found by reading, and shown on the state machine: a single step
 The same events leave the copy in place in the unchanged source. The sabotaged agent now launches all the same. That this was the cause of that exit is likely, but not proven.
 A missed sabotage now keeps its record and logs.
 
-**Test.** `tests/faults/test_moving_files.py`, and the three sabotages. No limit, timing, workload or seed has changed.
+**Test.** `tests/unit/fault_checks/test_moving_files.py`, and the three sabotages. No limit, timing, workload or seed has changed.
 
 **Cost.** A missed sabotage leaves a folder behind.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Such a file beside wanted ones is an unfinished save, open or not. Another tool's hidden part counts if it is newer than its file.
 
-**Test.** `test_a_checkpoint_that_was_being_written_over_the_last_is_refused` in `tests/publish/test_unfinished_copies.py`.
+**Test.** `test_a_checkpoint_that_was_being_written_over_the_last_is_refused` in `tests/contract/publish/test_unfinished_copies.py`.
 
 **Cost.** A leftover `.tmpXXXXXX` must be deleted or excluded. A writer that was killed between two shards leaves no trace, and cannot be seen.
 

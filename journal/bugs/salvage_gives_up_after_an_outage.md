@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `test_a_try_that_anything_else_ended_is_made_again` in `tests/planner/test_salvage.py`.
+**Test.** `test_a_try_that_anything_else_ended_is_made_again` in `tests/unit/policy/planner/test_salvage.py`.
 
 **Cost.** During an outage of the origin, such remains may be read once a minute.
 

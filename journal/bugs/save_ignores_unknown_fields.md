@@ -8,7 +8,7 @@
 
 **Fix.** It allows only its own fields and those of a reply.
 
-**Test.** `tests/api/test_outcomes.py`, which also checks that the body knows every field of the reply.
+**Test.** `tests/system/api/test_outcomes.py`, which also checks that the body knows every field of the reply.
 
 **Cost.** Programs that sent other fields get 400.
 

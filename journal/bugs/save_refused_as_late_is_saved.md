@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Sending the step under the call's own key. A copy of the call that reached a controller of 0.5.0 would then get `key_conflict` after its claim. The step is an empty stop under another key, which a leader of 0.5.0 commits without effect.
 
-**Test.** `tests/api/test_given_up_keys.py`.
+**Test.** `tests/system/api/test_given_up_keys.py`.
 
 **Cost.** A save with a key takes one more commit. A save that was cut off after the reservation cannot be given up, only finished. One that the leader accepted just before `UNTIL` may become visible after it. `Submit` and `Request` have a new field, which 0.5.0 ignores, so its leader reserves nothing.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `keeps_failing` is given after four rounds of failures in which no replica came up. The good release replaces replicas on draining machines too, and where `max_surge` or room allows none, they are stopped within `max_unavailable`.
 
-**Test.** `test_new_servers_that_keep_failing_say_so_beside_healthy_old_ones`, `test_a_drain_ends_beside_a_release_that_cannot_be_placed` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_new_servers_that_keep_failing_say_so_beside_healthy_old_ones`, `test_a_drain_ends_beside_a_release_that_cannot_be_placed` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** None known. A drain still waits while a loading release uses all of `max_surge`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** While any machine has yet to enrol, a deployment with no replica that is known to run gets the 503, unless its count has been set to 0 since.
 
-**Test.** `test_setting_a_count_does_not_make_the_replicas_known` in `tests/api/test_unknown_endpoints.py`.
+**Test.** `test_setting_a_count_does_not_make_the_replicas_known` in `tests/unit/controller/api/test_unknown_endpoints.py`.
 
 **Cost.** In that time a new deployment gets 503 too, and not an empty list, until its first replica runs.
 

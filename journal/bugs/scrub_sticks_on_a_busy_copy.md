@@ -8,6 +8,6 @@
 
 **Fix.** `policy/agent/scrub.py` lets a scrub give way once, and then runs it beside the starts. The time of a copy's last read is the time stamp of its manifest's record, and a copy that is a period overdue is read at once.
 
-**Test.** The two tests of the scrub in `tests/agent/test_background_reads.py`.
+**Test.** The two tests of the scrub in `tests/unit/policy/agent/test_background_reads.py`.
 
 **Cost.** After the upgrade, every copy that was fetched over a period ago is read once, at the scrub's 200 MB/s.

@@ -8,7 +8,7 @@
 
 **Fix.** While any clone is on record, every host that cannot be a reboot is refused until the machine is dead. A host that can be one is doubted only if some clone has passed for one too, which the record now says.
 
-**Test.** `tests/policy/scheduler/test_several_clones.py`.
+**Test.** `tests/unit/policy/scheduler/test_several_clones.py`.
 
 **Cost.** An idle machine that comes back with new hardware within ten minutes of a clone waits for `dead_after_s` or `declare-dead`. The machine's record has a new optional field; where a leader of 0.5.0 drops it, the address decides as before.
 

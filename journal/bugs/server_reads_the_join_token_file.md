@@ -8,6 +8,6 @@
 
 **Fix.** The path is added to `hide` in the saved configuration. The file is the operator's, so it is not deleted.
 
-**Test.** `tests/install/test_token_file.py`.
+**Test.** `tests/unit/install/test_token_file.py`.
 
 **Cost.** None. A machine that 0.5.0 enrolled hides it only once it is started with `--token-file` again.

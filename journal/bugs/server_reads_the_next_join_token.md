@@ -8,7 +8,7 @@
 
 **Fix.** Its path is hidden like the configuration beside it.
 
-**Test.** `test_the_place_of_the_next_join_token_is_hidden_from_servers` in `tests/install/test_missed_changes.py`.
+**Test.** `test_the_place_of_the_next_join_token_is_hidden_from_servers` in `tests/system/install/test_missed_changes.py`.
 
 **Cost.** Servers that an earlier release launched can still read it.
 

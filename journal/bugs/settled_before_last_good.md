@@ -8,7 +8,7 @@
 
 **Fix.** After a roll, `settled` also needs that record. The same commit stops the old replicas on silent machines.
 
-**Test.** `test_a_rollback_goes_to_the_release_that_a_wait_has_just_returned_for` in `tests/client/test_deployment_calls.py`.
+**Test.** `test_a_rollback_goes_to_the_release_that_a_wait_has_just_returned_for` in `tests/system/client/test_deployment_calls.py`.
 
 **Cost.** Such a wait takes up to 3 s longer.
 

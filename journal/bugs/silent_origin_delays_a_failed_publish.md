@@ -10,7 +10,7 @@ is only narrow.
 **Fix.** Before the second attempt the publisher asks the origin one small question, and waits for it until two minutes after the
 last progress, or for 5 s if those are over.
 
-**Test.** `tests/origin/test_leftovers.py`, the last test.
+**Test.** `tests/contract/origin/test_leftovers.py`, the last test.
 
 **Cost.** None known.
 

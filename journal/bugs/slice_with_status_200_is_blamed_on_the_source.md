@@ -8,7 +8,7 @@
 
 **Fix.** The header is believed on a 200 too, unless the body's length contradicts it.
 
-**Test.** `tests/publish/test_web.py`, `test_a_range_with_the_status_200_resumes_a_read`.
+**Test.** `tests/contract/publish/test_web.py`, `test_a_range_with_the_status_200_resumes_a_read`.
 
 **Cost.** None.
 

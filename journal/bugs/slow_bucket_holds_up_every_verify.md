@@ -11,6 +11,6 @@
 The same tester then showed that such a bucket held a start for hours, although another copy could go at once (`slow_bucket_blocks_every_eviction`). The proofs for eviction and `forget` read one large version at a time, and now do so for each bucket. That alone left the script failing, since no other last copy was asked about during a read. One now is, if the read is below 10 MB/s after 10 s and would take over ten minutes.
 One of its leads was that a bucket which fails ends a plain `verify` of all other versions. A test showed that, and the others are now checked all the same.
 
-**Test.** The last test of `tests/origin/test_slow_proofs.py`, `tests/origin/test_other_buckets.py`, and `test_another_last_copy_is_asked_about_beside_a_read_that_crawls` in `tests/agent/test_last_copies.py`.
+**Test.** The last test of `tests/contract/origin/test_slow_proofs.py`, `tests/unit/origin/test_other_buckets.py`, and `test_another_last_copy_is_asked_about_beside_a_read_that_crawls` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** Up to 32 MiB of memory for each bucket that a controller is reading.

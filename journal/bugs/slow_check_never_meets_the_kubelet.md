@@ -12,7 +12,7 @@ call did. One of them then ends during a call.
 **Tried and dropped.** Letting a finished check count for the next call was rejected, since up to two minutes would then lie
 between the check and the mount.
 
-**Test.** `tests/agent/test_pod_service.py`.
+**Test.** `tests/contract/agent/test_pod_service.py`.
 
 **Cost.** Such a Pod's copy is read for up to 130 s more after each call.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The 503 keeps the cause `out_of_time`. The client then corrects its clock, and sends the call again under a new key.
 
-**Test.** `tests/api/test_keys_that_run_out.py`. On a real cluster, 16 such calls with clocks 8.7 to 9 s slow all finished.
+**Test.** `tests/contract/api/test_keys_that_run_out.py`. On a real cluster, 16 such calls with clocks 8.7 to 9 s slow all finished.
 
 **Cost.** The first slices are applied twice, both times within the call.
 

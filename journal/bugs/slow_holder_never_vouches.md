@@ -11,7 +11,7 @@ A drain asks the origin only afterwards, so it waits that long only for a versio
 
 **Tried and dropped.** On paper, waiting like that in every drain. One crawling disk would hold it up for hours beside a sound origin.
 
-**Test.** `tests/origin/test_slow_holders.py`.
+**Test.** `tests/contract/origin/test_slow_holders.py`.
 
 **Cost.** A drain wastes the first read, and is refused once before it waits. Any read on the holder counts as progress, so a hung one beside others is awaited for up to four hours.
 

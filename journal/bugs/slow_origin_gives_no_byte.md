@@ -8,6 +8,6 @@
 
 **Fix.** A range comes in about 128 pieces, of 16 KiB or more.
 
-**Test.** `test_a_slow_range_shows_progress_long_before_its_end` in `tests/origin/test_slow_ranges.py`.
+**Test.** `test_a_slow_range_shows_progress_long_before_its_end` in `tests/contract/origin/test_slow_ranges.py`.
 
 **Cost.** More pieces for the first ranges of a fetch. Later ones come in one buffer, as before.

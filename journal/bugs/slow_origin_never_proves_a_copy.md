@@ -8,6 +8,6 @@
 
 **Fix.** After one such timeout, ranges are read in pieces, each of which has 120 s and counts as progress. One quick range ends that. Pieces are not the rule, since they are copied under the interpreter lock.
 
-**Test.** `tests/origin/test_slow_proofs.py`.
+**Test.** `tests/contract/origin/test_slow_proofs.py`.
 
 **Cost.** The first 120 s of such a read are wasted.

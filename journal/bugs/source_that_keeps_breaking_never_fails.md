@@ -9,7 +9,7 @@
 **Fix.** Both count now. The opening counts only for a connection that then breaks, and for at most one window, so a slow first
 byte or a hub's rate limit does not end a publish.
 
-**Test.** `tests/publish/test_web.py`, `test_a_source_that_keeps_breaking_is_too_slow`.
+**Test.** `tests/contract/publish/test_web.py`, `test_a_source_that_keeps_breaking_is_too_slow`.
 
 **Cost.** None known.
 

@@ -10,7 +10,7 @@ or an unsigned request, or the request went to the other server.
 
 **Fix.** They take the same arguments as every other store.
 
-**Test.** `test_nor_do_they_in_requests_that_are_signed_apart` in `tests/publish/test_routes.py`.
+**Test.** `test_nor_do_they_in_requests_that_are_signed_apart` in `tests/contract/publish/test_routes.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The leader records the header's key in all three cases: a repeat, a conflict, and a body's key that is out of time.
 
-**Test.** The last two tests of `tests/api/test_given_up_keys.py`.
+**Test.** The last two tests of `tests/system/api/test_given_up_keys.py`.
 
 **Cost.** A retry after `out_of_time` needs a new header as well as a new `key`.
 

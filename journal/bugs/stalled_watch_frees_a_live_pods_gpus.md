@@ -11,7 +11,7 @@ So steering would count them as free.
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/kubernetes/test_stalled_watch.py`, with the real API server.
+**Test.** `tests/system/kubernetes/test_stalled_watch.py`, with the real API server.
 
 **Cost.** One call for each such Pod every 10 s, and at most 32 a second.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The record says when the release has served. All draining replicas count while any is of another release, and against stand-ins.
 
-**Test.** `test_stopping_the_new_replicas_of_a_roll_brings_no_old_release_back` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_stopping_the_new_replicas_of_a_roll_brings_no_old_release_back` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** A new optional field.
 

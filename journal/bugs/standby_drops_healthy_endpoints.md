@@ -8,7 +8,7 @@
 
 **Fix.** The reason of a running or stopping start is the committed one, in reads and in events. A controller that does not hear enough calls no machine silent, and answers 503 with the cause `ask_another` where a machine's state, or a question to it, would depend on that.
 
-**Test.** `a_deaf_standby_shows_what_is_committed_or_refuses` in `tests/simulation/scenes.py`.
+**Test.** `a_deaf_standby_shows_what_is_committed_or_refuses` in `tests/support/simulation/scenes.py`.
 
 **Cost.** Endpoints follow a machine's silence one commit later. Such a controller refuses `status` and lists of machines while any machine is unheard.
 

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Asking the planner again while the start kept its GPUs. A full machine then had no room for it, so it now gives them back first.
 
-**Test.** `tests/policy/scheduler/test_silent_holders.py`, with an expected failure for a Pod's start.
+**Test.** `tests/unit/policy/scheduler/test_silent_holders.py`, with an expected failure for a Pod's start.
 
 **Cost.** A start whose holder can never feed it fails after eight attempts instead of one.
 

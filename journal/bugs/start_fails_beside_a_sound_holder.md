@@ -8,6 +8,6 @@
 
 **Fix.** A stripe that has, or has had, a peer waits 20 s without progress before it fails, and does not pass that reason on meanwhile. Chunks from a peer reset the count. The scheduler tries another machine while the catalog lists a holder.
 
-**Test.** The two tests of a holder in `tests/transfer/test_hard_sources.py`.
+**Test.** The two tests of a holder in `tests/unit/transfer/test_hard_sources.py`.
 
 **Cost.** Where no holder can be reached, such a start fails 20 s later for each machine that it tries, of at most eight.

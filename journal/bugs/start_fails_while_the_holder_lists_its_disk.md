@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** The last test of `tests/policy/scheduler/test_silent_holders.py`.
+**Test.** The last test of `tests/unit/policy/scheduler/test_silent_holders.py`.
 
 **Cost.** If that disk hangs, the start fails after `stall_timeout_s`.
 

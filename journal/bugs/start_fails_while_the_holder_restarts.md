@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/policy/scheduler/test_silent_holders.py`.
+**Test.** `tests/unit/policy/scheduler/test_silent_holders.py`.
 
 **Cost.** If the holder never returns, the start fails after up to `stall_timeout_s`, and not at once. It holds no GPUs meanwhile, so others may take them. A Pod that has its node already still fails at once.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Only manifests that were sent are noted, and orders are sent again when a version that they lacked is saved.
 
-**Test.** `test_an_agent_gets_the_manifest_of_a_version_that_is_saved_after_its_server_was_adopted` in `tests/catalog/test_restoring.py`.
+**Test.** `test_an_agent_gets_the_manifest_of_a_version_that_is_saved_after_its_server_was_adopted` in `tests/system/catalog/test_restoring.py`.
 
 **Cost.** One pass over a controller's sessions for each new version.
 

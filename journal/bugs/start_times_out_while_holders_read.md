@@ -8,6 +8,6 @@
 
 **Fix.** The controller passes on how far the holders' reports say they have read, and the agent reports that as progress, also while the origin is away. The head start ends once no holder has been seen to read for 60 s.
 
-**Test.** The first two tests of `tests/agent/test_confirming.py`, and `test_an_evicting_machine_hears_how_far_the_holders_have_read` in `tests/origin/test_departures.py`.
+**Test.** The first two tests of `tests/unit/agent/test_confirming.py`, and `test_an_evicting_machine_hears_how_far_the_holders_have_read` in `tests/system/origin/test_departures.py`.
 
 **Cost.** A message a second for each such wait.

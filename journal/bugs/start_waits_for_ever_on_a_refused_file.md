@@ -8,6 +8,6 @@
 
 **Fix.** Each try counts from nothing. After a failure, its reason stays and nothing is progress until a try gets further than any before.
 
-**Test.** `test_a_try_that_repeats_a_failed_read_is_no_progress_until_it_gets_further` in `tests/agent/test_last_copies.py`, and `test_what_earlier_tries_have_read_is_no_part_of_the_progress` in `tests/agent/test_confirming.py`.
+**Test.** `test_a_try_that_repeats_a_failed_read_is_no_progress_until_it_gets_further` in `tests/unit/policy/agent/test_last_copies.py`, and `test_what_earlier_tries_have_read_is_no_part_of_the_progress` in `tests/unit/agent/test_confirming.py`.
 
 **Cost.** A start could time out while a long read that failed late was being repeated, until [such a read went on from there](one_outage_fails_a_start_whose_proof_advances.md).

@@ -10,7 +10,7 @@
 of a StatefulSet whose Pod waits. Unready Pods with no Weightline volume now count too, and so does a StatefulSet's Pod that is about to be replaced.
 No Pod is counted on once it has been unhealthy for 15 minutes, since it may be waiting for one that waits for the repair, as a leader does for its workers.
 
-**Test.** `tests/kubernetes/test_budget_waits.py`.
+**Test.** `tests/unit/kubernetes/test_budget_waits.py`.
 
 **Cost.** The gate controller may read StatefulSets' scales, and remembers every unready Pod. A budget can be broken although a successor would have become ready after 15 minutes.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A replica whose deployment is gone keeps the length in its own record.
 
-**Test.** `test_a_stop_does_not_cut_the_drain_of_a_deleted_deployments_replica` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_a_stop_does_not_cut_the_drain_of_a_deleted_deployments_replica` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** None.
 

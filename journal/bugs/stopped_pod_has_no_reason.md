@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `test_a_pods_start_that_was_told_to_stop_says_what_it_waits_for` in `tests/agent/test_pods.py`.
+**Test.** `test_a_pods_start_that_was_told_to_stop_says_what_it_waits_for` in `tests/unit/policy/agent/test_pods.py`.
 
 **Cost.** None.
 

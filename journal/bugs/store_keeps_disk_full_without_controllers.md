@@ -11,7 +11,7 @@ within its cap by that list, and spares every recorded pin. With no list it stil
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/agent/test_alone.py`. It fails if the step that gives way without orders is taken out.
+**Test.** `tests/unit/policy/agent/test_alone.py`. It fails if the step that gives way without orders is taken out.
 `test_the_store_gives_way_after_its_agent_has_restarted_without_controllers` shows the saving of the list too, on a real kubelet.
 
 **Cost.** One small synced write when the list changes. A `warm --keep` that the agent never heard of does not protect its copy.

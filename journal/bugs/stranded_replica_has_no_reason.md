@@ -8,7 +8,7 @@
 
 **Fix.** A queued replica with no machine, or on one that has been silent for 15 s, is stopped and asked for again. Any rise in a machine's free GPUs gives waiting deployments their turn, and a new leader learns from their reasons which ones wait. A rollback is kept in a field of its own, and the reason adds the present trouble to it.
 
-**Test.** `test_a_replica_that_loses_its_machine_while_queued_gives_a_reason_and_keeps_its_turn`, `test_a_waiting_deployment_gets_an_uncordoned_machine_before_a_later_start`, `test_a_deployment_that_was_rolled_back_also_says_that_it_lacks_room` in `tests/policy/scheduler/test_small_deployments.py`.
+**Test.** `test_a_replica_that_loses_its_machine_while_queued_gives_a_reason_and_keeps_its_turn`, `test_a_waiting_deployment_gets_an_uncordoned_machine_before_a_later_start`, `test_a_deployment_that_was_rolled_back_also_says_that_it_lacks_room` in `tests/unit/policy/scheduler/test_small_deployments.py`.
 
 **Cost.** A new optional field. A stranded replica ends as `stopped`.
 

@@ -11,7 +11,7 @@ whenever a start was requested, or was seen in an earlier state, after the strea
 
 **Tried and dropped.** Running the seed again to get the record back, which had been lost. That run had no such start, and is clean by the old check and the new. So the cause rests on the first reading of the record, and on the test.
 
-**Test.** `tests/faults/test_missed_events.py`. The old check fails three of its cases: one by a false alarm, and two by a miss.
+**Test.** `tests/unit/fault_checks/test_missed_events.py`. The old check fails three of its cases: one by a false alarm, and two by a miss.
 
 **Cost.** None for the product.
 

@@ -12,7 +12,7 @@ start and asks afresh, which gives another node or lifts the gate.
 **Tried and dropped.** Nothing else was tried.
 
 **Test.** `test_a_fetch_leaves_a_node_that_is_cordoned_and_the_gate_is_lifted_once_none_is_left` in
-`tests/kubernetes/test_gate.py`.
+`tests/system/kubernetes/test_gate.py`.
 
 **Cost.** A node that is silent for a few seconds loses its gated Pods' starts.
 

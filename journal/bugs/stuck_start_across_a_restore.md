@@ -1,6 +1,6 @@
 # The checker took a restored start for a stuck one
 
-**Found by** the model that fixed the operator's tools, in `python -m tests.faults run --seed 1 --seconds 240 --disasters`.
+**Found by** the model that fixed the operator's tools, in `python -m tests.support.faults run --seed 1 --seconds 240 --disasters`.
 
 **How it showed.** Seven `stuck_start` violations. In the three that were printed, the start was seen before the backup, and next about a second after the restored catalog opened.
 
@@ -8,4 +8,4 @@
 
 **Fix.** A stretch ends where writes are lost, and each side is judged with the same limits. The same record then has no violation.
 
-**Test.** `test_a_start_is_stuck_only_within_one_generation` in `tests/faults/test_checks.py`.
+**Test.** `test_a_start_is_stuck_only_within_one_generation` in `tests/unit/fault_checks/test_checks.py`.

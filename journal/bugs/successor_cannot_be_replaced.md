@@ -8,7 +8,7 @@
 
 **Fix.** Only those with a vote count. Beside it, from leads: a repeated `replace` or `add` finishes a run that was cut short after the commit, a replacement at the same address is refused if it would leave no majority, and `accept-loss` is sent to one controller only.
 
-**Test.** `tests/catalog/test_operator_slips.py`.
+**Test.** `tests/system/catalog/test_operator_slips.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each port stays bound, without a listener, for as long as the server runs.
 
-**Test.** None of its own. `tests/publish/test_buckets.py` uses the server.
+**Test.** None of its own. `tests/system/publish/test_buckets.py` uses the server.
 
 **Cost.** None.

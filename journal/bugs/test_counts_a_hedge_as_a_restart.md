@@ -6,9 +6,9 @@
 
 **Cause.** A node repeats a request whose reply is 0.1 s late. Delaying the first reply by 0.4 s made all three tests of that file fail.
 
-**Fix.** Those tests turn the repeats off, and still demand exactly one such request. They then pass with the delay too. `tests/origin/test_hedging.py` covers the repeats.
+**Fix.** Those tests turn the repeats off, and still demand exactly one such request. They then pass with the delay too. `tests/unit/origin/test_hedging.py` covers the repeats.
 
-**Test.** `tests/origin/test_passing_errors.py`.
+**Test.** `tests/contract/origin/test_passing_errors.py`.
 
 **Cost.** None.
 

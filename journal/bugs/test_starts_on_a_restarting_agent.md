@@ -6,7 +6,7 @@
 
 **Cause.** The test restarted the agent and waited for `ready`. The new process listens before it registers, so that answer could be about the old one. The start then came between the registration and the first report, when the machine is `silent` and takes no work.
 
-**Fix.** `restart_agent` in `tests/support/clusters.py` waits for the new process's welcome, and then for `ready`. Three other test files had all or half of that wait, and now use it too. No limit or assertion changed.
+**Fix.** `restart_agent` in `tests/support/clusters/local.py` waits for the new process's welcome, and then for `ready`. Three other test files had all or half of that wait, and now use it too. No limit or assertion changed.
 
 **Tried and dropped.** A loop of starts across twelve restarts of an idle machine never hit the gap. It takes load.
 

@@ -10,8 +10,8 @@ which `forget` deletes.
 
 **Fix.** Calls are shared only within a loop. A start that some `wait` needs is forgotten when the last such wait ends.
 
-**Test.** `test_threads_with_loops_of_their_own_can_share_calls` in `tests/publish/test_uploads.py`, and
-`tests/client/test_giving_up.py`.
+**Test.** `test_threads_with_loops_of_their_own_can_share_calls` in `tests/contract/publish/test_uploads.py`, and
+`tests/contract/client/test_giving_up.py`.
 
 **Cost.** None.
 

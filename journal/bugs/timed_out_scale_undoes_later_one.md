@@ -15,7 +15,7 @@ the late copy as another request under a used key. Controllers of 0.5.0 do the s
 
 **Tried and dropped.** Resetting every connection, idle ones too, filled the logs of the tests' servers with errors.
 
-**Test.** `tests/client/test_giving_up.py` for the reset, and `tests/api/test_outcomes.py` for a copy that is delivered late.
+**Test.** `tests/contract/client/test_giving_up.py` for the reset, and `tests/system/api/test_outcomes.py` for a copy that is delivered late.
 
 **Cost.** One more write after each call that was given up. A copy held by a proxy can still undo a call that a later process
 makes.

@@ -8,7 +8,7 @@
 
 **Fix.** `Connection.handle_error` answers a request that cannot be parsed with `bad_request`, and neither logs nor quotes it. Errors in `tokens.toml` no longer quote a token that was typed as a key.
 
-**Test.** `test_a_header_that_cannot_be_parsed_is_neither_logged_nor_quoted` in `tests/api/test_strangers.py`.
+**Test.** `test_a_header_that_cannot_be_parsed_is_neither_logged_nor_quoted` in `tests/system/api/test_strangers.py`.
 
 **Cost.** Such requests leave no line in the log.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A token counts only between its role's name and the end of that list, and above any table.
 
-**Test.** `test_a_file_with_a_slip_keeps_only_what_it_still_lists` in `tests/install/test_withdrawn_tokens.py`.
+**Test.** `test_a_file_with_a_slip_keeps_only_what_it_still_lists` in `tests/contract/install/test_withdrawn_tokens.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A wait raises only for a try that began after the wait did.
 
-**Test.** `tests/client/test_giving_up.py`, the last test.
+**Test.** `tests/contract/client/test_giving_up.py`, the last test.
 
 **Cost.** In a long outage a new wait fails after the next try, not at once.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It gets those 4 s once.
 
-**Test.** `test_a_source_that_is_a_little_slow_and_trickles_just_before_the_end_is_left` in `tests/transfer/test_stripe_machine.py`.
+**Test.** `test_a_source_that_is_a_little_slow_and_trickles_just_before_the_end_is_left` in `tests/unit/transfer/test_stripe_machine.py`.
 
 **Cost.** None is known.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The gate controller labels a Node with the UID under which its host has enrolled. A request replaces a machine that answers only if that is not yet the present Node's.
 
-**Test.** `tests/kubernetes/test_enrolment.py`.
+**Test.** `tests/unit/kubernetes/test_enrolment.py`.
 
 **Cost.** One patch of the Node for each enrolment. A Node that enrolled under 0.5.0 has no label, so its key could change hands once more (`unlabelled_node_loses_its_name`).
 The second host still gets the name whenever the first is silent or has yet to connect, since that looks like a lost key.

@@ -8,7 +8,7 @@
 
 **Fix.** The refusal uses up the call's own key too.
 
-**Test.** `test_these_writes_give_up_another_too` in `tests/api/test_given_up_keys.py`. Its case for a request for starts is an expected failure, for the reason that the entry on stops gives.
+**Test.** `test_these_writes_give_up_another_too` in `tests/system/api/test_given_up_keys.py`. Its case for a request for starts is an expected failure, for the reason that the entry on stops gives.
 
 **Cost.** One more commit for such a refusal.
 

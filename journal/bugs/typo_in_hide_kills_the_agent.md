@@ -8,6 +8,6 @@
 
 **Fix.** Paths in all configuration files name that mistake, and a reload survives any error. An endless duration and a runtime's key below its `env` table are refused, and an empty file is not applied.
 
-**Test.** The last two tests of `tests/agent/test_commands.py`.
+**Test.** The last two tests of `tests/unit/agent/test_commands.py`.
 
 **Cost.** To drop all runtimes from a running agent, the file must keep a comment.

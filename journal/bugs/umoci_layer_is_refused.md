@@ -8,7 +8,7 @@
 
 **Fix.** A layer may end inside the last file's padding. One that lacks a byte of the file is still refused.
 
-**Test.** `test_a_layers_last_file_needs_no_padding_but_all_its_bytes` in `tests/publish/test_images.py`. An image of three layers from the real umoci was published too.
+**Test.** `test_a_layers_last_file_needs_no_padding_but_all_its_bytes` in `tests/contract/publish/test_images.py`. An image of three layers from the real umoci was published too.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The audit looks at every version that has the file. Agents report the files that any fetch, repair or look found wanting, and the leader reads those. A purged version's copy is kept while it has the last bytes of a file that another version needs.
 
-**Test.** `test_it_reaches_a_version_that_no_machine_holds` and `test_rot_that_an_agent_has_met_is_read_and_recorded` in `tests/origin/test_known_damage.py`, and `test_a_file_that_any_fetch_finds_changed_at_the_origin_is_reported` in `tests/agent/test_last_copies.py`.
+**Test.** `test_it_reaches_a_version_that_no_machine_holds` and `test_rot_that_an_agent_has_met_is_read_and_recorded` in `tests/contract/origin/test_known_damage.py`, and `test_a_file_that_any_fetch_finds_changed_at_the_origin_is_reported` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** Each change of damage makes the leader go through all manifests. What a `warm` finds is flagged only once the leader has read as far as the damage.

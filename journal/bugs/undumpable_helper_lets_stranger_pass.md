@@ -8,6 +8,6 @@
 
 **Fix.** It goes on. A socket that no readable process of the server holds passes only if an unreadable one has its user, and no other process is seen with it.
 
-**Test.** `test_an_unreadable_process_vouches_for_no_stranger_on_the_port` in `tests/agent/test_changing_machines.py`.
+**Test.** `test_an_unreadable_process_vouches_for_no_stranger_on_the_port` in `tests/contract/agent/test_changing_machines.py`.
 
 **Cost.** A search of all processes at each probe of a server that is itself unreadable. An unreadable stranger of the same user still passes beside an unreadable helper.

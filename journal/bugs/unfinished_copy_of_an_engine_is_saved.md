@@ -8,7 +8,7 @@
 
 **Fix.** A temporary name that no other file has counts for any format. One that could be meant, such as `.tmp` or six small letters, counts for a longer list of models' suffixes.
 
-**Test.** `test_a_part_counts_whatever_its_format` and `test_other_files_may_have_the_names_of_parts` in `tests/publish/test_unfinished_copies.py`.
+**Test.** `test_a_part_counts_whatever_its_format` and `test_other_files_may_have_the_names_of_parts` in `tests/contract/publish/test_unfinished_copies.py`.
 
 **Cost.** About one in 15 of rsync's names has no capital after its first letter, and is missed if the file's suffix is unknown too.
 

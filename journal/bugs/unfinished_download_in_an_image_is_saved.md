@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Refusing any `.incomplete` in a listing, on paper. A killed download leaves its part even if a later one succeeds.
 
-**Test.** `tests/publish/test_copied_downloads.py`, with images and a mock of a bucket.
+**Test.** `tests/contract/publish/test_copied_downloads.py`, with images and a mock of a bucket.
 
 **Cost.** One small read for each note. A copy's dates say nothing, so a part of an earlier commit counts although its file has been downloaded since; delete it.
 

@@ -12,7 +12,7 @@
 
 **Limit.** Traces that were not copied cannot be seen, nor can those that a bucket's credentials deny. A 401 or 403 above the prefix is therefore passed over, since credentials for one prefix are common. Any other error fails the publish.
 
-**Test.** The tests of traces above the folder in `tests/publish/test_copied_downloads.py`.
+**Test.** The tests of traces above the folder in `tests/contract/publish/test_copied_downloads.py`.
 
 **Cost.** One more listing for each folder above a bucket's prefix.
 

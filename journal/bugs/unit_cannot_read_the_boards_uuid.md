@@ -8,7 +8,7 @@
 
 **Fix.** The unit copies the UUID to `/run` for the agent. With neither a UUID nor a permanent address, the agent uses a bonded card's own address, or one that was set. The unit's new line has not been run under systemd.
 
-**Test.** `tests/agent/test_host_as_user.py`.
+**Test.** `tests/contract/agent/test_host_as_user.py`.
 
 **Cost.** The hardware id has a second part for the board, which is compared only if both sides have it.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A reply of over 256 KiB is sent piece by piece, and all such share a budget of 128 MiB (`controller/api/replies.py`). Beyond it, callers that have read nothing for 2 s are hung up on, and a read that still finds no room gets 429.
 
-**Test.** `tests/api/test_unread_replies.py`. It replaces an expected failure whose readers would fit in that budget.
+**Test.** `tests/system/api/test_unread_replies.py`. It replaces an expected failure whose readers would fit in that budget.
 
 **Cost.** A large read can get 429 while others are slow to take theirs.
 

@@ -8,7 +8,7 @@
 
 **Fix.** With the option they are not read. Without it the refusal names the option, since a check that could not be made has not passed.
 
-**Test.** `test_a_note_that_cannot_be_read_is_not_needed_with_allow_incomplete` in `tests/publish/test_copied_downloads.py`.
+**Test.** `test_a_note_that_cannot_be_read_is_not_needed_with_allow_incomplete` in `tests/contract/publish/test_copied_downloads.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The step `MoveFiles` moves the files one by one, and fails rather than delete any. Only an eviction, which has its confirmation, deletes in place. Recovery keeps a staged folder that has the other half of such a move.
 
-**Test.** `tests/agent/test_salvage.py`, with a crash at each step and on a real overlay.
+**Test.** `tests/contract/agent/test_salvage.py`, with a crash at each step and on a real overlay.
 
 **Cost.** An overlay copies each file up, and the disk's other work waits for that.

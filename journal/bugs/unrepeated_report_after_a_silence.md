@@ -8,6 +8,6 @@
 
 **Fix.** The controller repeats a machine's report and inventory when its silence ends.
 
-**Test.** The scene `a_controller_that_starts_during_a_silence_gets_the_machines_report` in `tests/simulation/scenes.py`.
+**Test.** The scene `a_controller_that_starts_during_a_silence_gets_the_machines_report` in `tests/support/simulation/scenes.py`.
 
 **Cost.** One report for each silence.

@@ -13,7 +13,7 @@ when it starts.
 **Tried and dropped.** Listing the node's Pods was rejected on paper, since every node would need the right to list all Pods.
 
 **Test.** `test_a_pod_with_a_volume_that_no_container_uses_is_adopted`, and the case `unknown` of the test of eviction in
-`tests/kubernetes/test_real_kubelet.py`. The fault suite's `running_unpinned` no longer excuses a driver's restart.
+`tests/system/kubernetes/test_real_kubelet.py`. The fault suite's `running_unpinned` no longer excuses a driver's restart.
 
 **Cost.** One small file for each mount. Mounts that 0.5.0 made had no note at first: see [the later fix](container_restarts_unchecked.md).
 

@@ -8,7 +8,7 @@
 
 **Fix.** It asks from its start on, until the origin answers. If the origin has been away ever since the controller started, a machine's token is still handed out, since the standing token must not leak. An origin of 0.5.0 takes that, so the upgrade from 0.5.0 is not affected.
 
-**Test.** `test_an_older_origin_is_recognised_before_any_agent_renews` in `tests/origin/test_machine_tokens.py`.
+**Test.** `test_an_older_origin_is_recognised_before_any_agent_renews` in `tests/system/origin/test_machine_tokens.py`.
 
 **Cost.** Two requests to the origin at each start of a controller.
 

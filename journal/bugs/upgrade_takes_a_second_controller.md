@@ -13,7 +13,7 @@ disruption budget allows none.
 **Tried and dropped.** Ordered management was rejected on paper, since a closed catalog opens only once every controller runs. So
 was `OnDelete`, which breaks `kubectl rollout status`.
 
-**Test.** `test_an_update_takes_no_second_controller_while_one_is_down` in `tests/kubernetes/test_controller_pods.py`. The tests'
+**Test.** `test_an_update_takes_no_second_controller_while_one_is_down` in `tests/system/kubernetes/test_controller_pods.py`. The tests'
 controller manager now has its usual user name.
 
 **Cost.** Each step of an update waits 2 s more. Installing the chart needs the right to create admission policies. The upgrade

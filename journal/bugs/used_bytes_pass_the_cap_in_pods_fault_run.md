@@ -8,6 +8,6 @@
 
 **Fix.** Reports and metrics count a file once, however many leftovers link to it. Reservations still go by the higher sum.
 
-**Test.** `test_leftovers_that_wait_are_reported_with_their_shared_file_once` in `tests/agent/test_last_copies.py`.
+**Test.** `test_leftovers_that_wait_are_reported_with_their_shared_file_once` in `tests/unit/policy/agent/test_last_copies.py`.
 
 **Cost.** None.

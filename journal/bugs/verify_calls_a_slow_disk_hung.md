@@ -8,6 +8,6 @@
 
 **Fix.** A read of the disk itself begins with spans of 2 MiB, which grow only while each takes under a second.
 
-**Test.** `tests/agent/test_slow_reads.py`.
+**Test.** `tests/contract/agent/test_slow_reads.py`.
 
 **Cost.** A few more calls for each reader. A disk below about 0.6 MB/s, or one that slows down greatly in the middle of a read, can still fail a `verify` of a large copy.

@@ -8,6 +8,6 @@
 
 **Fix.** The controller that asks repeats the question, after 1 s and then at most 30 s apart. The agent's controller passes a repetition on only if the agent has connected anew.
 
-**Test.** `test_a_question_reaches_an_agent_that_comes_back_to_the_same_controller` in `tests/controller/test_questions.py`.
+**Test.** `test_a_question_reaches_an_agent_that_comes_back_to_the_same_controller` in `tests/unit/controller/test_questions.py`.
 
 **Cost.** A controller of 0.5.0 passes on every repetition, so its agent may read its copies once more after the answer.

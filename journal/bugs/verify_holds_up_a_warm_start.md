@@ -8,6 +8,6 @@
 
 **Fix.** A read that was asked for always runs beside the checks of starts.
 
-**Test.** `test_a_start_does_not_wait_for_it` in `tests/agent/test_asked_reads.py`.
+**Test.** `test_a_start_does_not_wait_for_it` in `tests/unit/policy/agent/test_asked_reads.py`.
 
 **Cost.** A start on a copy that is not resident shares the disk with that read.

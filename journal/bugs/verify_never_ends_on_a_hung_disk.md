@@ -8,6 +8,6 @@
 
 **Fix.** It answers with `disk_error` once such a read has stood still for a minute, and at once to later requests while that lasts.
 
-**Test.** The last test of `tests/agent/test_asked_reads.py`.
+**Test.** The last test of `tests/unit/policy/agent/test_asked_reads.py`.
 
 **Cost.** A `verify` fails, and must be repeated, if a disk or an agent pauses for over a minute.

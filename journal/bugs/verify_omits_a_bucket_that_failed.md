@@ -8,7 +8,7 @@
 
 **Fix.** The audit returns both, and the origin's row gives both.
 
-**Test.** `test_verify_checks_the_other_versions_and_does_not_pass` in `tests/origin/test_other_buckets.py`. It was not shown on a real cluster.
+**Test.** `test_verify_checks_the_other_versions_and_does_not_pass` in `tests/unit/origin/test_other_buckets.py`. It was not shown on a real cluster.
 
 **Cost.** None.
 

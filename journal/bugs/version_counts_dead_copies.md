@@ -8,7 +8,7 @@
 
 **Fix.** The API and the console count with `CatalogState.count_copies`, which leaves them out.
 
-**Test.** `test_dead_machines_have_no_copies` in `tests/policy/scheduler/test_bounds.py`, and `tests/api/test_dead_copies.py`, which fails with the old count.
+**Test.** `test_dead_machines_have_no_copies` in `tests/unit/policy/scheduler/test_bounds.py`, and `tests/system/api/test_dead_copies.py`, which fails with the old count.
 
 **Cost.** None.
 

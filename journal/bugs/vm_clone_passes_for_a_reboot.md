@@ -8,7 +8,7 @@
 
 **Fix.** They prove that only on a physical machine, which is one whose processor lists its flags and has no `hypervisor` among them. Any other must keep its address, as in 0.5.0.
 
-**Test.** The cases with `VIRTUAL` and `ARM` in `tests/agent/test_reboots.py`.
+**Test.** The cases with `VIRTUAL` and `ARM` in `tests/unit/agent/test_reboots.py`.
 
 **Cost.** A virtual or ARM machine that reboots with servers and a new address waits for `dead_after_s` or `declare-dead`. No fix is possible there, since it sends exactly what its clone would. For the same reason a clone still passes if it also has the original's address, or if its hypervisor hides itself.
 

@@ -8,7 +8,7 @@
 
 **Fix.** While that reason shows, the client also reads the newest failed replica, and fails only if it ended since the change. Both times are the controllers'.
 
-**Test.** `tests/client/test_waiting_for_a_roll.py`.
+**Test.** `tests/unit/client/test_waiting_for_a_roll.py`.
 
 **Cost.** One more read for each look during a crash loop. A loop that goes on fails the wait only at its next failure.
 

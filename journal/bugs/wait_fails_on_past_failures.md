@@ -8,7 +8,7 @@
 
 **Fix.** The client notes the newest failed replica at its first poll. Either reason fails the wait only once a later one has failed.
 
-**Test.** `tests/client/test_waiting_for_a_roll.py`.
+**Test.** `tests/unit/client/test_waiting_for_a_roll.py`.
 
 **Cost.** One more read for each wait. A deployment that goes on failing fails the wait only at its next failure.
 

@@ -10,7 +10,7 @@ and a PUT that had been committed got 404.
 **Fix.** The leader puts the written deployment in the outcome and in the key's record, and the reply shows that. If it has been
 overtaken, it is never `settled`.
 
-**Test.** `tests/api/test_outcomes.py`, `test_a_reply_shows_its_own_write_whatever_has_followed`.
+**Test.** `tests/system/api/test_outcomes.py`, `test_a_reply_shows_its_own_write_whatever_has_followed`.
 
 **Cost.** Each deployment write's key record grows by the desired state. While a controller of 0.5.0 leads, the reply is still the
 mirror's, or 503 if the deployment has gone.

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Moving every receiver without a source was considered. All machines check a lost file for themselves, so all would be moved together and the root would stay.
 
-**Test.** `test_nobody_is_left_waiting_behind_a_receiver_that_reaches_no_source` in `tests/policy/test_unreachable_holders.py`. In the script's three forms all 54 starts then ran within 14 s, also the walled machine's.
+**Test.** `test_nobody_is_left_waiting_behind_a_receiver_that_reaches_no_source` in `tests/unit/policy/fanout/test_unreachable_holders.py`. In the script's three forms all 54 starts then ran within 14 s, also the walled machine's.
 
 **Cost.** Such a machine forwards nothing to the others for the rest of that burst. Nothing changes while the origin works.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each file that is looked at counts as progress.
 
-**Test.** `test_a_long_first_look_at_an_origin_that_answers_is_progress` in `tests/agent/test_confirming.py`.
+**Test.** `test_a_long_first_look_at_an_origin_that_answers_is_progress` in `tests/unit/agent/test_confirming.py`.
 
 **Cost.** None. A controller that takes over 1.5 s to say which files are needed can still cause that reason for a moment.

@@ -8,7 +8,7 @@
 
 **Fix.** A controller has one `TokenFile`. With a faulty file it keeps only the earlier tokens that the text still lists under their role, so a slip in the withdrawing edit itself revives nothing. While the file is unreadable or empty it answers 503, and it reads again at each call. `status` has a notice for both.
 
-**Test.** `tests/install/test_withdrawn_tokens.py`.
+**Test.** `tests/contract/install/test_withdrawn_tokens.py`.
 
 **Cost.** A slip in a role's name, or a file that the node's user cannot read, refuses calls on that node until it is mended.
 

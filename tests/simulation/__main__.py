@@ -11,28 +11,28 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
-from tests.simulation.anywhere import simulate_anywhere
-from tests.simulation.attachments import simulate_attachments
-from tests.simulation.contests import simulate_contest
-from tests.simulation.deadlines import simulate_deadlines
-from tests.simulation.disasters import simulate_disasters
-from tests.simulation.groups import simulate_groups
-from tests.simulation.in_memory import simulate_in_memory
-from tests.simulation.long_halts import simulate_long_halt
-from tests.simulation.losses import simulate_losses
-from tests.simulation.memberships import simulate_memberships
-from tests.simulation.names import simulate_names
-from tests.simulation.priorities import simulate_priorities
-from tests.simulation.queues import simulate_queue
-from tests.simulation.quotas import simulate_quotas
-from tests.simulation.rebuilds import simulate_rebuilds
-from tests.simulation.reloads import simulate_reloading_rolls, simulate_reloads
-from tests.simulation.retention import simulate_retention
-from tests.simulation.rollouts import simulate_rollouts
-from tests.simulation.small_rolls import simulate_small_roll
-from tests.simulation.storms import simulate_storms
-from tests.simulation.teams import simulate_teams
-from tests.simulation.world import simulate
+from tests.support.simulation.anywhere import simulate_anywhere
+from tests.support.simulation.attachments import simulate_attachments
+from tests.support.simulation.contests import simulate_contest
+from tests.support.simulation.deadlines import simulate_deadlines
+from tests.support.simulation.disasters import simulate_disasters
+from tests.support.simulation.groups import simulate_groups
+from tests.support.simulation.in_memory import simulate_in_memory
+from tests.support.simulation.long_halts import simulate_long_halt
+from tests.support.simulation.losses import simulate_losses
+from tests.support.simulation.memberships import simulate_memberships
+from tests.support.simulation.names import simulate_names
+from tests.support.simulation.priorities import simulate_priorities
+from tests.support.simulation.queues import simulate_queue
+from tests.support.simulation.quotas import simulate_quotas
+from tests.support.simulation.rebuilds import simulate_rebuilds
+from tests.support.simulation.reloads import simulate_reloading_rolls, simulate_reloads
+from tests.support.simulation.retention import simulate_retention
+from tests.support.simulation.rollouts import simulate_rollouts
+from tests.support.simulation.small_rolls import simulate_small_roll
+from tests.support.simulation.storms import simulate_storms
+from tests.support.simulation.teams import simulate_teams
+from tests.support.simulation.world import simulate
 
 
 def attempt(play: Callable[[int], Counter[str]], seed: int) -> Counter[str]:

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from tests.simulation.running import run
+from tests.support.simulation.running import run
 
 BREAKAGES = {
     # A guest's refusal is believed.
@@ -17,7 +17,7 @@ Anywhere._follow = lambda self, remote, view, at, may_move: follow(self, remote,
     "has other starts|is one too many": """
 from weightline.controller.api.across.asking import Asking
 Asking._unrecalled = lambda self, sites: ()
-from tests.simulation import anywhere
+from tests.support.simulation import anywhere
 anywhere.FAULTS = ["restore"]
 """,
     # A stop does not wait for the other site.

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.simulation.running import run
+from tests.support.simulation.running import run
 
 SEEDS = 60
 BREAKAGES = {

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.running import run
+from tests.support.simulation.running import run
 
 SEEDS = 10
 
@@ -15,13 +15,13 @@ async def blindly(self, claim):
 make_known = SharedNames.make_known
 SharedNames.prepare = lambda self, command: make_known(self, _versions_in(command))
 Origin.claim = SharedNames.make_known = blindly
-from tests.simulation import names
+from tests.support.simulation import names
 names.SharedNames.show = names.SharedNames.publish
 """,
     "a start is admitted where it may not be": """
 from weightline.policy.scheduler import cache
 cache.not_allowed = lambda *_: None
-from tests.simulation import names
+from tests.support.simulation import names
 names.SharedNames.scale = names.SharedNames.start
 """,
     "a version in use is purged": """

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.running import run
+from tests.support.simulation.running import run
 
 BREAKAGES = {
     "a rule takes too much": """

@@ -1,6 +1,6 @@
 """The seeded faults, with bounds so low that the controllers are always putting work off."""
 
-from tests.simulation.running import run
+from tests.support.simulation.running import run
 
 LOW_BOUNDS = """
 from weightline.controller.leader import leadership, term

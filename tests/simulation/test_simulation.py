@@ -1,6 +1,6 @@
 import pytest
 
-from tests.simulation.running import run
+from tests.support.simulation.running import run
 
 SEEDS = 240
 DISASTER_SEEDS = 40
@@ -9,7 +9,7 @@ GROUP_SEEDS = 100
 
 BREAKAGES = {
     "the fence is not compared": """
-from tests.simulation.catalog import Consensus
+from tests.support.simulation.catalog import Consensus
 transact = Consensus.transact
 Consensus.transact = lambda self, expected, new, changes: transact(self, self.fence, new, changes)
 """,
@@ -282,7 +282,7 @@ def test_the_simulation_of_memberships_notices(step):
     before = f"""
 import asyncio
 from types import SimpleNamespace
-from tests.simulation import memberships
+from tests.support.simulation import memberships
 from weightline.controller import recovery
 from weightline.etcd import lasting
 from weightline.policy.sites import membership

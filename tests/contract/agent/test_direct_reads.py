@@ -1,0 +1,167 @@
+"""No server reads past the page cache before the disk beneath its copies has been read."""
+
+import asyncio
+import sys
+
+import pytest
+
+from tests.support.agent.confined import home, shell
+from tests.support.agent.launcher import launcher, until
+from weightline.agent.launcher import probes, servers, supervision
+from weightline.policy.agent.events import (
+    ReadsWaiting,
+    ServerExited,
+    ServerLaunched,
+    ServerReady,
+    ServerTrouble,
+)
+
+__all__ = ["home"]
+READER = """
+import ctypes, fcntl, os, platform, subprocess, sys, threading, time
+libc, path = ctypes.CDLL(None), sys.argv[1] + "/w"
+made = os.open("new", os.O_CREAT | os.O_WRONLY)
+opening = [2] if platform.machine() == "x86_64" else [56, -100]
+print(open(path).read(), "ready")
+fcntl.fcntl(file := os.open(path, os.O_RDONLY), fcntl.F_SETFL, os.O_NONBLOCK)
+print("plain calls pass")
+def attempt():
+    try:
+        eval(sys.argv[2])
+    except OSError:
+        pass  # Whether this file system can do it does not matter.
+    print("went on")
+for _ in range(2):
+    (thread := threading.Thread(target=attempt)).start()
+    thread.join()
+time.sleep(600)
+"""
+CALLS = {
+    "openat": "os.open(path, os.O_RDONLY | os.O_DIRECT)",
+    "open": "libc.syscall(*opening, path.encode(), os.O_DIRECT)",
+    "fcntl": "fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)",
+    "openat2": "libc.syscall(437, -100, path.encode(), bytes(24), 24)",
+    "io_uring": "libc.syscall(425, 1, ctypes.create_string_buffer(120))",
+    "a clone": "fcntl.ioctl(made, 0x40049409, file)",
+    "copy_file_range": "libc.copy_file_range(file, None, made, None, 1, 0)",
+    "a child": "subprocess.run(['dd', 'if=' + path, 'iflag=direct'], capture_output=True)",
+}
+
+
+def reader(call: str = "openat", **settings: object) -> dict[str, dict[str, object]]:
+    command = [sys.executable, "-c", READER, "{model_dir}", CALLS[call]]
+    return {"r": {"command": command, "ready": {"stdout": "ready"}, **settings}}
+
+
+async def goes_on_twice(agent, start: str) -> None:
+    async with asyncio.timeout(60):
+        while (await agent.output(start)).count("went on") < 2:
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("call", CALLS)
+async def test_a_direct_read_waits_until_it_is_released_and_plain_ones_do_not(home, call):
+    async with launcher(home, reader(call)) as agent:
+        agent.add_copy("m:1", w="weights")
+        start = await agent.run("r", unconfirmed=True)
+        assert agent.seen(start, ServerLaunched)[0].holds_reads
+        await agent.next(start, ReadsWaiting)
+        await asyncio.sleep(0.2)
+        assert await agent.output(start) == "weights ready\nplain calls pass\n"
+        agent.servers.release_reads(start)
+        await goes_on_twice(agent, start)
+
+
+async def test_the_hold_outlasts_the_agent_and_the_next_one_ends_it(home):
+    async with launcher(home, reader()) as agent:
+        agent.add_copy("m:1", w="weights")
+        await agent.next(start := await agent.run("r", unconfirmed=True), ReadsWaiting)
+    async with launcher(home, reader()) as agent:
+        assert agent.events[0].adopted[0].unconfirmed
+        await agent.next(start, ReadsWaiting)
+        assert "went on" not in await agent.output(start)
+        agent.servers.release_reads(start)
+        await goes_on_twice(agent, start)
+
+
+async def test_a_release_that_an_agent_noted_as_it_died_is_passed_on(home):
+    async with launcher(home, reader()) as agent:
+        agent.add_copy("m:1", w="weights")
+        await agent.next(start := await agent.run("r", unconfirmed=True), ReadsWaiting)
+        agent.servers._supervisors[start]._keeper.tell_next_agent(unconfirmed=False)
+    async with launcher(home, reader()) as agent:
+        await goes_on_twice(agent, start)
+
+
+async def test_a_release_may_come_at_any_moment_of_the_launch(home):
+    async with launcher(home, reader()) as agent:
+        agent.add_copy("m:1", w="weights")
+        for step in range(12):
+            start = agent.launch("r", unconfirmed=True)
+            while not agent.seen(start, ServerLaunched):
+                await asyncio.sleep(0)
+            await asyncio.sleep(0.003 * step)
+            agent.servers.release_reads(start)
+            await goes_on_twice(agent, start)
+
+
+LATE_READER = """
+import http.server, os, sys
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+server = http.server.HTTPServer((sys.argv[1], int(sys.argv[2])), Handler)
+server.handle_request()
+try:
+    os.open(sys.argv[3] + "/w", os.O_DIRECT)
+finally:
+    print("went on", flush=True)
+    os.read(os.pipe()[0], 1)
+"""
+
+
+async def test_health_checks_that_a_server_misses_stop_it_only_once_it_is_no_longer_held(home, monkeypatch):
+    monkeypatch.setattr(supervision, "HEALTH_PERIOD_S", 0.02)
+    monkeypatch.setattr(probes, "PROBE_TIMEOUT_S", 0.5)
+    command = [sys.executable, "-c", LATE_READER, "{host}", "{port}", "{model_dir}"]
+    runtime = {"command": command, "ready": {"http": "/"}, "unhealthy_timeout": 0.1}
+    async with launcher(home, {"r": runtime}) as agent:
+        agent.add_copy("m:1", w="weights")
+        await agent.next(start := await agent.run("r", unconfirmed=True), ReadsWaiting)
+        await until(lambda: "health check" in agent.trouble(start))
+        await asyncio.sleep(2.5)
+        assert not any(each.fatal for each in agent.seen(start, ServerTrouble))
+        agent.servers.release_reads(start)
+        await agent.next(start, ServerExited)
+        assert "went on" in await agent.output(start) and "failed health checks" in agent.trouble(start)
+
+
+@pytest.mark.parametrize("ending", ["stop", "keeper killed"])
+async def test_a_held_server_ends_without_ever_going_on(home, ending):
+    async with launcher(home, reader()) as agent:
+        agent.add_copy("m:1", w="weights")
+        await agent.next(start := await agent.run("r", unconfirmed=True), ReadsWaiting)
+        agent.servers.stop(start) if ending == "stop" else agent.server(start).parent().kill()
+        await agent.next(start, ServerExited)
+        assert "went on" not in await agent.output(start)
+
+
+@pytest.mark.parametrize("case", ["confirmed", "says it reads the cache", "daemon", "old kernel"])
+async def test_where_nothing_is_held_the_agent_is_not_told_otherwise(home, monkeypatch, case):
+    if case == "old kernel":
+        monkeypatch.setattr(servers, "can_hold", lambda: False)
+    settings = {"says it reads the cache": {"direct_io": False}, "daemon": {"daemon": {"stop": ["true"]}}}
+    async with launcher(home, reader(**settings.get(case, {}))) as agent:
+        agent.add_copy("m:1", w="weights")
+        start = await agent.run("r", unconfirmed=case != "confirmed")
+        assert not agent.seen(start, ServerLaunched)[0].holds_reads
+        await goes_on_twice(agent, start)
+
+
+async def test_an_ordinary_wrapper_is_not_held(home):
+    async with launcher(home, {"r": shell('cat "$0"/w; ls -l "$0" > list', "{model_dir}")}) as agent:
+        agent.add_copy("m:1", w="weights")
+        start = agent.launch("r", unconfirmed=True)
+        await until(lambda: agent.seen(start, ServerReady) or agent.seen(start, ReadsWaiting))
+        assert not agent.seen(start, ReadsWaiting)

@@ -1,0 +1,123 @@
+"""A gateway gives a machine of another site what a controller allows, and nothing else."""
+
+import asyncio
+import socket
+import threading
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.transfer.rig import Machine, Model, Rig, until
+from weightline.net.pki.authority import Authority
+from weightline.records.crossings import Passage, Visit
+from weightline.records.plans import Crossing, FetchPlan, Peer, Route
+from weightline.transfer.service import Fetch
+
+
+@dataclass
+class Border:
+    """A gateway of the site `home`, a machine of the site `away`, and a stand-in for home's controller."""
+
+    gateway: Machine
+    visitor: Machine
+    peer: Peer
+    passage: Passage | None
+    """None leaves the gateway unanswered."""
+    visits: list[Visit] = field(default_factory=list)
+
+    async def ask(self, visit: Visit, credential: str, again: bool) -> Passage:
+        self.visits.append(visit)
+        return self.passage or await asyncio.Future()
+
+    def fetch(self, model: Model) -> Fetch:
+        return self.visitor.fetch(model, FetchPlan((Route((self.peer,), 600.0),)))
+
+    async def gives_nothing(self, model: Model) -> str:
+        fetch = self.fetch(model)
+        await until(lambda: (reason := fetch.work().reason) and "gave up" in reason.message)
+        assert fetch.work().done_bytes == model.manifest.bytes - sum(map(len, model.content.values()))
+        assert not self.gateway.transfers.flows()
+        return fetch.work().reason.message
+
+
+@pytest.fixture
+async def border(rig: Rig, model: Model, request: pytest.FixtureRequest) -> AsyncIterator[Border]:
+    away = Authority.create(rig.folder / "away")
+    gateway, visitor = await rig.machine(**getattr(request, "param", {})), await rig.machine(away)
+    with socket.socket() as claim:
+        claim.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        claim.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{claim.getsockname()[1]}"
+        crossing = Crossing("home", gateway.peer.name, rig.authority.pem.decode(), "away", lanes=6)
+        passage = Passage("", away.pem.decode(), model.manifest.files, gateway.peer)
+        border = Border(gateway, visitor, Peer("home/m0", "home/", address, crossing), passage)
+        gateway.transfers.open_border(address, border.ask)
+        yield border
+
+
+@pytest.mark.parametrize("source", ["itself", "another machine", "the origin"])
+async def test_a_copy_crosses_whole_and_is_counted(
+    rig: Rig, model: Model, border: Border, source: str
+) -> None:
+    holder = border.gateway if source == "itself" else await rig.machine()
+    holder.hold(model)
+    border.passage = replace(border.passage, source=None if source == "the origin" else holder.peer)
+    fetch, size = border.fetch(model), sum(map(len, model.content.values()))
+    await border.visitor.finish(fetch, model)
+    await fetch.close()
+    await until(lambda: not any(thread.name == "bond" for thread in threading.enumerate()))
+    assert set(border.visits) == {Visit("away", ""), Visit("away", model.manifest.version)}
+    [received] = border.visitor.transfers.flows()
+    sent = {flow.site: flow for flow in border.gateway.transfers.flows()}
+    assert received.site == "home"
+    assert size <= received.received_bytes <= sent["away"].sent_bytes
+    assert ("origin" in sent) == (source == "the origin")
+
+
+async def test_a_site_cannot_speak_for_another(rig: Rig, model: Model, border: Border) -> None:
+    border.gateway.hold(model)
+    border.passage = replace(border.passage, authority=Authority.create(rig.folder / "third").pem.decode())
+    await border.gives_nothing(model)
+
+
+async def test_a_gateway_must_be_of_the_planned_site(rig: Rig, model: Model, border: Border) -> None:
+    border.gateway.hold(model)
+    crossing = replace(border.peer.crossing, authority=Authority.create(rig.folder / "third").pem.decode())
+    border.peer = replace(border.peer, crossing=crossing)
+    assert "no agent of home answers" in await border.gives_nothing(model)
+    assert not border.visits
+
+
+@pytest.mark.parametrize("source", ["itself", "another machine", "the origin"])
+async def test_leave_for_one_version_opens_no_other(
+    rig: Rig, model: Model, border: Border, source: str
+) -> None:
+    secret = await rig.publish({"weights": b"secret" * 1000}, "secret:1")
+    holder = border.gateway if source == "itself" else await rig.machine()
+    holder.hold(secret)
+    border.passage = replace(border.passage, source=None if source == "the origin" else holder.peer)
+    await border.gives_nothing(secret)
+
+
+async def test_the_port_for_peers_stays_closed_to_other_sites(model: Model, border: Border) -> None:
+    border.gateway.hold(model)
+    border.peer = border.gateway.peer
+    await border.gives_nothing(model)
+
+
+@pytest.mark.parametrize("border", [{"link_bytes_per_s": 50_000}], indirect=True)
+@pytest.mark.parametrize("answer", [Passage("it was removed"), None])
+async def test_a_visit_lasts_only_while_a_controller_confirms_it(
+    model: Model, border: Border, answer: Passage | None
+) -> None:
+    border.gateway.hold(model)
+    fetch = border.fetch(model)
+    await until(lambda: fetch.work().done_bytes > 65_536)
+    border.passage = answer
+    await until(lambda: (reason := fetch.work().reason) and "gave up" in reason.message)
+    sent, visits = border.gateway.transfers.flows(), len(border.visits)
+    await until(lambda: len(border.visits) > visits)
+    await asyncio.sleep(0.5)
+    assert border.gateway.transfers.flows() == sent

@@ -1,0 +1,129 @@
+"""An agent's reads of the origin: late answers, pacing, a client that panics, and a real S3 server."""
+
+import asyncio
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.support.origin.seaweed import s3_server
+from tests.support.origin.stand_in import noise, save, write_folder
+from tests.support.transfer.rig import Model, Rig
+from weightline.common.config import OriginAccess
+from weightline.origin import bucket
+from weightline.origin.server import StandIn
+from weightline.origin.store import Origin
+from weightline.records.plans import FetchPlan
+from weightline.transfer import stripe_machine
+from weightline.transfer.origin_source import LEAST_PART_BYTES, PACED_AHEAD_S, PART_S, OriginSource
+
+
+@pytest.mark.parametrize("stage", ["_list", "_get", "_send"])
+async def test_a_request_that_hangs_is_made_again_without_an_error(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch, stage: str
+) -> None:
+    """Nothing else may end the wait, so the limits on silence and on slowness are out of the way."""
+    monkeypatch.setattr(bucket, "_NODE_SILENCE_S", 600.0)
+    monkeypatch.setattr(stripe_machine, "PATIENCE_S", 600.0)
+    monkeypatch.setattr("weightline.transfer.origin_source.LOST_S", 600.0)
+    proper, first, released = getattr(StandIn, stage), threading.Semaphore(1), threading.Event()
+
+    def hang_once(stand_in: StandIn, request: Any, *arguments: Any) -> Any:
+        if (stage == "_list" or "/data/" in request.path) and first.acquire(blocking=False):
+            released.wait(60)
+        return proper(stand_in, request, *arguments)
+
+    monkeypatch.setattr(StandIn, stage, hang_once)
+    await (await rig.machine()).get(model, FetchPlan())
+    assert not first.acquire(blocking=False)
+    assert await rig.origin_sent() < 1.25 * model.manifest.bytes
+    released.set()
+
+
+async def test_paced_reads_keep_to_their_rate_in_small_requests(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("weightline.common.chunks.MIN_CHUNK_BYTES", 2**20)
+    model, bytes_per_s = await rig.publish({"w": noise(4 * 2**20 + 7)}), 2e6
+    expect, request, asked = OriginSource.expect, OriginSource._request, []
+
+    def noted(source: OriginSource, file: Any, offset: int, length: int) -> Any:
+        asked.append((source, time.monotonic(), length))
+        return request(source, file, offset, length)
+
+    monkeypatch.setattr(OriginSource, "expect", lambda source, _: expect(source, bytes_per_s))
+    monkeypatch.setattr(OriginSource, "_request", noted)
+    began_at = time.monotonic()
+    await (await rig.machine()).get(model, FetchPlan())
+    assert max(length for *_, length in asked) <= 1.5 * max(bytes_per_s * PART_S, LEAST_PART_BYTES)
+    own = [(at, length) for source, at, length in asked if source is asked[0][0]]
+    assert own[-1][0] - began_at > 0.7 * sum(length for _, length in own) / bytes_per_s
+
+
+async def test_a_pace_that_the_link_cannot_keep_piles_up_no_requests(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("weightline.common.chunks.MIN_CHUNK_BYTES", 2**20)
+    monkeypatch.setattr("weightline.transfer.origin_source.PACED_AHEAD_ANSWERS", 0)
+    model = await rig.publish({"w": noise(4 * 2**20)})
+    expect, read_range, out, most = OriginSource.expect, OriginSource._read_range, [], []
+
+    async def held_up(source: OriginSource, *arguments: Any) -> Any:
+        out.append(source)
+        most.append(out.count(source))
+        await asyncio.sleep(0.8)
+        out.remove(source)
+        return await read_range(source, *arguments)
+
+    monkeypatch.setattr(OriginSource, "expect", lambda source, _: expect(source, 2e6))
+    monkeypatch.setattr(OriginSource, "_read_range", held_up)
+    await (await rig.machine()).get(model, FetchPlan())
+    assert max(most) <= PACED_AHEAD_S / PART_S + 1
+
+
+async def test_the_readers_processor_time_counts_against_the_limit_on_cores(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("weightline.transfer.origin_reader.BOOK_EVERY_S", 0.0)
+    machine, booked_ns = await rig.machine(), []
+    monkeypatch.setattr(machine.transfers.context.cores, "book", booked_ns.append)
+    await machine.get(model, FetchPlan())
+    assert 0 < sum(booked_ns) < time.process_time_ns()
+
+
+class RustPanic(Exception):
+    pass
+
+
+class PanicException(BaseException):
+    pass
+
+
+@pytest.mark.parametrize("panic", [RustPanic, PanicException])
+async def test_a_client_that_panics_for_good_is_replaced(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch, panic: type[BaseException]
+) -> None:
+    class Poisoned:
+        def __getattr__(self, name: str) -> Any:
+            raise panic("rust future panicked")
+
+    machine = await rig.machine()
+    monkeypatch.setattr(machine.transfers.context.origin.bucket, "_store", Poisoned())
+    await machine.get(model, FetchPlan())
+
+
+async def test_a_real_s3_server_is_read_alike_also_in_place(rig: Rig, tmp_path: Path) -> None:
+    (tmp_path / "s3").mkdir()
+    files = {"a": noise(30_000_000), "b": noise(3_000_001), "c": b"small"}
+    with s3_server(tmp_path / "s3") as server:
+        await asyncio.to_thread(server.make_bucket, "weights", versioned=True)
+        access = OriginAccess(url="s3://weights/origin", options=server.options)
+        for path, content in files.items():
+            await asyncio.to_thread(server.put, f"weights/theirs/{path}", content)
+        sources = {"s3://weights/theirs": True, write_folder(tmp_path / "m", files): False}
+        for number, (source, in_place) in enumerate(sources.items()):
+            manifest = await save(Origin(access), f"m:{number}", source, in_place=in_place)
+            model = Model(manifest, {file.digest: files[file.path] for file in manifest.files})
+            await (await rig.machine(origin=access)).get(model, FetchPlan())

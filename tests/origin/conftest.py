@@ -1,3 +1,0 @@
-from tests.support.origin import origin_fixture
-
-__all__ = ["origin_fixture"]

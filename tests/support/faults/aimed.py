@@ -1,0 +1,76 @@
+"""What the suites share whose faults are aimed at the steps of one feature."""
+
+import asyncio
+import json
+import os
+import shutil
+import sys
+import tempfile
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+
+import tomli_w
+
+from tests.support.faults.load import Load
+from tests.support.faults.local import Local
+from tests.support.faults.record import Entry, read_record, steady_clock
+from tests.support.faults.scenario import play
+
+PRIVATE = "WEIGHTLINE_FAULTS_HAVE_OWN_MOUNTS"
+Judge = Callable[[list[Entry]], tuple[list[tuple[str, str]], dict[str, object]]]
+
+
+def run_suite(
+    package: str,
+    seed: int,
+    machines: int,
+    link: str,
+    dir: Path | None,
+    runtimes: Callable[[Path], Entry],
+    disturb: Callable[[Local, Load], Awaitable[None]],
+    make_load: Callable[..., Load],
+    judge: Judge,
+) -> int:
+    """`runtimes` is given the record's folder, and `make_load` the cluster before a load's own arguments."""
+    if PRIVATE not in os.environ:
+        # With process ids of its own, nothing outlives the run. The shell is there to reap orphans.
+        private = ["--map-root-user", "--pid", "--kill-child", "--mount-proc"]
+        command = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-m", package, *sys.argv[1:]]
+        os.execvpe("unshare", ["unshare", *private, *command], os.environ | {PRIVATE: "1"})
+    folder = dir.resolve() if dir else Path(tempfile.mkdtemp(prefix=f"weightline-{package.split('.')[-1]}-"))
+    (record := folder / "record").mkdir(parents=True)
+    steady_clock(record)
+    print(f"seed {seed}, in {folder}", flush=True)
+    local = Local(folder, machines, 3, link)
+    local.more_runtimes = tomli_w.dumps({"runtimes": runtimes(record)})
+
+    async def live() -> None:
+        try:
+            await local.up()
+            await play(
+                local.cluster_file,
+                folder,
+                seed,
+                partial(disturb, local),
+                local.inspect,
+                partial(make_load, local),
+            )
+        finally:
+            await local.down()
+
+    asyncio.run(live())
+    status = print_verdict(judge, record)
+    if status == 0 and dir is None:
+        shutil.rmtree(folder, ignore_errors=True)  # Mount points stay until this process exits.
+    return status
+
+
+def print_verdict(judge: Judge, record: Path) -> int:
+    violations, coverage = judge(read_record(record))
+    for name, value in coverage.items():
+        print(f"{name}: {json.dumps(value)}")
+    for kind in dict(violations):
+        details = [detail for its_kind, detail in violations if its_kind == kind]
+        print(f"VIOLATION {kind} ({len(details)}): {'; '.join(details[:5])}")
+    return 1 if violations else 0

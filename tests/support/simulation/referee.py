@@ -1,0 +1,112 @@
+"""The invariants that join the catalog with what the agents do, checked after each commit and agent step."""
+
+import asyncio
+from collections.abc import Callable
+from math import inf
+
+from tests.support.agent.fake_agent import FakeAgent
+from tests.support.policy.commit_checker import CommitChecker
+from weightline.policy.telemetry import Progress
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase, Report
+from weightline.records.starts import Start, State, member_id
+from weightline.records.versions import Version
+
+
+class Referee(CommitChecker):
+    def __init__(self) -> None:
+        super().__init__()
+        self.agents: dict[str, FakeAgent] = {}
+        self.harmed: set[str] = set()
+        """Machines that suffered a fault which can end a server."""
+        self.disturbed: set[str] = set()
+        """Those that suffered any fault."""
+        self.out_of_time: dict[str, float] = {}
+        """From when each machine with a deadline may stop its servers unasked."""
+        self.on_step: Callable[[Start], None] = lambda _: None
+        """A replica of several machines has reached another state."""
+        self._shown: dict[tuple[object, str], tuple[tuple, float, float]] = {}
+        self._pins: set[tuple[str, int, str, int]] = set()
+        self._told_to_stop: set[str] = set()
+        self._distrusted: set[str] = set()
+        self._stopping: set[str] = set()
+        self.adopted: dict[str, str] = {}
+        """The latest start of each server that has had several."""
+
+    def reported(self, report: Report) -> None:
+        for held in report.holdings:
+            if held.phase is Phase.PINNED:
+                self._pins.add((held.start_id, held.attempt, report.machine, report.incarnation))
+
+    def shown(self, viewer: object, start: Start, progress: Progress | None, reason: Reason | None) -> None:
+        if start.state is not State.QUEUED:
+            return
+        now = asyncio.get_running_loop().time()
+        mark = start.machine, start.attempt, progress.phase, progress.done_bytes
+        last_mark, since, last_seen = self._shown.get((viewer, start.name), (None, now, now))
+        # Between two looks that are far apart, it may have moved and come back to the same mark.
+        if reason or mark != last_mark or now - last_seen > 3:
+            since = now
+        self._shown[viewer, start.name] = mark, since, now
+        assert now - since < 10, f"{start.name} showed no progress and no reason for 10 s"
+
+    def check_servers(self, machine: str) -> None:
+        for launched_as, server in self.agents[machine].servers.items():
+            name = self.adopted.get(launched_as, launched_as)
+            assert self.placed_on.get(name) == machine, f"{name} runs on {machine} without being placed there"
+            if member := server.start.member:
+                peers = [self.placed_on.get(member_id(member.group, r)) for r in range(len(member.hosts))]
+                assert peers == list(member.hosts) and len(peers) == server.start.spec.machines, (
+                    f"{name} was launched before all were pinned"
+                )
+            if server.stopping and self.out_of_time.get(machine, inf) <= asyncio.get_running_loop().time():
+                self._told_to_stop.add(name)
+            if server.stopping and name not in self._told_to_stop and name not in self._distrusted:
+                start = self.state.starts.get(name)
+                owned = start is not None and not start.deployment and start.state is State.RUNNING
+                assert server.has_wrong_bytes and not owned, f"{name} was stopped with no record"
+                self._distrusted.add(name)
+            assert name not in self.ended or self.ended[name].state is State.LOST, (
+                f"{name} runs after its end"
+            )
+
+    def check_version(self, old: Version, new: Version) -> None:
+        """Nothing is purged here, so no manifest may change at all."""
+        assert new.manifest == old.manifest, f"{new.name} changed its bytes"
+
+    def check_start(self, old: Start | None, new: Start) -> None:
+        super().check_start(old, new)
+        if new.group and not (old and old.state is new.state):
+            self.on_step(new)
+        if new.state is State.QUEUED or new.group:
+            return
+        pin = new.name, new.attempt, new.machine, new.incarnation
+        if new.launched_as and not old:
+            self._check_adoption(new)
+        assert pin in self._pins or new.launched_as, f"{new.name} was placed without a pin"
+        if new.state is State.RUNNING:
+            assert new.server_id in self.agents[new.machine].launches, (
+                f"{new.name} is running but was never launched"
+            )
+        if new.state is State.STOPPING:
+            self._told_to_stop.add(new.name)
+            self._stopping.add(new.name)
+
+    def _check_adoption(self, start: Start) -> None:
+        before = self.ended[self.adopted.get(start.server_id, start.server_id)]
+        assert before.state is State.LOST and before.name not in self._stopping, f"{before.name} was to stop"
+        for field in ("machine", "attempt", "gpus", "deployment"):
+            assert getattr(before, field) == getattr(start, field), f"{start.name} has another {field}"
+        assert start.server_id in self.agents[start.machine].launches, f"{start.name} adopted no server"
+        self.adopted[start.server_id] = start.name
+
+    def check_end(self, start: Start) -> None:
+        super().check_end(start)
+        if start.state is State.FAILED and start.placed_at:
+            is_given_up = start.group and start.reason.code is Code.MACHINE_SILENT
+            causes = self.harmed | self.disturbed if is_given_up else self.harmed
+            assert causes.intersection(start.machines), f"{start.name} failed with no cause: {start.reason}"
+        if start.state is State.LOST:
+            self._told_to_stop.add(start.name)
+        if start.machine:
+            self.check_servers(start.machine)

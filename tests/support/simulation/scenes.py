@@ -1,0 +1,272 @@
+"""Single faults of the controllers, played on the simulated cluster. Each scene asserts what must hold."""
+
+import asyncio
+import os
+import sys
+import traceback
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import cache, partial
+
+from tests.support.simulation.network import NetworkLoop
+from tests.support.simulation.nodes import DEAD_AFTER_S, GPUS, MEMBERS, Controller, Machine
+from tests.support.simulation.world import MACHINES, MANIFESTS, World
+from weightline.controller.api.context import Api
+from weightline.controller.api.endpoints import EndpointsQuery, list_endpoints
+from weightline.controller.api.render import Renderer
+from weightline.controller.core import Core
+from weightline.records import commands
+from weightline.records.deployments import RollLimits
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import StartSpec, State
+from weightline.records.views import MachineState
+
+SCENES: dict[str, Callable[["Stage"], Awaitable[None]]] = {}
+SPEC = StartSpec(MANIFESTS[-1].version)
+
+
+def scene(play: Callable[["Stage"], Awaitable[None]]) -> None:
+    SCENES[play.__name__] = play
+
+
+class Stage(World):
+    """A cluster that is well, with a server on each machine."""
+
+    async def set_up(self) -> None:
+        self.consensus.is_flaky = False
+        self.state = self.referee.state
+        self.controllers = [Controller(member.name, self.rng, self.consensus) for member in MEMBERS]
+        self.machines = [Machine(f"m{index}", self.rng, self.referee) for index in range(MACHINES)]
+        await self._insist(commands.SaveVersion(MANIFESTS[-1], gpus=1))
+        await self._until("all machines join", lambda: len(self.state.inventories) == MACHINES)
+        await asyncio.sleep(1)
+        await self._insist(commands.CreateStarts("all", StartSpec(SPEC.version, GPUS), MACHINES))
+        await self._until("all run", lambda: len(self.healthy()) == MACHINES)
+        await asyncio.sleep(10)
+
+    def healthy(self) -> list[str]:
+        return [s.name for s in self.state.starts.values() if s.state is State.RUNNING and not s.reason]
+
+    def cast(self) -> list[Controller]:
+        """The leader, and then the standbys."""
+        return sorted(self.controllers, key=lambda each: each.name != self.consensus.fence.leader)
+
+    def deafen(self, controller: Controller) -> None:
+        """Only the catalog reaches it."""
+        self.network.severed |= {(node.name, controller.name) for node in (*self.controllers, *self.machines)}
+
+    async def watch(self, seconds: float, holds: Callable[[], bool], what: str) -> None:
+        for _ in range(round(seconds * 20)):
+            await asyncio.sleep(0.05)
+            assert holds(), what
+
+    async def ask(self, controller: Controller, call: Awaitable[object]) -> Code | None:
+        async def refusal() -> Code | None:
+            try:
+                await call
+            except WeightlineError as error:
+                return error.reason.code
+            return None
+
+        return await controller.process.spawn(refusal())
+
+
+@scene
+async def a_deaf_standby_that_takes_the_lead_ends_no_start(stage: Stage) -> None:
+    leader, deaf, other = stage.cast()
+    stage.deafen(deaf)
+    await asyncio.sleep(5 * DEAD_AFTER_S)
+    for controller in (leader, other):
+        stage.network.kill(controller.process, with_goodbye=True)
+    await stage.watch(10 * DEAD_AFTER_S, lambda: len(stage.healthy()) == MACHINES, "a server was given up")
+    assert stage.consensus.fence.leader == deaf.name
+    other.boot()
+    await stage.watch(10 * DEAD_AFTER_S, lambda: len(stage.healthy()) == MACHINES, "a server was given up")
+
+
+@scene
+async def a_standby_that_missed_one_controller_ends_no_start(stage: Stage) -> None:
+    leader, one, other = stage.cast()
+    stage.network.severed |= {(one.name, other.name), (other.name, one.name)}
+    await asyncio.sleep(5 * DEAD_AFTER_S)
+    assert f"{one.name} does not hear {other.name}" in str(leader.core._hearing.notices())
+    leader.process.paused = True
+    await stage._until("another leads", lambda: stage.consensus.fence.leader != leader.name)
+    leader.process.resume()
+    await stage.watch(5 * DEAD_AFTER_S, lambda: len(stage.healthy()) == MACHINES, "a server was given up")
+
+
+@scene
+async def a_deaf_standby_shows_what_is_committed_or_refuses(stage: Stage) -> None:
+    _, deaf, _ = stage.cast()
+    stage.deafen(deaf)
+    await asyncio.sleep(15)
+    render, starts = Renderer(deaf.core), deaf.core.catalog.state.starts.values()
+    assert all(start.is_serving and not render.start(start).reason for start in starts)
+    assert await stage.ask(deaf, deaf.core.await_fleet()) is Code.CATALOG_UNAVAILABLE
+    stage.network.severed.clear()
+    await asyncio.sleep(10)
+    assert await stage.ask(deaf, deaf.core.await_fleet()) is None
+    assert set(map(render.machine_state, stage.state.machines.values())) == {MachineState.READY}
+
+
+@scene
+async def a_machine_that_is_gone_stays_unrouted_and_dies_under_a_standby_that_was_deaf(stage: Stage) -> None:
+    leader, one, other = stage.cast()
+    stage.network.severed |= {(one.name, other.name), (other.name, one.name)}
+    await asyncio.sleep(5)
+    stage.network.kill(stage.machines[0].process, with_goodbye=True)
+    await stage._until("it is unrouted", lambda: len(stage.healthy()) < MACHINES)
+    leader.process.paused = True
+    await stage._until("another leads", lambda: stage.consensus.fence.leader != leader.name)
+    leader.process.resume()
+    await stage.watch(3 * DEAD_AFTER_S, lambda: len(stage.healthy()) == MACHINES - 1, "it was offered again")
+    assert stage.state.machines["m0"].dead
+
+
+@scene
+async def a_controller_that_wakes_revives_no_machine(stage: Stage) -> None:
+    leader, *standbys = stage.cast()
+    frozen = max(standbys, key=lambda each: each.core.agents())
+    name = leader.core.telemetry.claimed_by(frozen.name)[0]
+    machine = next(each for each in stage.machines if each.name == name)
+    frozen.process.paused = machine.process.paused = True
+    await stage._until("it is unrouted", lambda: len(stage.healthy()) < MACHINES)
+    frozen.process.resume()
+    await stage.watch(10, lambda: len(stage.healthy()) < MACHINES, "it was offered again")
+
+
+@scene
+async def a_forget_that_was_never_committed_holds_up_no_start(stage: Stage) -> None:
+    leader, *standbys = stage.cast()
+    await stage._insist(commands.StopStarts(tuple(stage.state.starts_on["m0"])))
+    await stage._until("it stops", lambda: not stage.state.starts_on["m0"])
+    stage.network.kill(stage.machines[0].process, with_goodbye=True)
+    await asyncio.sleep(3)
+    catalog, commit = leader.core.catalog, leader.core.catalog.commit
+
+    async def cut_first(expected, new, changes, timeout_s=1.0):
+        if any(getattr(change, "name", "") == "m0" for change in changes):
+            stage.network.severed.add((leader.name, "catalog"))
+        return await commit(expected, new, changes, timeout_s)
+
+    catalog.commit = cut_first
+    await stage.ask(leader, leader.core.submit(commands.ForgetMachines(("m0",))))
+    catalog.commit = commit
+    stage.network.severed.clear()
+    await asyncio.sleep(3)
+    assert "m0" in stage.state.machines and stage.consensus.fence.leader != leader.name
+    assert leader.core._leadership.scheduler.liveness.settled
+    assert leader.core._leadership.scheduler.liveness.is_silent("m0")
+    assert await stage.ask(standbys[0], standbys[0].core.submit(commands.CreateStarts("k", SPEC, 1))) is None
+
+
+@scene
+async def a_controller_that_starts_during_a_silence_gets_the_machines_report(stage: Stage) -> None:
+    await stage._insist(commands.StopStarts(tuple(stage.state.starts)))
+    await asyncio.sleep(10)
+    machine, (leader, *standbys) = stage.machines[0], stage.cast()
+    other = next(each for each in standbys if each.name not in leader.core.telemetry.homes(machine.name))
+    stage.network.kill(other.process, with_goodbye=True)
+    machine.process.paused = True
+    await asyncio.sleep(3)
+    other.boot()
+    await asyncio.sleep(1)
+    machine.process.resume()
+    await asyncio.sleep(1)
+    assert machine.name in other.core.telemetry.reports
+
+
+@cache
+def _api_of(core: Core) -> Api:
+    core.tokens = None
+    return Api(core)
+
+
+async def _deploy(stage: Stage) -> set[str]:
+    await stage._insist(commands.SetDeployment("chat", StartSpec(SPEC.version, 0), MACHINES, RollLimits()))
+    await stage._until("all serve", lambda: len(stage.healthy()) == 2 * MACHINES)
+    return (await _offered(stage, 3))[-1]
+
+
+async def _offered(stage: Stage, seconds: float) -> list[set[str]]:
+    """The confirmed endpoints in each answer to routers that keep asking every controller."""
+    lists: list[set[str]] = []
+
+    async def route(core: Core) -> None:
+        while True:
+            with suppress(WeightlineError):
+                page = await list_endpoints(api := _api_of(core), "chat", EndpointsQuery())
+                assert api.render.deployment(api.deployment("chat")).serving == len(page.items)
+                lists.append({start.id for start in page.items})
+            await asyncio.sleep(0.02)
+
+    routers = [each.process.spawn(route(each.core)) for each in stage.controllers]
+    await asyncio.sleep(seconds)
+    for router in routers:
+        router.result() if router.done() else router.cancel()
+    return lists
+
+
+async def no_replica_is_confirmed_after_a_power_cut(stage: Stage, spared: int, late: int) -> None:
+    dead, struck = await _deploy(stage), stage.rng.sample(stage.controllers, len(MEMBERS) - spared)
+    for node in (*struck, *stage.machines):
+        stage.network.kill(node.process, with_goodbye=False)
+    for machine in stage.machines:
+        machine.lose_power()
+    stage.referee.harmed.update(machine.name for machine in stage.machines)
+    stage.consensus.has_quorum = False
+    await asyncio.sleep(stage.rng.uniform(4, 20))
+    stage.consensus.has_quorum = True
+    for node in (*struck, *stage.machines[late:]):
+        node.boot()
+    early = await _offered(stage, 5)
+    for machine in stage.machines[:late]:
+        machine.boot()
+    later = await _offered(stage, 20)
+    assert early and all(map(dead.isdisjoint, early + later)), "a dead replica was offered"
+    assert len(later[-1]) == MACHINES
+
+
+SCENES |= {
+    f"no_replica_is_confirmed_after_a_power_cut_that_spares_{spared}_controllers_with_{late}_machines_late": (
+        partial(no_replica_is_confirmed_after_a_power_cut, spared=spared, late=late)
+    )
+    for spared, late in ((0, MACHINES), (0, 0), (1, 2))
+}
+
+
+@scene
+async def neither_a_failover_nor_a_restart_of_all_controllers_shortens_the_endpoints(stage: Stage) -> None:
+    replicas, (leader, *standbys) = await _deploy(stage), stage.cast()
+    stage.network.kill(leader.process, with_goodbye=False)
+    in_failover = await _offered(stage, 6)
+    for controller in standbys:
+        stage.network.kill(controller.process, with_goodbye=False)
+    await asyncio.sleep(10)
+    for controller in stage.controllers:
+        controller.boot()
+    after_restart = await _offered(stage, 6)
+    assert len(in_failover) > 400 and after_restart, "routers were kept waiting"
+    assert all(each == replicas for each in in_failover + after_restart), "a live replica was left out"
+
+
+async def _play(stage: Stage, name: str) -> None:
+    await stage.set_up()
+    await SCENES[name](stage)
+
+
+def main() -> None:
+    stage = Stage(int(sys.argv[2]))
+    loop = NetworkLoop(stage.network)
+    try:
+        loop.run_until_complete(_play(stage, sys.argv[1]))
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+    # Killed processes leave coroutines behind, whose finalisers complain.
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()

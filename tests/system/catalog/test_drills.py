@@ -1,0 +1,142 @@
+"""A standby restores production's backup on the same origin, while production runs."""
+
+import json
+import re
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from tests.support.clusters.local import eventually, write_model
+from tests.support.clusters.real import RealCluster
+from tests.support.clusters.restoring import (
+    back_up,
+    enrol_again,
+    generation_of,
+    listed_at_origin,
+    objects_at_origin,
+    production_cluster,
+    refusal,
+    restore_over,
+    set_up_afresh,
+    shown,
+    standby_of,
+)
+from weightline.net.pki.authority import signing_request
+from weightline.records.pods import KeyBody
+from weightline.records.reasons import WeightlineError
+
+
+@pytest.fixture
+def production() -> Iterator[RealCluster]:
+    with production_cluster() as real:
+        yield real
+
+
+def rehearse(standby: RealCluster, backup: Path) -> None:
+    assert "is a drill" in restore_over(standby, backup, "--drill")
+    assert shown(standby) == (["m0"], {"m:1": False, "later:1": False})
+    standby.join("trial")
+    standby.await_ready("trial")
+    standby.run("start", "later:1", "--gpus", 1)
+    for words in (("declare-dead", "m0"), ("forget", "m0"), ("retire", "m:1")):
+        standby.run(*words)
+    assert "is a drill" in refusal(standby, "purge", "m:1")
+
+
+UNTOUCHED = ["m0"], {"m:1": False, "later:1": False}
+
+
+def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let_it(
+    production: RealCluster,
+) -> None:
+    with standby_of(production, "write") as standby:
+        lists = production.root / "origin/data"
+        eventually(lambda: len([*lists.rglob("*catalogs*")]) == 2)
+        before = objects_at_origin(production)
+        rehearse(standby, production.root / "first")
+        with standby.client() as client:
+            files = [(each.path, each.bytes, each.sha256) for each in client.get_version("later:1").files]
+            with pytest.raises(Exception, match="is a drill"):
+                client.save_version("copy:1", files)
+        # These credentials of the client's are good for the origin, as a bucket's may be.
+        file = standby.setup / "cluster.json"
+        token = (production.root / "c0/origin-write.token").read_text().strip()
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"origin_token": token}))
+        with (standby.setup / "ca.pem").open("ab") as trusted:
+            trusted.write((production.setup / "ca.pem").read_bytes())
+        source = write_model(standby.root / "source", {"a.bin": 1000}, "new")
+        assert "is a drill" in refusal(standby, "publish", "new:1", source)
+        standby.stop("c0")
+        shutil.rmtree(standby.root / "c0/data")
+        standby.start("controller", "c0")
+        eventually(lambda: json.loads(standby.run("catalog", "status", "--json"))["drill"])
+        standby.run("catalog", "restore", production.root / "first", "--drill")
+        assert shown(standby)[1] == UNTOUCHED[1]
+        assert objects_at_origin(production) == before
+    restore_over(production, production.root / "first")
+    eventually(lambda: shown(production) == UNTOUCHED)
+
+
+def test_a_drill_is_never_promoted_and_changes_nothing_at_the_real_takeover(production: RealCluster) -> None:
+    backup = production.root / "first"
+    assert "this cluster's own" in refusal(production, "catalog", "restore", backup, "--drill")
+    with standby_of(production, "read") as standby:
+        assert "add --take-over" in refusal(standby, "catalog", "restore", backup)
+        rehearse(standby, backup)
+        for options in ((), ("--take-over",)):
+            assert "never go into service" in refusal(standby, "catalog", "restore", backup, *options)
+        standby.join("m0")
+        assert "is a drill" in standby.failure("m0")
+        with standby.client() as client, pytest.raises(WeightlineError, match="is a drill"):
+            request = signing_request("m0", ec.generate_private_key(ec.SECP256R1()))
+            client.call("PUT", "/v1/kubernetes/nodes/m0/key", KeyBody, KeyBody(request))
+        of_drill = shutil.copy(back_up(standby, "drill"), production.root)
+    set_up_afresh(production)
+    assert "drill" in refusal(production, "catalog", "restore", of_drill, "--take-over")
+    restore_over(production, backup, "--take-over")
+    with production.client() as client:
+        eventually(lambda: any(each.startswith("m0 must enrol") for each in client.cluster().notices))
+    enrol_again(production, "m0")
+    assert shown(production) == UNTOUCHED
+
+
+def test_no_drill_or_takeover_begins_while_the_origin_is_away(production: RealCluster) -> None:
+    backup = production.root / "first"
+    production.run("retire", "later:1")
+    set_up_afresh(production)
+    before = generation_of(production)
+    production.stop("origin")
+    for word in ("--drill", "--take-over"):
+        assert "needs the origin" in refusal(
+            production, "catalog", "restore", backup, "--discard", before, word
+        )
+    production.start("origin", "origin")
+    assert (generation_of(production), shown(production)) == (before, ([], {}))
+    eventually(lambda: production.log("origin").count('"url"') == 3)
+    restore_over(production, backup, "--take-over")
+    assert shown(production)[1] == {"m:1": False, "later:1": True}
+
+
+def test_what_must_outlast_a_restore_is_kept_outside_the_catalog_before_it_is_acknowledged(
+    production: RealCluster,
+) -> None:
+    on_disk = next((production.root / "c0").rglob("lasting.json"))
+
+    def is_kept(pattern: str) -> bool:
+        return bool(re.search(pattern, on_disk.read_text())) and listed_at_origin(production, pattern)
+
+    production.stop("m0")
+    with production.client() as client:
+        client.warm("m:1", 1, keep=True)
+        assert is_kept('"kept":."m:1"')
+        for version in ("later:1", "m:1"):
+            client.retire(version)
+            assert is_kept(f'"retired":[^]]*"{version}"')
+        client.manage("declare-dead", ["m0"])
+        client.manage("forget", ["m0"])
+        assert is_kept('"revoked":.."m0"')
+        client.purge("later:1")
+        assert is_kept('"purged":."later:1"')

@@ -1,0 +1,122 @@
+"""What is in view, on small screens too. The page's files and the API's answers are served by the test."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from importlib.resources import files
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec.structs import replace
+from playwright.sync_api import Page, Route, expect
+
+from tests.support.clusters.console import answer_snapshots, browser_page, made_up_snapshot, needs_chromium
+from tests.support.clusters.local import PATIENCE_S
+from weightline.controller.api.snapshot import BurstRow
+from weightline.controller.api.waits import Column, Quantiles, Waits
+from weightline.records.reasons import Code, Reason
+
+pytestmark = needs_chromium
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+NOW = 1_800_000_000
+LONG = "a-team-with-a-long-name/llama-3.1-405b-instruct-tuned-for-sql-fp8-dynamic:2027-01-08"
+START = {
+    "version": LONG,
+    "state": "running",
+    "machine": "gpu-1",
+    "members": [],
+    "source": "peer",
+    "created_at": NOW - 9,
+    "running_at": NOW,
+    "owner": {"namespace": "shop", "name": "chat-0"},
+    "site": "far",
+    "next_version": "m:next",
+    "attachments": {"sql": {"version": "lora:1", "state": "attached"}},
+}
+CURVES = """
+window.bends = [];
+const curve = CanvasRenderingContext2D.prototype.quadraticCurveTo;
+CanvasRenderingContext2D.prototype.quadraticCurveTo = function (x, y, ...end) {
+  bends.push(x >= 0 && y >= 0 && x <= this.canvas.width && y <= this.canvas.height + 1);
+  curve.call(this, x, y, ...end);
+};
+"""
+
+
+def answer(route: Route) -> None:
+    url, none = urlsplit(route.request.url), Quantiles(0, None, None, None)
+    if url.path.startswith("/console/"):
+        name = url.path.removeprefix("/console/") or "index.html"
+        return route.fulfill(path=str(files("weightline.controller.console") / "static" / name))
+    age = "old" if "before=new" in url.query else "new"
+    body = {
+        "waits": Waits(3600, none, {}, {}, [Column(NOW, none, 0)]),
+        "starts": {"now": NOW, "more": True, "items": [START | {"id": f"{age}-{at}"} for at in range(50)]},
+        "explanation": {"start": START, "decisions": ["why"] * 30, "seconds": {}, "others": [], "delays": []},
+    }[url.path.rpartition("/")[2]]
+    return route.fulfill(body=msgspec.json.encode(body))
+
+
+@contextmanager
+def console(width: int, height: int, link: str = "", **changes: object) -> Iterator[Page]:
+    with browser_page(width, height) as page:
+        page.add_init_script(CURVES)
+        page.route("**/*", answer)
+        answer_snapshots(page, lambda: replace(made_up_snapshot(400, 0.5, LONG), **changes))
+        page.goto(f"http://127.0.0.1/console/#token=any&{link}")
+        yield page
+        page.goto("about:blank")
+
+
+def test_a_start_that_is_tapped_on_a_phone_opens_in_view():
+    with console(390, 720, "view=starts") as page:
+        page.locator("#start-list a.start").nth(20).click()
+        for fact in ("Pod shop/chat-0", "Sitefar", "Reloadingto m:next", "sql = lora:1"):
+            expect(page.locator("#explanation")).to_contain_text(fact)
+        expect(page.locator("#start h2")).to_be_in_viewport()
+        expect(page.locator("#explanation .name").first).to_be_in_viewport(ratio=1)
+        assert page.locator("#explanation a", has_text="gpu-1").count() == 0
+        assert min(each.bounding_box()["height"] for each in page.locator("button:visible").all()) >= 36
+
+
+def test_the_list_of_starts_begins_in_view_and_follows_the_address():
+    with console(1024, 700, "view=starts") as page:
+        first = page.locator("#start-list a.start").first
+        expect(page.locator("#chart .plot")).to_be_visible()
+        expect(first).to_be_in_viewport(ratio=1)
+        page.get_by_text("Older").click()
+        expect(first).to_have_attribute("href", re.compile("old-0"))
+        expect(first).to_be_in_viewport()
+        page.fill("#search", "typed")
+        expect(page).to_have_url(re.compile("typed"))
+        page.go_back()
+        expect(page.locator("#search")).to_have_value("")
+
+
+def test_failed_bursts_leave_the_deployments_in_view_and_no_name_is_cut():
+    failure = Reason(Code.SERVER_EXITED, "exit status 1")
+    with console(
+        1366, 768, bursts=[BurstRow(f"{LONG}.{at}", failed=2, failure=failure) for at in range(9)]
+    ) as page:
+        expect(page.locator("#bursts .item")).to_have_count(9)
+        expect(page.locator("#deployments")).to_be_in_viewport(ratio=1)
+        cut = "names => names.filter((name) => name.scrollWidth > name.clientWidth + 1).length"
+        assert page.locator(".name, .name *").evaluate_all(cut) == 0
+
+
+def test_enter_opens_what_the_search_finds_and_lines_stay_on_the_map():
+    with console(1440, 860) as page:
+        page.wait_for_function("bends.length > 40")
+        assert page.evaluate("bends.every(Boolean)")
+        for typed, machine in ("GPU-1", "gpu-1"), (" r1", "gpu-40"), ("u-39", "gpu-39"):
+            page.fill("#find-machine", typed)
+            page.press("#find-machine", "Enter")
+            expect(page).to_have_url(re.compile(f"machine={machine}$"))
+
+
+def test_a_fetch_gets_no_estimate_from_its_first_bytes():
+    bursts = [BurstRow(f"m:{done}", waiting=10, progress=done, eta_s=20) for done in (0.01, 1)]
+    with console(1440, 860, bursts=bursts) as page:
+        expect(page.locator("#bursts .item").last).to_contain_text("about 20 s left")
+        expect(page.locator("#bursts .item").first).not_to_contain_text("left")

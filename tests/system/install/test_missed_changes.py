@@ -1,0 +1,107 @@
+"""A node is lost or out of touch while the operator changes the cluster's keys or its controllers."""
+
+import json
+import secrets
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.support.clusters.handshakes import HOSTS, handshake
+from tests.support.clusters.local import eventually, write_model
+from tests.support.clusters.real import real_cluster
+from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
+from weightline.common import config
+from weightline.install.addresses import Endpoint
+from weightline.install.initialise import initialise, member_at
+from weightline.install.replacement import add_replacement
+from weightline.install.rotation import prepare_step
+from weightline.net.pki.identity import Credentials
+
+
+@pytest.mark.parametrize("steps", [("trust",), ("trust", "sign")])
+def test_a_controller_is_replaced_between_two_steps_of_replacing_the_authorities(tmp_path, steps):
+    initialise(tmp_path, HOSTS, "s3://weights", {})
+    site = Endpoint("ctl9.example.com", 7401)
+    kept = config.load(tmp_path / "c0/config.toml", config.ControllerConfig).members[:2]
+    members = [*kept, member_at("c3", site)]
+    peers = [tmp_path / "c0"]
+    for step in ("trust", "sign", "drop"):
+        peers.append(shutil.copytree(prepare_step(tmp_path, step, members) / "c0", tmp_path / step))
+        if step == steps[-1]:
+            home = add_replacement(tmp_path, members, "c3", site)
+    # The others may have taken the step before, this one, or the next.
+    for peer in peers[len(steps) - 1 : len(steps) + 2]:
+        for kind in ("credentials", "etcd-credentials"):
+            for client, server in (home, peer), (peer, home):
+                assert handshake(
+                    Credentials(client / kind).client_context(), Credentials(server / kind).server_context()
+                )
+
+
+def test_an_agent_that_missed_a_rotation_renews_as_soon_as_it_is_refused():
+    with real_cluster(controllers=1) as real:
+        real.join("gpu1")
+        real.await_ready("gpu1")
+        for step in ("trust", "sign", "drop"):
+            real.run("authorities", step, "--dir", real.setup)
+            for name, role in ("c0", "controller"), ("origin", "origin"):
+                real.stop(name)
+                shutil.copytree(real.setup / "update" / name, real.root / name, dirs_exist_ok=True)
+                real.start(role, name)
+            real.await_voters()
+            if step == "trust":
+                real.command("agent", "--dir", real.root / "gpu1", "--renew")
+        real.await_ready("gpu1")
+
+        token = secrets.token_hex(24) + "\n"
+        for name in ("origin", "c0"):
+            (real.root / name / "origin-read.token").write_text(token)
+        real.run("publish", "m:1", write_model(real.root / "source", {"a.bin": 1000}, "m"), "--warm", 0)
+        with real.client() as client:
+            (start,) = client.start("m:1")
+            eventually(lambda: client.get_start(start.id).state == "running")
+
+
+def test_a_machine_that_was_off_finds_the_controllers_that_it_is_told_to_join():
+    with real_cluster(controllers=1) as real:
+        real.join("gpu1")
+        real.await_ready("gpu1")
+        real.stop("gpu1")
+        path = real.root / "gpu1/config.toml"
+        path.write_text(path.read_text().replace(real.host("c0") + ":", real.host("gone") + ":"))
+        assert not (real.root / "gpu1/credentials/controllers.json").exists()
+        real.start("agent", "gpu1", "--join", real.host("c0"), "--gpus", 5)
+        with real.client() as client:
+            eventually(lambda: client.get_machine("gpu1").gpus == 5)
+
+
+def test_a_controller_that_is_newer_than_the_backup_is_still_shut_out_once_it_is_replaced():
+    with real_cluster() as real:
+        generation = json.loads(real.run("catalog", "backup", real.root / "backup", "--json"))["generation"]
+        real.replace("c2", "c3")
+        real.stop("c2")
+        eventually(lambda: all('"c3"' in path.read_text() for path in real.root.glob("c[01]/*/lasting.json")))
+        real.stop("c3")
+        real.run("catalog", "restore", real.root / "backup", "--discard", generation, "--without", "c3")
+        real.replace("c3", "c4")
+        assert real.admits(real.root / "c4/etcd-credentials", "c0", 7404)
+        eventually(lambda: not real.admits(real.root / "c3/etcd-credentials", "c0", 7404))
+
+
+def test_the_place_of_the_next_join_token_is_hidden_from_servers(tmp_path: Path):
+    table = {
+        "name": "m0",
+        "dir": "store",
+        "credentials": "credentials",
+        "controllers": ["127.0.0.1:1"],
+        "rack": "r0",
+        "gpus": 1,
+        "disk_bytes": 10**9,
+        "peer_address": "127.0.0.1:2",
+        "host": "127.0.0.1",
+        "origin": {"url": "http://127.0.0.1:3"},
+    }
+    agent = config.convert(table, config.AgentConfig, tmp_path)
+    builder = LaunchSpecBuilder(agent, tmp_path / "store", tmp_path / "config.toml")
+    assert str(tmp_path / "join.token") in builder._own

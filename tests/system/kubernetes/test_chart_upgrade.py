@@ -1,0 +1,91 @@
+"""Running Pods go through the chart's upgrade from 0.6.0, and back, on a real kubelet."""
+
+import os
+from pathlib import Path
+
+import pytest
+from lightkube.resources.core_v1 import Pod
+
+from tests.support.clusters.local import eventually
+from tests.support.clusters.releases import build
+from tests.support.kubernetes.installed_chart import CHART, Installation, container_pod, empty_cluster
+from tests.support.kubernetes.kubelet import BUILT_ARCHIVE, CHART_IMAGE, NODE, image_of
+from tests.support.kubernetes.pod_steps import (
+    await_eviction,
+    await_shown,
+    crash,
+    kill,
+    rot,
+    run_pod,
+    seen_by,
+    watch_for_wrong_bytes,
+)
+
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids"),
+    pytest.mark.skipif(bool(BUILT_ARCHIVE), reason="the old release's image borrows this machine's Python"),
+]
+
+OLD_IMAGE = "localhost/weightline:0.6.0"
+
+
+def change_chart(site: Installation, *words: object) -> None:
+    """Returns once the next driver has registered."""
+    before = {pod.metadata.name for pod in site.api.list(Pod, namespace="weightline")}
+    site.helm(*words)
+
+    def has_registered() -> bool:
+        names = {pod.metadata.name for pod in site.api.list(Pod, namespace="weightline")} - before
+        return any("registered with the kubelet" in site.node.container_logs(name) for name in names)
+
+    eventually(has_registered)
+
+
+def test_running_pods_are_guarded_after_an_upgrade_and_can_be_handed_back(tmp_path: Path) -> None:
+    release = build("0.6.0", tmp_path)
+    with empty_cluster(1, release=release) as site:
+        site.node.add_image(image_of(site.node.box, OLD_IMAGE, release))
+        site.cluster.start("controller", "c0")
+        site.cluster.await_voters()
+        values = {"controllers": [site.cluster.host("c0")], "allowedVersions": {"default": ["*"]}}
+        site.install(tmp_path / "deploy/helm/weightline", image=OLD_IMAGE, **values)
+        site.cluster.await_ready(NODE)
+        hashes = {name: run_pod(site, name) for name in ("steady", "rotten", "missed", "barred")}
+        (container,) = container_pod("partial", "ok/steady:1")["containers"]
+        container["volumeMounts"][0]["subPath"] = "shards"
+        site.create("partial", "ok/steady:1", containers=[container])
+        site.checked("partial")
+        running, pins = site.node.processes("steady"), site.pins("ok/steady:1")
+
+        # The old driver is killed while it holds a container back.
+        (agent,), (driver,) = site.node.processes("node-agent"), site.node.processes("csi")
+        agent.suspend()
+        crash(site, "barred")
+        await_shown(site, "barred", "agent of this node is away")
+        driver.suspend()
+        rot(site, "missed")
+        upgrade = "upgrade", "weightline", CHART, "--reuse-values", f"--set=image={CHART_IMAGE}"
+        change_chart(site, *upgrade)
+
+        assert (site.node.processes("steady"), site.pins("ok/steady:1")) == (running, pins)
+        assert seen_by(site, "steady") == hashes["steady"]
+        eventually(lambda: site.node.processes("barred"))
+        await_eviction(site, "missed")
+        kill(site, "partial")
+        rot(site, "rotten")
+        crash(site, "rotten")
+        eventually(
+            lambda: watch_for_wrong_bytes(site, "rotten", hashes["rotten"]) and not site.pins("ok/rotten:1")
+        )
+        hashes["newer"] = run_pod(site, "newer")
+
+        change_chart(site, *upgrade, "--set=node.plainMounts=true")
+        change_chart(site, "rollback", "weightline", 1)
+        assert site.node.processes("steady") == running
+        for name in ("steady", "newer"):
+            kill(site, name)
+            eventually(lambda pod=name: site.node.container_logs(f"{pod}_").count("checked") == 2)
+            assert seen_by(site, name) == hashes[name]
+        assert "fuse.weightline" not in site.node.box.run("cat", "/proc/self/mountinfo")
+        site.plane.kubectl("delete", "pods", "--all", "--timeout=60s")
+        eventually(lambda: not list(site.node.box.path("/var/lib/kubelet/pods").glob("*/volumes/*csi/*")))

@@ -1,0 +1,85 @@
+"""Each machine reads the own origin with a token of its own, which ends when the machine is forgotten."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from tests.support.clusters.local import eventually, publish, run_replicas, weightline_json
+from tests.support.kubernetes.gates import gate_token
+from tests.support.origin.stand_in import may_read
+from weightline.client import Client, ClusterFile, WeightlineError
+from weightline.client.kubernetes import KubernetesCalls
+from weightline.common.config import OriginConfig, load
+from weightline.controller.origin_tokens import OriginTokens
+from weightline.net.pki.authority import credential_of, load_key, signing_request
+from weightline.origin.machine_tokens import machine_token
+from weightline.records.machines import Enrolment
+
+
+@pytest.fixture
+async def tokens(origin):
+    tokens = OriginTokens(origin.access, origin.writer().bucket)
+    running = asyncio.create_task(tokens.run())
+    yield tokens
+    running.cancel()
+    await asyncio.wait([running])
+
+
+async def test_only_an_unaltered_token_of_a_listed_standing_token_reads(origin, tokens):
+    token = tokens.token_for("c1")
+    assert await may_read(origin.url, token)
+    for wrong in (
+        token.replace("c1", "c2", 1),
+        token[:-1],
+        machine_token(token, "c2"),
+        "machine..",
+        "a.b.c.d",
+    ):
+        assert not await may_read(origin.url, wrong)
+    Path(origin.config.read_token_file).write_text("the-next-standing-token\n")
+    assert not await may_read(origin.url, token)
+    assert await may_read(origin.url, tokens.token_for("c1"))
+
+
+async def test_a_revocation_ends_one_machines_token(origin, tokens):
+    leaver, other = tokens.token_for("c1"), tokens.token_for("c2")
+    tokens.catalog_changed([(None, Enrolment("m1", None, ("c1",)))])
+    async with asyncio.timeout(30):
+        while await may_read(origin.url, leaver):
+            await asyncio.sleep(0.01)
+    assert await may_read(origin.url, other)
+
+
+def test_the_gates_token_cannot_revoke_a_machine_by_enrolling_its_key_under_another_name(up):
+    cluster = up(machines=1)
+    token = next(cluster.layout.root.glob("**/m0/origin-read.token")).read_text().strip()
+    key = load_key(next(cluster.layout.root.glob("**/m0/**/key.pem")))
+    file = ClusterFile.load(cluster.layout.cluster_file)
+    with Client(file.api, gate_token(cluster.layout.cluster_file)) as gate:
+        with pytest.raises(WeightlineError, match=r"signing_request|credential"):
+            gate.call("PUT", "/v1/kubernetes/nodes/free/key", dict, {"credential": token.split(".")[1]})
+        calls = KubernetesCalls(gate)
+        with pytest.raises(WeightlineError, match="not for the name free"):
+            calls.enrol("free", signing_request("m0", key))
+        calls.enrol("free", signing_request("free", key))
+        calls.forget("free")
+    standing = Path(load(cluster.layout.config("origin"), OriginConfig).read_token_file).read_text().strip()
+    revoked = machine_token(standing, credential_of("free", key.public_key()))
+    eventually(lambda: not asyncio.run(may_read(file.origin, revoked)))
+    assert asyncio.run(may_read(file.origin, token))
+
+
+def test_a_machine_forgotten_while_the_origin_is_down_is_refused_once_it_is_back(up):
+    cluster = up(machines=2)
+    token = next(cluster.layout.root.glob("**/m0/origin-read.token")).read_text().strip()
+    with cluster.client() as client:
+        publish(cluster, "m:1", warm=0)
+        url = ClusterFile.load(cluster.layout.cluster_file).origin
+        assert asyncio.run(may_read(url, token))
+        cluster.fault("kill", "origin")
+        client.manage("forget", "m0")
+        eventually(lambda: "until it is told" in str(weightline_json("status", cluster=cluster)["notices"]))
+        cluster.fault("restart", "origin")
+        eventually(lambda: not asyncio.run(may_read(url, token)))
+    assert [start.machine for start in run_replicas(cluster, "m:1")] == ["m1"]

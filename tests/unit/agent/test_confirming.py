@@ -1,0 +1,122 @@
+"""What an agent makes of a controller's and the origin's answers about a copy that it would evict."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from tests.support.agent.fake_agent import manifest_of
+from weightline.agent.store import confirming
+from weightline.policy.agent.actions import ConfirmElsewhere
+from weightline.policy.agent.events import Confirming, LookedElsewhere
+from weightline.protocol.messages import Needed, Vouched
+
+MODEL = manifest_of("m:1", w=140 * 10**9)
+
+
+@pytest.fixture
+async def agent(monkeypatch):
+    monkeypatch.setattr(confirming, "REPORT_EVERY_S", 0.01)
+    origin = SimpleNamespace(lost_among=AsyncMock(return_value=()), claimed=AsyncMock(return_value=MODEL))
+    origin.proof_bytes, origin.ranges_proved, origin.proof_counts_s = 0, lambda _: 0, lambda _: 0.0
+    events, tasks = asyncio.Queue(), []
+
+    def send(asked) -> bool:
+        if scene.controller:
+            confirmations.hear(scene.controller(asked.id))
+        return bool(scene.controller)
+
+    async def first(wanted):
+        if not tasks:
+            group = SimpleNamespace(create_task=lambda work: tasks.append(asyncio.create_task(work)))
+            confirmations.begin(ConfirmElsewhere("m:1", MODEL), group)
+        async with asyncio.timeout(20):
+            while not wanted(event := await events.get()):
+                pass
+        return event
+
+    confirmations = confirming.Confirmations(origin, send, events.put_nowait)
+    scene = SimpleNamespace(origin=origin, confirmations=confirmations, first=first)
+    scene.controller = lambda number: Needed(number, MODEL.files)
+    yield scene
+    tasks[0].cancel()
+
+
+def is_answer(event) -> bool:
+    return isinstance(event, LookedElsewhere)
+
+
+async def test_if_no_version_needs_its_files_the_origin_is_asked_nothing(agent):
+    agent.controller = lambda number: Needed(number, ())
+    assert await agent.first(is_answer) == LookedElsewhere("m:1") and not agent.origin.lost_among.called
+
+
+async def test_a_holders_word_from_an_older_controller_counts_for_nothing(agent):
+    agent.controller = lambda number: Vouched(number, "m1")
+    agent.origin.lost_among.side_effect = OSError("it does not answer")
+    assert (await agent.first(is_answer)).problem == "it does not answer"
+
+
+@pytest.mark.parametrize("purged", [False, True])
+async def test_without_a_controller_the_files_of_a_purged_version_are_not_called_lost(agent, purged):
+    agent.controller = None
+    agent.origin.lost_among.return_value, agent.origin.has_purged = ("w",), AsyncMock(return_value=purged)
+    answer = await agent.first(is_answer)
+    assert (bool(answer.lost), "was purged" in (answer.problem or "")) == (not purged, purged)
+
+
+async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):
+    async def look_for_ever(*_, **__):
+        while True:
+            agent.origin.proof_bytes += 1
+            await asyncio.sleep(0.001)
+
+    agent.origin.lost_among = look_for_ever
+    event = await agent.first(bool)
+    assert isinstance(event, Confirming) and event.read_bytes
+
+
+async def test_what_earlier_tries_have_read_is_no_part_of_the_progress(agent):
+    async def read_a_little(*_, **__):
+        agent.origin.proof_bytes += 5
+        await asyncio.Event().wait()
+
+    agent.origin.proof_bytes, agent.origin.lost_among = 1000, read_a_little
+    assert await agent.first(bool) == Confirming("m:1", 5)
+
+
+@pytest.mark.parametrize("paused_s", [0, 40])
+async def test_a_word_that_has_waited_for_a_paused_agent_does_not_count(agent, monkeypatch, paused_s):
+    clock = [0.0]
+    monkeypatch.setattr(confirming, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    read = asyncio.Event()
+
+    async def lost_among(*_, **options):
+        return await read.wait() and () if options["read"] else ()
+
+    agent.origin.lost_among = lost_among
+    await agent.first(bool)
+    clock[0] += paused_s
+    read.set()
+    assert await agent.first(is_answer) == LookedElsewhere("m:1", called_off=bool(paused_s))
+
+
+async def test_no_news_follows_the_answer_of_an_agent_that_was_paused(agent, monkeypatch):
+    clock, heard = [0.0], []
+    monkeypatch.setattr(confirming, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+
+    async def report_at_every_turn(self, order, *_):
+        while True:
+            self._emit(Confirming(order.version))
+            await asyncio.sleep(0)
+
+    monkeypatch.setattr(confirming.Confirmations, "_read", report_at_every_turn)
+    await agent.first(bool)
+    monkeypatch.setattr(agent.confirmations, "_emit", heard.append)
+    clock[0] += 40
+    async with asyncio.timeout(20):
+        while not any(map(is_answer, heard)):
+            await asyncio.sleep(0.01)
+    await asyncio.sleep(0.01)
+    assert heard[-1] == LookedElsewhere("m:1", called_off=True)

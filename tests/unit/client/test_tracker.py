@@ -1,0 +1,99 @@
+"""The tracker against scripted streams, in the orders that a real cluster gives only by chance."""
+
+from queue import SimpleQueue
+
+import msgspec
+import pytest
+
+from tests.support.client.event_stream import PATIENCE_S, Stream, view
+from tests.support.clusters.local import eventually
+from weightline.client import Code, State, Tracker, WeightlineError
+from weightline.client import tracker as tracker_module
+from weightline.records.reasons import Reason
+
+
+def test_a_change_that_passed_before_following_is_looked_up():
+    with Tracker(Stream, lambda ids: [view(State.RUNNING) for _ in ids], None) as tracker:
+        assert tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S) == [view(State.RUNNING)]
+
+
+def test_late_news_never_takes_a_start_back():
+    stream, seen = Stream(), []
+    with Tracker(lambda: stream, lambda ids: [view(State.QUEUED) for _ in ids], seen.append) as tracker:
+        tracker.follow([view(State.QUEUED, 2)])
+        for start in (
+            view(State.QUEUED),
+            view(State.PLACED, 3),
+            view(State.QUEUED, 3),
+            view(State.RUNNING, 3),
+        ):
+            stream.script.put(start)
+        tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S)
+    assert seen == [view(State.QUEUED, 2), view(State.PLACED, 3), view(State.RUNNING, 3)]
+
+
+def test_a_servers_trouble_and_its_end_are_both_told():
+    well = view(State.RUNNING)
+    silent = msgspec.structs.replace(well, reason=Reason(Code.MACHINE_SILENT, "m0 has stopped answering"))
+    moved = msgspec.structs.replace(well, endpoint="elsewhere:1")
+    stream, seen, present = Stream(), SimpleQueue(), silent
+    with Tracker(lambda: stream, lambda ids: [present for _ in ids], seen.put) as tracker:
+        tracker.follow([well])
+        assert [seen.get(timeout=PATIENCE_S) for _ in range(2)] == [well, silent]
+        for present in (well, moved, silent):
+            stream.script.put(present)
+            assert seen.get(timeout=PATIENCE_S) == present
+
+
+def test_a_slow_lookup_does_not_hide_a_servers_trouble():
+    well = view(State.RUNNING)
+    silent = msgspec.structs.replace(well, reason=Reason(Code.MACHINE_SILENT, "m0 has stopped answering"))
+    other = msgspec.structs.replace(view(State.QUEUED), id="t")
+    stream, seen = Stream(), []
+
+    def lookup(ids):
+        if "s" not in ids:
+            return []
+        was = tracker.latest("s")
+        stream.script.put(silent)
+        eventually(lambda: silent in seen)
+        return [was, *[msgspec.structs.replace(other, state=State.RUNNING)] * ("t" in ids)]
+
+    with Tracker(lambda: stream, lookup, seen.append) as tracker:
+        tracker.wait([well, other], timeout_s=PATIENCE_S)
+    assert [start for start in seen if start.id == "s"] == [well, silent]
+
+
+def test_a_gap_in_the_events_is_made_up_by_a_lookup():
+    streams = []
+
+    def connect() -> Stream:
+        streams.append(Stream())
+        if len(streams) == 1:
+            streams[0].script.put(WeightlineError(Code.EVENTS_EXPIRED, "gap"))
+        return streams[-1]
+
+    def lookup(ids):
+        return [view(State.FAILED if len(streams) > 1 else State.QUEUED) for _ in ids]
+
+    with Tracker(connect, lookup, None) as tracker:
+        assert tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S) == [view(State.FAILED)]
+
+
+def test_waiting_for_a_start_that_the_catalog_lost_fails():
+    with (
+        Tracker(Stream, lambda ids: [], None) as tracker,
+        pytest.raises(WeightlineError, match="no longer knows"),
+    ):
+        tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S)
+
+
+@pytest.mark.parametrize("code", [Code.UNAUTHORIZED, Code.CATALOG_UNAVAILABLE])
+def test_waiting_ends_with_the_cause_when_no_controller_serves(code, monkeypatch):
+    monkeypatch.setattr(tracker_module, "PATIENCE_S", 0.3)
+
+    def fail(*_):
+        raise WeightlineError(code, "the cause")
+
+    with Tracker(fail, fail, None) as tracker, pytest.raises(WeightlineError, match="the cause"):
+        tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S)

@@ -1,0 +1,63 @@
+"""When keys are forgotten, across terms of leadership."""
+
+from tests.support.catalog.history import Store
+from weightline.controller.leader import history as module
+from weightline.controller.leader.history import DAY_S
+from weightline.records.starts import EndedStart, Request, Start, StartSpec, State, start_id
+
+
+async def test_a_key_lasts_a_day_of_leadership_whatever_the_leaders_clocks_say():
+    store = Store()
+    history = await store.new_term(uptime_s=5)
+    await store.commit(history, "key")
+    await store.commit(history, after_s=0.6 * DAY_S)
+    history = await store.new_term(uptime_s=30 * DAY_S)
+    await store.commit(history, after_s=0.3 * DAY_S)
+    assert list(store.tables[Request]) == ["start/key"]
+    await store.commit(history, after_s=0.2 * DAY_S)
+    assert not store.tables[Request]
+
+
+async def test_history_is_bounded_in_bytes_however_fast_it_grows():
+    store = Store()
+    store.tables[EndedStart] = {}
+    spec = StartSpec("m:1", labels={"k": "x" * 2_000})
+    for batch in range(12):
+        history = await store.new_term(uptime_s=0)
+        await history.read_ahead()
+        names = (f"{batch}-{i}" for i in range(2_500))
+        await store.write(
+            history, [EndedStart(name, Start(name, spec, State.REFUSED, 0.0)) for name in names]
+        )
+        assert 0 < len(store.tables[EndedStart]) <= 2_500
+
+
+def test_a_key_takes_the_same_room_for_any_number_of_starts():
+    ids = tuple(start_id(1.8e9, 7, number) for number in range(0xFFF00, 0xFFF00 + 5_000))
+    request = Request("k", "", ids).shortened()
+    assert (len(request.start_ids), request.all_start_ids) == (1, ids)
+    assert Request("k", "", ids[::2]).shortened().all_start_ids == ids[::2]
+
+
+async def test_room_for_keys_runs_out_and_returns_as_they_expire(monkeypatch):
+    monkeypatch.setattr(module, "MAX_START_KEYS", 3)
+    store = Store()
+    history = await store.new_term(uptime_s=0)
+    for key in "abcd":
+        assert history.has_room_for_keys
+        await store.commit(history, key, after_s=20)
+    assert not history.has_room_for_keys
+    await store.commit(history, after_s=DAY_S - 50)
+    assert history.has_room_for_keys
+
+
+async def test_a_flood_of_refused_starts_pushes_out_no_other():
+    store = Store()
+    store.tables[EndedStart] = {}
+    history, spec = await store.new_term(uptime_s=0), StartSpec("m:1", labels={"k": "x" * 2_000})
+    await store.write(history, [EndedStart("ran", Start("ran", spec, State.STOPPED, 0.0))])
+    for batch in range(4):
+        await store.commit(history, after_s=2)
+        names = (f"{batch}-{i}" for i in range(1_000))
+        await store.write(history, [EndedStart(n, Start(n, spec, State.REFUSED, 0.0)) for n in names])
+    assert "ran" in store.tables[EndedStart] and "0-0" not in store.tables[EndedStart]

@@ -1,0 +1,44 @@
+"""Steering's deadlines, with the catalog and the API server played by the test."""
+
+import asyncio
+import time
+from unittest.mock import AsyncMock, Mock
+
+from tests.support.kubernetes.control_plane import pod
+from weightline.kubernetes.gate.cluster import Cluster
+from weightline.kubernetes.gate.settings import Settings
+from weightline.kubernetes.gate.steering import Steering
+from weightline.records.pods import PodStarts
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import State
+
+
+async def test_the_pause_between_tries_is_not_taken_for_the_catalogs_silence() -> None:
+    refused = Mock(state=State.REFUSED, machine=None, reason=Reason(Code.UNKNOWN_VERSION, "no such version"))
+    api, calls, asked, loop = AsyncMock(), Mock(), asyncio.Queue[None](), asyncio.get_running_loop()
+
+    def steer(*_: object) -> PodStarts:
+        loop.call_soon_threadsafe(asked.put_nowait, None)
+        time.sleep(0.8 if calls.steer.call_count == 4 else 0)
+        return PodStarts({"u": refused}, {})
+
+    calls.steer.side_effect = steer
+    steering, waiting = (
+        Steering(api, calls, Cluster(), lambda: Settings(lift_after_seconds=3)),
+        pod("p", "m:1"),
+    )
+    waiting.metadata.uid = "u"
+    steering.set_pod(waiting)
+    running = asyncio.create_task(steering.run(AsyncMock()))
+    for _ in range(3):
+        await asked.get()
+    await asyncio.sleep(3.1)  # Of a pause of 4 s.
+    steering.ask_again()
+    await asked.get()
+    await asyncio.sleep(1)
+    running.cancel()
+
+    patches = [call.args[1] for call in api.patch_pod.call_args_list]
+    assert [each["status"]["conditions"][0]["reason"] for each in patches if "status" in each] == [
+        "UnknownVersion"
+    ]

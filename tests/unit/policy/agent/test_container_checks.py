@@ -1,0 +1,131 @@
+"""The check of a Pod's mounted copies before a container starts."""
+
+import pytest
+
+from tests.support.agent.fake_agent import manifest_of
+from tests.support.agent.fake_pods import A, B, ask, commit_claim, run_pod
+from tests.support.agent.scene import MB, Scene
+from weightline.policy.agent import events
+from weightline.policy.agent.container_checks import DISK_READ_COUNTS_S
+from weightline.records.pods import COPY_DAMAGED
+from weightline.records.reasons import Reason
+from weightline.records.reports import Phase
+
+
+def start_container(scene: Scene, direct_io: bool = False) -> Reason | None:
+    scene.agent.tell(events.ContainerStarting("pod/0", direct_io))
+    scene.settle()
+    return scene.agent.volume_answers.pop("pod/0")
+
+
+@pytest.mark.parametrize("damaged", ["a", "b"])
+def test_rot_in_any_of_the_pods_copies_is_found_and_the_pin_stays(damaged: str) -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A, B)
+    scene.wait(60)
+    assert start_container(scene) is None
+    scene.wait(60)
+    scene.agent.corrupt(damaged, silently=True)
+    assert start_container(scene).cause == COPY_DAMAGED
+    assert (scene.phase(name), scene.holding(name).reason.cause) == (Phase.READY, COPY_DAMAGED)
+
+
+def test_a_restarted_agent_checks_without_its_controllers() -> None:
+    scene = Scene()
+    run_pod(scene, "pod", A)
+    scene.agent.restart()
+    scene.agent.hashed.clear()
+    assert start_container(scene) is None
+    assert scene.agent.hashed
+
+
+def test_a_slow_check_counts_for_as_long_again_and_no_longer() -> None:
+    scene = Scene()
+    run_pod(scene, "pod", A)
+    scene.wait(60)
+    scene.agent.tell(events.ContainerStarting("pod/0"))
+    scene.now += 50
+    scene.settle()
+    for pause_s, is_read in ((40, False), (20, True)):
+        scene.wait(pause_s)
+        scene.agent.hashed.clear()
+        del scene.agent.volume_answers["pod/0"]
+        scene.agent.tell(events.ContainerStarting("pod/0"))
+        while "pod/0" not in scene.agent.volume_answers:
+            scene.agent.chores()[0]()
+        assert (scene.agent.volume_answers["pod/0"], bool(scene.agent.hashed)) == (None, is_read)
+        scene.settle()
+
+
+@pytest.mark.parametrize("direct_io", [False, True])
+def test_the_disk_beneath_a_resident_copy_is_read_too(direct_io: bool) -> None:
+    scene = Scene(memory_bytes=1000 * MB)
+    name = run_pod(scene, "pod", A)
+    scene.settle()
+    scene.wait(DISK_READ_COUNTS_S + 60)
+    scene.agent.rot_beneath("a")
+    assert (start_container(scene, direct_io) is not None) == direct_io
+    assert scene.holding(name).reason.cause == COPY_DAMAGED
+
+
+def test_a_check_that_cannot_be_made_has_not_passed_and_ends_no_pin() -> None:
+    scene = Scene()
+    assert "no pin" in start_container(scene).message
+    name = run_pod(scene, "pod", A)
+    scene.wait(60)
+    (inspect,) = scene.agent.state.handle(events.ContainerStarting("pod/0"), scene.now)
+    scene.agent.tell(events.InspectionFailed(inspect.job, "no memory"))
+    assert scene.agent.volume_answers.pop("pod/0").message == "no memory"
+    scene.agent.disk_fails = lambda: True
+    scene.agent.tell(events.StoreReplaced())
+    assert "cannot be listed" in start_container(scene).message
+    assert (scene.phase(name), scene.holding(name).reason) == (Phase.READY, None)
+
+
+@pytest.mark.parametrize("silently", [False, True])
+def test_a_start_that_relies_on_a_slow_check_is_refused_after_a_write_and_followed_by_a_read(silently):
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    scene.wait(60)
+    scene.agent.tell(events.ContainerStarting("pod/0"))
+    scene.now += 50
+    scene.settle()
+    scene.wait(40)
+    scene.agent.corrupt("a", silently=silently)
+    assert (start_container(scene) is None) == silently
+    assert scene.holding(name).reason.cause == COPY_DAMAGED
+
+
+@pytest.mark.parametrize("is_rotten", [False, True])
+@pytest.mark.parametrize("newest_first", [False, True])
+@pytest.mark.parametrize("meanwhile", ["nothing", "another's check", "a slow check", "the agent's restart"])
+def test_the_disk_beneath_a_small_copy_is_read_before_the_first_container_and_not_before_the_mount(
+    meanwhile: str, newest_first: bool, is_rotten: bool
+) -> None:
+    """The kubelet takes long enough between the two to hide that read."""
+    scene = Scene(memory_bytes=1000 * MB)
+    run_pod(scene, "earlier", small := manifest_of("small:1", a=40 * MB, b=40 * MB, c=40 * MB))
+    scene.agent.tell(events.ContainerStarting("earlier/0"))
+    scene.settle()
+    scene.wait(60)
+    scene.agent.state.verifier.disk_bytes_per_s = MB
+    if is_rotten:
+        scene.agent.rot_beneath("c")
+
+    def answer() -> Reason | None:
+        while "pod/0" not in scene.agent.volume_answers:
+            scene.agent.chores()[-newest_first]()
+        return scene.agent.volume_answers.pop("pod/0")
+
+    ask(scene, "pod", small)
+    scene.place(commit_claim(scene))
+    scene.now += meanwhile == "a slow check"
+    assert answer() is None
+    scene.agent.mount("pod/0", small.version)
+    if meanwhile == "the agent's restart":
+        scene.crash()
+    if meanwhile == "another's check":
+        scene.agent.tell(events.ContainerStarting("earlier/0"))
+    scene.agent.tell(events.ContainerStarting("pod/0"))
+    refusal = answer()
+    assert (refusal and refusal.cause) == (COPY_DAMAGED if is_rotten else None)

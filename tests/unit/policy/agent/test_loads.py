@@ -1,0 +1,283 @@
+"""A running server's further copies are pinned, checked and offered under the rules of a launch."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.agent.fake_agent import manifest_of
+from tests.support.agent.scene import MB, Scene
+from weightline.policy.agent import events
+from weightline.records.loads import MAIN, STILL_IN_USE, Goal, Load, Step, Wanted
+from weightline.records.manifests import Manifest
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase
+from weightline.records.starts import State
+
+OLD, NEW = manifest_of("m:1", old=200 * MB), manifest_of("m:2", new=200 * MB)
+ADAPTER, LARGE = manifest_of("a:1", small=MB), manifest_of("a:2", large=200 * MB)
+
+
+def serving(scene: Scene, runtime: str = "cached", **fields: object) -> str:
+    start = scene.queue(OLD, (0,), runtime=runtime)
+    scene.change(start, **fields)
+    scene.settle()
+    scene.place(start)
+    scene.settle()
+    scene.change(start, state=State.RUNNING)
+    return start
+
+
+def order(
+    scene: Scene, start: str, name: str, manifest: Manifest, goal: Goal = Goal.LOADED, serial=1
+) -> Wanted:
+    scene.manifests[manifest.version] = manifest
+    wanted = Wanted(name, manifest.version, serial, goal)
+    if name == MAIN:
+        scene.change(start, reload=wanted)
+    else:
+        others = (each for each in scene.attachments.get(start, ()) if each.key != wanted.key)
+        scene.attachments[start] = (*others, wanted)
+        scene.send_orders()
+    return wanted
+
+
+def load_of(scene: Scene, start: str, wanted: Wanted) -> Load | None:
+    return next((load for load in scene.holding(start).loads if load.key == wanted.key), None)
+
+
+def without_hooks(scene: Scene):
+    return lambda: [*scene.agent.disk_chores(), *scene.agent.fetch_chores(), *scene.agent.read_chores()]
+
+
+def test_an_attachment_stays_pinned_until_the_server_has_let_go_even_if_the_agent_restarts():
+    start = serving(scene := Scene(500 * MB))
+    wanted = order(scene, start, "a", LARGE)
+    scene.settle()
+    assert load_of(scene, start, wanted) == Load(*wanted.key)
+    order(scene, start, "a", LARGE, Goal.GONE)
+    scene.crash()
+    crowding = scene.queue(NEW)
+    scene.settle(without_hooks(scene))
+    assert (scene.phase(crowding), load_of(scene, start, wanted).step) == (Phase.REJECTED, Step.UNLOADING)
+    scene.settle()
+    scene.run(NEW)
+    assert load_of(scene, start, wanted) == Load(*wanted.key, Step.GONE)
+    scene.attachments.clear()
+    scene.send_orders()
+    assert not scene.holding(start).loads and not scene.agent.servers[start].loads
+
+
+def test_orders_that_leave_a_load_out_drop_it_only_if_its_hook_has_not_begun():
+    start = serving(scene := Scene())
+    kept = order(scene, start, "a", ADAPTER)
+    order(scene, start, MAIN, NEW, Goal.STAGED)
+    scene.settle()
+    scene.attachments.clear()
+    scene.change(start, reload=None)
+    scene.settle()
+    assert scene.holding(start).loads == (Load(*kept.key),)
+    assert [*scene.agent.state.holdings.pinned()] == ["m:1", "a:1"]
+
+
+def test_a_refused_attachment_is_not_tried_again_and_leaves_the_server_alone():
+    start = serving(scene := Scene())
+    scene.agent.hook_fails = lambda _: True
+    wanted = order(scene, start, "a", ADAPTER)
+    for _ in range(2):
+        scene.settle()
+        load = load_of(scene, start, wanted)
+        assert (load.step, load.reason.cause, scene.phase(start)) == (Step.GONE, "hook_refused", Phase.READY)
+        scene.crash()
+
+
+def test_a_load_with_no_room_says_so():
+    start = serving(scene := Scene(300 * MB))
+    wanted = order(scene, start, "a", LARGE)
+    scene.settle()
+    assert load_of(scene, start, wanted).reason.code is Code.NO_DISK_SPACE
+    assert scene.holding(start).reason is None
+
+
+@pytest.mark.parametrize("deployment", ["d", None])
+def test_a_server_that_keeps_a_detached_copy_is_stopped_only_if_it_will_be_replaced(deployment):
+    start = serving(scene := Scene(), deployment=deployment)
+    order(scene, start, "a", ADAPTER)
+    scene.settle()
+    kept = Load(
+        *order(scene, start, "a", ADAPTER, Goal.GONE).key,
+        Step.UNLOADING,
+        Reason(Code.STALLED, "", STILL_IN_USE),
+    )
+    scene.agent.tell(events.LoadMoved(start, kept))
+    assert scene.holding(start).loads == (kept,)
+    assert scene.phase(start) is (Phase.STOPPING if deployment else Phase.READY)
+
+
+def test_a_reload_names_the_old_version_and_gets_no_traffic_until_it_has_ended():
+    start = serving(scene := Scene())
+    wanted = order(scene, start, MAIN, NEW, Goal.STAGED)
+    scene.settle()
+    assert (load_of(scene, start, wanted).step, scene.holding(start).reason) == (Step.STAGED, None)
+    order(scene, start, MAIN, NEW)
+    for _ in range(2):
+        scene.settle(without_hooks(scene))
+        holding = scene.holding(start)
+        assert (holding.spec.version, holding.reason.cause) == ("m:1", "reloading")
+        scene.crash()
+    for _ in range(2):
+        scene.settle()
+        holding = scene.holding(start)
+        assert (holding.spec.version, holding.model_dir, holding.reason) == ("m:2", "/copies/m@2", None)
+        assert holding.loads == (Load(*wanted.key),) and [*scene.agent.state.holdings.pinned()] == ["m:2"]
+        scene.crash()
+
+
+@pytest.mark.parametrize(("runtime", "step"), [("cached", Step.LOADED), ("direct", Step.WAITING)])
+def test_a_load_waits_for_the_write_back_only_if_a_launch_would(runtime, step):
+    start = serving(scene := Scene(memory_bytes=900 * MB), runtime)
+    agent, wanted = scene.agent, order(scene, start, MAIN, NEW)
+    agent.disk_is_slow = True
+    scene.settle(
+        lambda: [each for each in agent.chores() if getattr(each, "args", [0])[0] is not agent.flushes]
+    )
+    assert agent.flushes and load_of(scene, start, wanted).step is step
+
+
+def test_a_newer_release_gets_the_room_of_the_staged_one_that_it_replaces():
+    start = serving(scene := Scene(500 * MB))
+    order(scene, start, MAIN, NEW, Goal.STAGED)
+    scene.settle()
+    wanted = order(scene, start, MAIN, LARGE, Goal.STAGED, serial=2)
+    scene.settle()
+    assert load_of(scene, start, wanted) == Load(*wanted.key, Step.STAGED)
+
+
+def test_a_copy_that_goes_wrong_while_it_is_staged_never_reaches_the_hook():
+    start = serving(scene := Scene())
+    order(scene, start, MAIN, NEW, Goal.STAGED)
+    scene.settle()
+    scene.agent.corrupt("new", silently=True)
+    wanted = order(scene, start, MAIN, NEW)
+    scene.settle()
+    assert load_of(scene, start, wanted).reason.cause == "copy_damaged"
+    assert not scene.agent.hooks and scene.holding(start).reason is None and scene.agent.is_whole(NEW)
+
+
+@pytest.mark.parametrize("runtime", ["cached", "held", "engine", "direct"])
+@pytest.mark.parametrize("name", ["a", MAIN])
+def test_rot_beneath_a_resident_copy_is_found_behind_the_load(runtime, name):
+    """The fake agent checks that nothing is offered on rot that is not locked in memory."""
+    scene = Scene(memory_bytes=600 * MB)
+    scene.cache(LARGE)
+    start = serving(scene, runtime, deployment="d")
+    scene.agent.rot_beneath("large")
+    scene.wait(1)
+    wanted, was_offered = order(scene, start, name, LARGE), False
+    while chores := scene.agent.chores():
+        chores[-1]()
+        was_offered |= load_of(scene, start, wanted) == Load(*wanted.key) and bool(scene.agent.rotten)
+    assert was_offered == (runtime in ("cached", "held")) and scene.agent.is_whole(LARGE)
+    if runtime == "direct":
+        assert load_of(scene, start, wanted) == Load(*wanted.key)
+    else:
+        assert (load_of(scene, start, wanted) or scene.holding(start)).reason.cause == "copy_damaged"
+        assert scene.phase(start) is (Phase.READY if name else Phase.EXITED)
+
+
+def test_a_process_starts_up_beside_the_fetch_and_is_launched_only_once_placed():
+    scene = Scene()
+    start = scene.queue(OLD, (0,), runtime="prestart")
+    (process,) = scene.agent.prestarted.values()
+    scene.settle()
+    scene.crash()
+    scene.settle()
+    assert (scene.phase(start), scene.holding(start).prestart.took_s) == (Phase.PINNED, 1.0)
+    assert scene.agent.prestarted[start] is process and not scene.agent.launches
+    scene.place(start)
+    scene.settle()
+    assert scene.phase(start) is Phase.READY
+
+
+def test_the_next_start_on_its_gpus_waits_until_a_prestarted_process_has_gone():
+    scene = Scene()
+    scene.drop(moved := scene.queue(OLD, (0,), runtime="prestart"))
+    start = scene.queue(NEW, (0,))
+    scene.settle(without_hooks(scene))
+    scene.place(start)
+    scene.settle(without_hooks(scene))
+    assert moved in scene.holding(start).reason.message
+    scene.settle()
+    assert scene.phase(start) is Phase.READY
+
+
+def test_a_prestarted_process_that_dies_fails_its_start_only_if_it_does_so_again_once_placed():
+    scene = Scene()
+    scene.agent.end_prestart(start := scene.queue(OLD, (0,), runtime="prestart"))
+    scene.settle()
+    assert scene.phase(start) is Phase.PINNED and not scene.agent.prestarted
+    scene.place(start)
+    scene.agent.end_prestart(start)
+    assert (scene.phase(start), scene.holding(start).reason.code) == (Phase.EXITED, Code.SERVER_EXITED)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_lives_keep_every_rule_and_come_to_rest(seed):
+    """The fake agent checks the rules at each step."""
+    rng, scene = Random(seed), Scene(1200 * MB, memory_bytes=600 * MB)
+    versions = [manifest_of(f"v:{i}", **{f"f{i}": rng.choice([1, 150]) * MB}) for i in range(10)]
+    scene.agent.disk_is_slow = bool(seed % 2)
+    scene.agent.hook_fails = lambda _: rng.random() < 0.05
+
+    def follow() -> None:
+        for holding in scene.report.holdings:
+            name = holding.start_id
+            if holding.phase in (Phase.EXITED, Phase.REJECTED):
+                scene.starts.pop(name, None)
+            elif holding.phase is Phase.PINNED and scene.starts[name].state is State.QUEUED:
+                scene.place(name)
+            over = {load.key for load in holding.loads if load.step is Step.GONE}
+            scene.attachments[name] = tuple(x for x in scene.attachments.get(name, ()) if x.key not in over)
+        scene.send_orders()
+
+    def change(serial: int) -> None:
+        start = rng.choice([*scene.starts.values()])
+        attached, name = scene.attachments.get(start.name, ()), rng.choice([MAIN, "a", "b"])
+        scene.attachments[start.name] = tuple(
+            replace(x, goal=Goal.GONE) if x.name == name else x for x in attached
+        )
+        if name == MAIN and start.reload and start.reload.goal is Goal.STAGED and rng.random() < 0.8:
+            scene.change(start.name, reload=replace(start.reload, goal=Goal.LOADED))
+        else:
+            order(scene, start.name, name, rng.choice(versions), Goal.LOADED if name else Goal.STAGED, serial)
+
+    for serial in range(1500):
+        draw = rng.random()
+        if draw < 0.02 and len(scene.starts) < 3:
+            scene.queue(
+                rng.choice(versions),
+                (rng.randrange(4),),
+                runtime=rng.choice(["prestart", "held", "engine", "direct"]),
+            )
+        elif draw < 0.05 and scene.starts:
+            change(serial)
+        elif draw < 0.06:
+            rot = lambda: scene.agent.rot_beneath(f"f{rng.randrange(10)}")  # noqa: E731
+            rng.choice([scene.crash, scene.agent.kill_mapper, scene.agent.squeeze, rot])()
+            scene.wait(0.01)
+        elif draw < 0.12:
+            follow()
+        elif chores := scene.agent.chores():
+            rng.choice(chores)()
+    for _ in range(4):
+        scene.settle()
+        scene.wait(130)
+        follow()
+    scene.settle()
+    for holding in scene.report.holdings:
+        start = scene.starts[holding.start_id]
+        goals = {x.key: x.goal for x in filter(None, (start.reload, *scene.attachments[start.name]))}
+        if holding.phase is Phase.READY and not holding.reason:
+            assert {
+                x.key: goals[x.key] if x.reason and x.step is Step.GONE else x.step for x in holding.loads
+            } == goals

@@ -1,0 +1,100 @@
+"""How much of the leader's time goes to fan-outs."""
+
+from collections import Counter
+
+from tests.support.policy.scheduling import Fleet
+from weightline.policy.fanout import Fanout, planner
+from weightline.policy.scheduler import guidance
+from weightline.records.commands import CreateStarts
+from weightline.records.starts import StartSpec
+
+
+def test_swarms_get_their_first_plan_at_once_and_then_take_turns_within_a_budget(monkeypatch):
+    monkeypatch.setattr(guidance, "REST_S_A_FEED", 0.025)
+    planned, plan = Counter(), Fanout.plan_in_steps
+
+    def counting(self, version, *arguments):
+        planned[version.name] += 1
+        return plan(self, version, *arguments)
+
+    monkeypatch.setattr(Fanout, "plan_in_steps", counting)
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1", "b:1", "c:1")
+    for version in ("a:1", "b:1", "c:1"):
+        fleet.start(version, 10)
+        assert planned[version] == 1
+    planned.clear()
+    fleet.run(9)
+    # Ten receivers earn half a second of rest.
+    assert all(6 <= planned[version] <= 7 for version in ("a:1", "b:1", "c:1")), planned
+
+
+def test_a_new_leader_plans_one_large_swarm_a_step_and_sends_nobody_to_fetch_without_a_plan(monkeypatch):
+    monkeypatch.setattr(guidance, "FEEDS_A_STEP", 20)
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1", "b:1", "c:1")
+    for version in ("a:1", "b:1", "c:1"):
+        fleet.start(version, 10)
+    fleet.scheduler.follow(fleet.catalog, fleet.now)
+    fleet.scheduler.lead(2, fleet.now)
+    steps = [fleet.scheduler.step(fleet.now).guidance for _ in range(5)]
+    assert [len(step) for step in steps] == [0, 10, 10, 10, 0]
+    assert all(tuple(each.plans) == each.wants.fetch != () for step in steps for each in step.values())
+
+
+def test_a_large_swarm_is_planned_over_several_steps_and_told_all_at_once(monkeypatch):
+    monkeypatch.setattr(planner, "FEEDS_A_STEP", 20)
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1")
+    fleet.start("a:1", 30)
+    steps = [fleet.scheduler.step(fleet.now) for _ in range(6)]
+    assert [(len(step.guidance), step.unfinished) for step in steps] == [(0, True)] * 5 + [(30, False)]
+    assert all("a:1" in each.plans for each in steps[-1].guidance.values())
+
+
+def test_a_large_swarm_that_keeps_growing_does_not_hold_up_another(monkeypatch):
+    monkeypatch.setattr(guidance, "FEEDS_A_STEP", 2)
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1", "b:1")
+    fleet.start("a:1", 10)
+    for version in ("b:1", "a:1"):
+        fleet.scheduler.submit(CreateStarts("key", StartSpec(version), 1), fleet.now)
+    assert any("b:1" in each.plans for each in fleet.scheduler.step(fleet.now).guidance.values())
+
+
+def test_a_leader_that_is_behind_reviews_less_but_plans_a_new_start_at_once(monkeypatch):
+    monkeypatch.setattr(guidance, "REST_S_A_FEED", 0.025)
+    planned, plan = [], Fanout.plan_in_steps
+    monkeypatch.setattr(Fanout, "plan_in_steps", lambda *given: planned.append(1) or plan(*given))
+    fleet = Fleet(30)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1", "b:1")
+    fleet.start("a:1", 10)
+    reviews = []
+    for behind in (False, True):
+        planned.clear()
+        for _ in range(200):
+            fleet.now += 0.1
+            fleet.scheduler.step(fleet.now, behind)
+        reviews.append(len(planned))
+    assert 0 < 3 * reviews[1] < reviews[0]
+    fleet.scheduler.submit(CreateStarts("key", StartSpec("b:1"), 1), fleet.now)
+    assert any("b:1" in each.plans for each in fleet.scheduler.step(fleet.now, True).guidance.values())
+
+
+def test_a_long_line_of_fetches_has_plans_only_for_its_ends(monkeypatch):
+    monkeypatch.setattr(guidance, "PLANNED_AT_EACH_END", 2)
+    fleet, versions = Fleet(1, gpus=8), [f"a{n}:1" for n in range(7)]
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish(*versions)
+    for version in versions:
+        fleet.start(version, 1)
+    fleet.scheduler.follow(fleet.catalog, fleet.now)
+    fleet.scheduler.lead(2, fleet.now)
+    sent = [each for _ in range(5) for each in fleet.scheduler.step(fleet.now).guidance.values()]
+    fetch = sent[-1].wants.fetch
+    assert sorted(fetch) == versions and tuple(sent[-1].plans) == (*fetch[:2], *fetch[-2:])

@@ -1,0 +1,116 @@
+"""A site consents to what other sites propose, obeys their rulings, and holds only what it may."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.policy.scheduling import Fleet, manifest
+from weightline.policy.scheduler.rulings import CONSENT_S
+from weightline.records import commands
+from weightline.records.deployments import RollLimits
+from weightline.records.machines import Inventory, Node
+from weightline.records.pods import PodAccess, PodRequest
+from weightline.records.rulings import Ruling
+from weightline.records.sites import Site
+from weightline.records.starts import Owner, StartSpec, State
+from weightline.records.versions import Damage, Terms
+
+SCALE = commands.SetDeployment("chat", StartSpec("m:1"), 1, RollLimits(drain_s=0))
+CONSENT = commands.GiveConsent("m:1", "motion")
+
+
+def site(machines: int = 2, **record: object) -> Fleet:
+    fleet = Fleet(machines)
+    assert not fleet.submit(commands.MergeSites((Site("ohio", "us", own=True, **record),))).refusal
+    fleet.submit(commands.SaveVersion(manifest("m:1"), 1, 0, terms=Terms(guests=("ohio",))))
+    return fleet
+
+
+def hear(fleet: Fleet, name: str = "m:1", **ruling: bool) -> None:
+    assert not fleet.submit(commands.HearRulings((Ruling(name, **ruling),))).refusal
+
+
+def test_a_consent_holds_off_deployments_until_its_motion_ends_but_no_start():
+    fleet = site()
+    fleet.submit(CONSENT)
+    fleet.submit(commands.HearRulings((), "another motion"))
+    assert fleet.submit(SCALE).refusal.cause == "being_retired"
+    assert fleet.start("m:1")[0].state is State.QUEUED
+    fleet.submit(commands.HearRulings((), "motion"))
+    assert fleet.submit(SCALE).refusal is None
+    assert fleet.submit(CONSENT).refusal.cause == "version_in_use"
+
+
+def test_an_abandoned_consent_outlasts_a_leader_and_then_lapses():
+    fleet = site()
+    fleet.submit(CONSENT)
+    fleet.fail_over()
+    fleet.run(CONSENT_S - 2)
+    assert fleet.submit(SCALE).refusal.cause == "being_retired"
+    fleet.run(3)
+    assert fleet.submit(SCALE).refusal is None
+
+
+def test_a_late_ruling_waits_for_the_deployment_and_a_purge_for_its_servers():
+    fleet = site()
+    fleet.submit(SCALE)
+    (start,) = fleet.start("m:1")
+    hear(fleet, binding=True, purged=True)
+    fleet.fail_over()
+    fleet.run(5)
+    assert not fleet.catalog.versions["m:1"].retired
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.run(5)
+    assert (fleet.catalog.versions["m:1"].retired, fleet.catalog.versions["m:1"].purged) == (True, False)
+    fleet.submit(commands.StopStarts((start.name,)))
+    fleet.run(2)
+    assert fleet.catalog.versions["m:1"].purged
+
+
+@pytest.mark.parametrize(("forced", "guest"), [(True, False), (False, True)])
+def test_neither_force_nor_a_guest_waits_for_a_deployment(forced, guest):
+    fleet = site(guest=guest)
+    fleet.submit(SCALE)
+    fleet.run(2)
+    hear(fleet, binding=True, forced=forced)
+    assert fleet.catalog.versions["m:1"].retired and fleet.running("m:1")
+
+
+def test_an_import_that_a_ruling_has_overtaken_arrives_retired():
+    fleet = site()
+    hear(fleet, "m:2", binding=True)
+    hear(fleet, "m:1")
+    fleet.publish("m:2")
+    assert [version.retired for version in fleet.catalog.versions.values()] == [False, True]
+
+
+def test_nothing_brings_a_version_to_a_site_that_may_not_hold_it():
+    """Not even a stray disk's copy of what the origin has lost is spread."""
+    fleet = site(4)
+    fleet.spec = replace(fleet.spec, kubernetes=True)
+    fleet.join("k0")
+    fleet.submit(commands.DescribeNodes({"k0": Node("uid", 8)}))
+    fleet.submit(commands.AllowVersions(PodAccess({"team": ("*",)})))
+    guided, step = list[str](), fleet.scheduler.step
+    fleet.scheduler.step = lambda now: (result := step(now), guided.append(repr(result.guidance)))[0]
+    fleet.submit(commands.SaveVersion(manifest("eu:1"), 1, warm=3, terms=Terms(only_in=("eu",))))
+    fleet.scheduler.hear(
+        Inventory("m0", fleet.catalog.machines["m0"].incarnation, 99, ("eu:1",), "/"), fleet.now
+    )
+    fleet.submit(commands.RecordDamage("eu:1", (), (Damage("weights", manifest("eu:1").files[0].sha256),)))
+    spec = StartSpec("eu:1", 1)
+    pod = PodRequest(Owner("team", "pod", "uid"), spec)
+    for command in (
+        commands.CreateStarts("key", spec, 3),
+        commands.CreateStarts("key", StartSpec("m:1", with_versions={"x": "eu:1"}), 1),
+        commands.SetDeployment("chat", spec, 2, RollLimits()),
+        commands.WarmVersion("eu:1", 2, keep=True),
+        commands.SteerPods((pod,)),
+        commands.ClaimPod("k0", pod),
+    ):
+        outcome = fleet.submit(command)
+        assert (outcome.refusal or outcome.starts[0].reason).cause == "not_allowed_here", command
+        fleet.run(5)
+    assert "eu:1" not in "".join(guided)
+    fleet.submit(commands.WarmVersion("m:1", 2, keep=True))
+    fleet.run(5)
+    assert "m:1" in "".join(guided)

@@ -1,0 +1,90 @@
+"""Whatever plans and other sites say, each end lets weights pass only as its own records allow."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.policy.fanout import version_of
+from weightline.policy.sites.desk import GONE_AFTER_S, Desk
+from weightline.policy.sites.entrances import Entrances
+from weightline.policy.sites.passage import passage
+from weightline.policy.state import CatalogState
+from weightline.records.crossings import Feed, Need, Offer, Outlet, Visit
+from weightline.records.plans import FetchPlan, StripeState
+from weightline.records.sites import Site
+from weightline.records.versions import Terms
+
+SIZE = 64_000_000
+VERSION = replace(version_of(SIZE), terms=Terms(only_in=("eu",), guests=("rented",)))
+SITES = {
+    site.name: site
+    for site in (
+        Site("paris", "eu"),
+        Site("oslo", "eu"),
+        Site("rome", "eu", removed=True),
+        Site("ohio", "us"),
+        Site("rented", "us", guest=True),
+        Site("other-guest", "eu", guest=True),
+    )
+}
+
+
+def records_of(own: str) -> dict[str, Site]:
+    return SITES | {own: replace(SITES[own], own=True)}
+
+
+class Neighbours:
+    def __init__(self, own: str) -> None:
+        self.record_of = records_of(own).get
+        self.own = lambda: self.record_of(own)
+        self.offers = self.holders = lambda *_: {}
+
+
+def need_of(site: str, rate: int = 1_000_000) -> Need:
+    return Need(SIZE, (StripeState(SIZE // 4),) * 4, Offer("", (Outlet(site, "g", "h:1"),), rate), rate)
+
+
+@pytest.mark.parametrize(("own", "served"), [("paris", ["rented"]), ("ohio", [])])
+def test_the_origin_is_read_only_for_an_admitted_guest(own: str, served: list[str]) -> None:
+    state = CatalogState()
+    for record in (VERSION, *records_of(own).values()):
+        state.apply(record)
+    answers = {site: passage(state, Visit(site, VERSION.name), "g", bool) for site in (*SITES, "unknown")}
+    assert [site for site, answer in answers.items() if answer.files or not answer.refusal] == served
+
+
+@pytest.mark.parametrize(("own", "sources"), [("paris", ["oslo/g"]), ("ohio", [])])
+def test_a_site_dials_only_those_from_which_the_version_may_pass(own: str, sources: list[str]) -> None:
+    entrances = Entrances()
+    entrances.neighbours = Neighbours(own)
+    entrances.observe(VERSION, [None], False, Counter(), 0.0)
+    outlets = tuple(Outlet(site, "g", "h:1") for site in (*SITES, "unknown") if site != own)
+    entrances.take({VERSION.name: (Feed(outlets),)})
+    assert [peer.name for peer in entrances.routed(VERSION.name, FetchPlan()).route(0).peers] == sources
+
+
+def test_a_lone_cluster_has_no_entrance() -> None:
+    assert not Entrances().concerns(VERSION.name, is_held=False)
+
+
+@pytest.mark.parametrize("posing_as", ["rented", "oslo"])
+def test_a_guest_cannot_offer_itself_or_speak_for_another(posing_as: str) -> None:
+    desk = Desk(lambda _: {})
+    desk.hear(SITES["rented"], {"m:1": need_of(posing_as, 10**9)}, 0.0)
+    desk.hear(SITES["paris"], needs := {"m:1": need_of("paris")}, 0.0)
+    desk.plan(1.0)
+    assert desk.feeds("paris", needs) == {"m:1": (Feed(),) * 4}
+
+
+def test_the_slower_site_waits_for_its_plan_and_takes_over_from_one_that_falls_silent() -> None:
+    desk, needs = Desk(lambda _: {}), {"m:1": need_of("oslo")}
+    desk.hear(SITES["paris"], {"m:1": need_of("paris", 2_000_000)}, 0.0)
+    [interim] = desk.hear(SITES["oslo"], needs, 0.0)["m:1"]
+    assert interim.origin_after_s > 0
+    for now, sources in ((1.0, ["paris"]), (GONE_AFTER_S + 1, [])):
+        desk.hear(SITES["oslo"], needs, now)
+        desk.plan(now)
+        assert all(
+            [each.site for each in feed.sources] == sources for feed in desk.feeds("oslo", needs)["m:1"]
+        )

@@ -1,0 +1,202 @@
+"""Which releases live in memory alone, with the real leader and agents on fake disks."""
+
+from random import Random
+
+import pytest
+
+from tests.support.agent.fake_agent import manifest_of
+from tests.support.policy.custody import MB
+from tests.support.policy.rebuilding import Releases, release, weights_of
+from weightline.policy.agent import actions
+from weightline.policy.agent.in_memory import IDLE_S, MOST_DELTAS
+from weightline.records import commands
+from weightline.records.starts import State
+from weightline.records.versions import Damage
+
+SIZE = release(0).bytes
+COLD = [manifest_of(f"cold:{n}", **{f"cold{n}": 200 * MB}) for n in range(4)]
+
+
+def roll(cluster: Releases, version: str) -> bool:
+    """The old server stays until the new one runs. Says whether the copy is in memory alone."""
+    old, start = tuple(cluster.state.starts), cluster.start(version, "m0")
+    cluster.run(2)
+    assert cluster.latest(start).state is State.RUNNING, cluster.latest(start)
+    cluster.submit(commands.StopStarts(old))
+    cluster.run(0.5)
+    return version in cluster.state.inventories["m0"].in_memory
+
+
+def purge(cluster: Releases, number: int) -> None:
+    cluster.submit(commands.RetireVersion(f"hot:{number}"))
+    assert not cluster.submit(commands.PurgeVersion(f"hot:{number}")).refusal
+
+
+def test_every_seventeenth_release_is_written_and_frees_the_purged_ones_before_it():
+    cluster, written = Releases(1, count=MOST_DELTAS + 4, memory_bytes=2 * SIZE), []
+    for number in range(MOST_DELTAS + 4):
+        written += [] if roll(cluster, f"hot:{number}") else [number]
+        if number:
+            purge(cluster, number - 1)
+    cluster.run(2)
+    assert written == [0, MOST_DELTAS + 1]
+    assert 2 * SIZE < cluster.reports["m0"].written_bytes < 2.3 * SIZE
+    assert cluster.nodes["m0"].held == {"hot:17", "hot:19"}
+    assert cluster.deltas_on("m0") == {"hot:18~d", "hot:19~d"}
+    assert not cluster.custodians("hot:19")
+
+
+@pytest.mark.parametrize("part", ["", "~1"])
+def test_a_reboot_rebuilds_them_from_a_purged_base_that_other_copies_have_not_displaced(part):
+    cluster = Releases(1, *COLD, cap_bytes=720 * MB, memory_bytes=4 * SIZE, parts=bool(part))
+    assert [roll(cluster, f"hot:{number}{part}") for number in range(4)] == [False, True, True, True]
+    for number in range(2):
+        purge(cluster, number)
+    for cold in COLD:
+        cluster.cache(cold.version, "m0")
+    cluster.origin_is_away = True
+    cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+    cluster.restart("m0")
+    cluster.run(2)
+    assert cluster.state.inventories["m0"].in_memory == (f"hot:2{part}", f"hot:3{part}")
+    assert not cluster.downloaded("m0") & weights_of(3)
+
+
+def test_it_evicts_nothing_from_a_full_disk():
+    cluster = Releases(1, *COLD, cap_bytes=round(2.2 * SIZE), memory_bytes=2 * SIZE)
+    cluster.cache("cold:0", "m0")
+    assert [roll(cluster, f"hot:{number}") for number in range(4)] == [False, True, True, True]
+    assert "cold:0" in cluster.nodes["m0"].held
+
+
+@pytest.mark.parametrize(("releases", "kept"), [(0.9, [False] * 4), (1.5, [False, True, False, True])])
+def test_what_the_budget_has_no_room_for_goes_to_the_disk(releases, kept):
+    cluster = Releases(1, memory_bytes=round(releases * SIZE))
+    assert [roll(cluster, f"hot:{number}") for number in range(4)] == kept
+    assert not cluster.downloaded("m0") & weights_of(3)
+
+
+def test_a_full_tmpfs_or_a_lost_delta_sends_it_to_the_disk():
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    take = (disk := cluster.nodes["m0"].agent.disk).take
+
+    def without_memory(step: actions.Step) -> None:
+        if isinstance(step, actions.MakeInMemory):
+            raise OSError("full")
+        take(step)
+
+    roll(cluster, "hot:0")
+    disk.take = without_memory
+    assert not roll(cluster, "hot:1")
+    disk.take = take
+    cluster.lost.add("to-a2")
+    assert not roll(cluster, "hot:2")
+    assert roll(cluster, "hot:3")
+
+
+def test_a_wrong_delta_ends_the_chain():
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    cluster.wrong.add("to-a1")
+    assert [roll(cluster, f"hot:{number}") for number in range(4)] == [False, True, False, True]
+
+
+def test_a_start_that_has_no_other_room_takes_the_base():
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    cluster.cache("hot:0", "m0")
+    cluster.cache("hot:1", "m0")
+    cluster.cache("cold:0", "m0")
+    assert cluster.nodes["m0"].held == {"hot:1", "cold:0"}
+
+
+@pytest.mark.parametrize("releases", [1, 2])
+def test_an_earlier_release_that_is_warmed_again_stays(releases):
+    cluster = Releases(1, memory_bytes=releases * SIZE)
+    for number in range(3):
+        cluster.cache(f"hot:{number}", "m0")
+    for version in ("hot:1", "hot:2"):
+        cluster.submit(commands.WarmVersion(version, 2, False))
+    cluster.run(5)
+    assert {"hot:1", "hot:2"} <= cluster.nodes["m0"].held
+
+
+def test_an_idle_release_gives_its_memory_back():
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    cluster.cache("hot:0", "m0")
+    cluster.cache("hot:1", "m0")
+    assert cluster.nodes["m0"].agent.disk.memory
+    cluster.now += IDLE_S
+    cluster.run(1)
+    assert not cluster.nodes["m0"].agent.disk.memory
+
+
+def keep(cluster: Releases, version: str, why: str) -> None:
+    if why == "lost":
+        file = cluster.models[version].files[0]
+        cluster.lost.add(file.sha256)
+        command = commands.RecordDamage(version, (), (Damage(file.path, file.sha256),))
+    else:
+        command = commands.WarmVersion(version, 1, True)
+    assert not cluster.submit(command).refusal
+    cluster.run(5)
+
+
+@pytest.mark.parametrize("why", ["asked", "lost"])
+@pytest.mark.parametrize("other", ["hot:2", "cold:0"])
+def test_a_kept_release_outlasts_a_reboot_after_a_later_one_or_a_start_that_wants_its_bases_room(why, other):
+    cluster = Releases(1, *COLD, cap_bytes=720 * MB, memory_bytes=3 * SIZE)
+    cluster.cache("hot:0", "m0")
+    cluster.cache("hot:1", "m0")
+    keep(cluster, "hot:1", why)
+    cluster.start(other, "m0")
+    cluster.run(5)
+    cluster.nodes["m0"].agent.state.store.usage.capacity_bytes = 300 * MB
+    cluster.run(15)
+    cluster.nodes["m0"].agent.state.store.usage.capacity_bytes = 720 * MB
+    cluster.origin_is_away = True
+    cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+    cluster.restart("m0")
+    cluster.run(5)
+    assert "hot:1" in cluster.nodes["m0"].held
+
+
+@pytest.mark.parametrize(("why", "copies"), [("asked", 1), ("lost", 3)])
+def test_copies_are_kept_on_disks_where_other_machines_can_take_them(why, copies):
+    cluster = Releases(6, memory_bytes=2 * SIZE)
+    cluster.cache("hot:0", *cluster.nodes)
+    cluster.cache("hot:1", "m0", "m1", "m2")
+    keep(cluster, "hot:1", why)
+    kept = [each.machine for each in cluster.state.leases.values()]
+    assert len(kept) == copies and not any(cluster.state.inventories[name].in_memory for name in kept)
+
+
+def test_an_idle_release_gives_way_in_a_tmpfs_that_is_smaller_than_the_budget():
+    cluster = Releases(1, memory_bytes=10 * SIZE)
+    take = (disk := cluster.nodes["m0"].agent.disk).take
+
+    def with_room_for_one(step: actions.Step) -> None:
+        if isinstance(step, actions.MakeInMemory) and disk.memory:
+            raise OSError("full")
+        take(step)
+
+    disk.take = with_room_for_one
+    for number in range(4):
+        cluster.cache(f"hot:{number}", "m0")
+    assert cluster.state.inventories["m0"].in_memory == ("hot:3",)
+    assert cluster.reports["m0"].written_bytes < 1.1 * SIZE
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a copy never moves from memory to its own disk"
+)
+@pytest.mark.parametrize("why", ["asked", "lost"])
+def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_reboot(why):
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    for version in ("hot:0", "hot:1", "cold:0"):
+        cluster.cache(version, "m0")
+    keep(cluster, "hot:1", why)
+    cluster.run(30)
+    cluster.origin_is_away = True
+    cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+    cluster.restart("m0")
+    cluster.run(5)
+    assert "hot:1" in cluster.nodes["m0"].held

@@ -1,0 +1,115 @@
+"""What a rule of `retain` lets go, and what each site checks again as it commits."""
+
+from msgspec.structs import replace
+
+from tests.support.policy.scheduling import Fleet, manifest
+from weightline.policy.retention import Tag, judge, tags_in, time_of_save
+from weightline.records import commands
+from weightline.records.attachments import Attachment, Target
+from weightline.records.retention import USE_GRAIN_S, Retention
+from weightline.records.rulings import Ruling
+from weightline.records.starts import State
+from weightline.records.versions import Claimant
+
+RULE = Retention("m", 1.0, last=2, used_within_s=60)
+
+
+def tag(number: int, **changes) -> Tag:
+    return replace(Tag(f"m:{number}", (number, number), False, False, idle_s=100), **changes)
+
+
+def test_retired_tags_do_not_count_and_any_site_can_spare_an_older_one():
+    here = [tag(1), tag(2), tag(3), tag(4), tag(6, retired=True)]
+    there = [tag(0, retired=True, purged=True), tag(2, idle_s=59), tag(5)]
+    older = judge(RULE, {"": here, "b": there})
+    assert older == {"m:1": "", "m:2": "in site b, it was saved or used lately", "m:3": ""}
+    assert not judge(replace(RULE, last=6), {"": here, "b": there})
+
+
+def test_a_later_save_is_newer_whatever_the_clocks_say():
+    fleet = Fleet(1)
+    fleet.submit(commands.SaveVersion(manifest("m:1"), 1, claimant=Claimant("c", at=5000.0)))
+    assert (
+        time_of_save(fleet.scheduler.state, "m:2", 10.0)
+        > 5000
+        > time_of_save(fleet.scheduler.state, "mm:2", 10.0)
+    )
+
+
+def test_tags_of_unknown_order_stay():
+    fleet = Fleet(1)
+    for name in (names := ["m:b", "m:a", "m:c"]):
+        fleet.submit(commands.SaveVersion(manifest(name), 1, claimant=Claimant("restored")))
+        fleet.run(1)
+    assert not judge(replace(RULE, used_within_s=0), {"": tags_in(fleet.scheduler.state, names, fleet.now)})
+
+
+def test_an_attachment_spares_its_version():
+    fleet, target = Fleet(1), Target("d")
+    fleet.publish("m:1")
+    fleet.scheduler.state.apply(Attachment(target.attachment("a"), target, "a", "m:1", 1))
+    assert "attached" in tags_in(fleet.scheduler.state, ["m:1"], fleet.now)[0].need
+
+
+def test_a_commit_is_refused_for_a_start_a_recent_use_or_a_later_rule():
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    fleet.run(61)
+    fleet.submit(commands.SetRetention("m", 1, 60))
+    rule = fleet.scheduler.state.retention["m"]
+
+    def refusals() -> set[str]:
+        asked = commands.RetireVersion("m:1", rule=rule), commands.GiveConsent("m:1", "x", rule=rule)
+        return {fleet.submit(each).refusal.message.partition("since ")[2] for each in asked}
+
+    (start,) = fleet.start("m:1")
+    assert refusals() == {"a start has it"}
+    fleet.submit(commands.StopStarts((start.name,)))
+    fleet.run(59)
+    fleet.fail_over(rebuilt=True)
+    assert refusals() == {"it was saved or used lately"}
+    fleet.run(3 + USE_GRAIN_S)
+    fleet.submit(commands.SetRetention("m", 2, 60))
+    assert refusals() == {"its rule has changed"}
+    assert not fleet.submit(commands.RetireVersion("m:1", rule=fleet.scheduler.state.retention["m"])).refusal
+
+
+def test_a_tag_that_an_earlier_rule_has_retired_is_due_whatever_its_age():
+    assert judge(RULE, {"": [tag(1), tag(2, retired=True, let_go=True), tag(3)]}) == {"m:2": ""}
+
+
+def test_a_tag_that_the_origin_has_lost_is_not_among_the_last():
+    assert judge(RULE, {"": [tag(1), tag(2), tag(3)], "b": [tag(4, damaged=True)]}) == {"m:1": ""}
+
+
+def test_a_tag_that_a_controller_of_the_last_release_saved_during_the_upgrade_is_not_older_for_that():
+    fleet = Fleet(1)
+    fleet.submit(commands.SaveVersion(manifest("m:1"), 1, claimant=Claimant("c", at=fleet.now)))
+    fleet.run(1)
+    fleet.submit(commands.SaveVersion(manifest("m:2"), 1))
+    tags = tags_in(fleet.scheduler.state, ["m:1", "m:2"], fleet.now)
+    assert judge(Retention("m", 1.0, last=1), {"": tags}) == {"m:1": ""}
+
+
+def test_copies_cannot_come_to_be_kept_between_a_consent_and_its_ruling():
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    assert not fleet.submit(commands.GiveConsent("m:1", "x", rule=Retention("m", 1.0, last=1))).refusal
+    assert fleet.submit(keep := commands.WarmVersion("m:1", 1, True)).refusal.cause == "being_retired"
+    fleet.submit(commands.HearRulings((), "x"))
+    assert not fleet.submit(keep).refusal
+
+
+def test_a_start_between_a_consent_and_its_ruling_is_served_and_holds_up_the_purge():
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    assert not fleet.submit(commands.GiveConsent("m:1", "x", rule=Retention("m", 1.0, last=1))).refusal
+    fleet.stuck = set(fleet.catalog.machines)
+    (start,) = fleet.start("m:1")
+    fleet.submit(commands.HearRulings((Ruling("m:1", binding=True, by_rule=True),), "x"))
+    assert fleet.catalog.versions["m:1"].retired and fleet.catalog.starts[start.name].state is State.QUEUED
+    fleet.stuck = set()
+    fleet.run(5)
+    assert fleet.catalog.starts[start.name].state is State.RUNNING
+    for purge in (commands.GiveConsent("m:1", "y", purge=True), commands.PurgeVersion("m:1")):
+        assert fleet.submit(purge).refusal.cause == "version_in_use"
