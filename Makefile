@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo demo-kubernetes test test-vllm test-image lint lock
+.PHONY: setup demo demo-kubernetes test test-vllm test-image lint docs lock
 
 setup: .venv/installed
 
@@ -36,6 +36,10 @@ lint: setup
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# Makes the generated pages of docs/reference from the code.
+docs: setup
+	$(BIN)/python -m tools.reference
 
 lock:
 	$(BIN)/uv pip compile --quiet --universal --no-header --no-annotate --all-extras pyproject.toml -o requirements.lock

@@ -4,12 +4,16 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
+from typing import TYPE_CHECKING
 
 from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
 from weightline.policy.agent import AgentState
 from weightline.records.reports import Phase
 from weightline.transfer.service import Transfers
+
+if TYPE_CHECKING:
+    import prometheus_client
 
 Sample = tuple[str, str, float | dict[str, float]]
 """A name, its meaning, and a value or values by phase. A name that ends in _total is a counter."""
@@ -69,16 +73,24 @@ async def serve(address: str, sample: Callable[[], list[Sample]]) -> asyncio.Ser
     return await asyncio.start_server(answer, sock=listening_socket(*split_address(address)))
 
 
-def render(found: list[Sample]) -> bytes:
+def metric_of(sample: Sample) -> "prometheus_client.Counter | prometheus_client.Gauge":
+    """It has the sample's name, type and labels, but no value yet."""
     # Imported on the first scrape, since it would slow every agent's start.
-    from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, generate_latest
+    from prometheus_client import Counter, Gauge
+
+    name, meaning, value = sample
+    kind = Counter if name.endswith("_total") else Gauge
+    labels = ["phase"] if isinstance(value, dict) else []
+    return kind(f"weightline_agent_{name}", meaning, labels, registry=None)
+
+
+def render(found: list[Sample]) -> bytes:
+    from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
     for name, meaning, value in found:
-        kind = Counter if name.endswith("_total") else Gauge
-        labels = ["phase"] if isinstance(value, dict) else []
-        metric = kind(f"weightline_agent_{name}", meaning, labels, registry=registry)
+        registry.register(metric := metric_of((name, meaning, value)))
         if isinstance(value, dict):
             for phase, count in value.items():
                 metric.labels(phase).inc(count)

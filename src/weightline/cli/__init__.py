@@ -15,7 +15,7 @@ from cyclopts import App, CycloptsError, Group, Parameter, Token, convert
 
 from weightline.records.reasons import Code, WeightlineError
 
-_COMMANDS = {
+COMMANDS = {
     "Try it": {"lab": "demo up down fault bench", "simulate": "simulate workload"},
     "Models": {
         "publish": "publish purge",
@@ -60,7 +60,7 @@ def build_app(load_all: bool) -> App:
         # After a command, `--version` names a model version.
         version_flags=(),
     )
-    for position, (heading, modules) in enumerate(_COMMANDS.items()):
+    for position, (heading, modules) in enumerate(COMMANDS.items()):
         group = Group(heading, sort_key=position)
         for module, commands in modules.items():
             for command in commands.split():

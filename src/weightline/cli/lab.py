@@ -56,7 +56,7 @@ def up(
     controllers
         In each site. Default: 3.
     racks
-        Default: 2.
+        How many the machines are spread over. Default: 2.
     gpus
         On each machine. Default: 8.
     disk

@@ -117,7 +117,7 @@ class ControllerConfig(Config, kw_only=True):
     warming_writes_per_day: Annotated[float, Meta(ge=0, le=1_000)] = WARMING_WRITES_PER_DAY
     """The budget for copies that are made ahead of need, in drive writes a day."""
     warming_share: Annotated[float, Meta(ge=0, le=1)] = WARMING_SHARE
-    """The share of the network that such copies may use."""
+    """Background warming adds no fetch once this share of the machines is fetching."""
     gate_file: FilePath | None = None
     """The switch by which a local cluster cuts this node off. No other cluster uses it."""
     site: str | None = None

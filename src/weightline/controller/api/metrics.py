@@ -44,17 +44,15 @@ async def read_metrics(api: Api) -> web.Response:
     except (WeightlineError, TimeoutError):
         # Frozen values would hide true alerts and raise false ones.
         return _exposition(
-            generate_latest()
-            + generate_latest(api.usage)
-            + generate_latest(_OwnGauges(api, is_current=False))
+            generate_latest() + generate_latest(api.usage) + generate_latest(OwnGauges(api, is_current=False))
         )
     return _exposition(
         generate_latest()
-        + generate_latest(_OwnGauges(api, is_current=True))
+        + generate_latest(OwnGauges(api, is_current=True))
         + generate_latest(api.usage)
         + generate_latest(QuotaGauges(api.state))
         + generate_latest(SiteMetrics(api.core.sites))
-        + generate_latest(_ClusterGauges(status, deployments, api.state.custody.values()))
+        + generate_latest(ClusterGauges(status, deployments, api.state.custody.values()))
     )
 
 
@@ -90,7 +88,7 @@ def _exposition(text: bytes) -> web.Response:
 
 
 @dataclass
-class _OwnGauges:
+class OwnGauges:
     """Gives Prometheus what this controller knows by itself."""
 
     api: Api
@@ -147,7 +145,7 @@ def _by_state(name: str, meaning: str, counts: Mapping[Any, int]) -> GaugeMetric
 
 
 @dataclass
-class _ClusterGauges:
+class ClusterGauges:
     """Gives Prometheus the state of the cluster, read afresh at each scrape."""
 
     status: StatusView

@@ -13,6 +13,10 @@ from weightline.records.starts import EndedStart, Request, State
 
 _KINDS = (EndedStart, Request)
 DAY_S = 86_400.0
+KEEP_ENDED_S = 7 * DAY_S
+KEEP_NEWEST_ENDED = 250_000
+ENDED_SHARE, CALL_KEYS_SHARE = 1 / 8, 1 / 4
+"""Of the catalog's quota."""
 START_KEY_PREFIX = "start/"
 ONCE_KEY_PREFIX = "once/"
 CLOCK = "head/clock"
@@ -89,13 +93,15 @@ class History:
         self._saved_at = 0.0
         self._start_keys = _Series("start/", Request, START_KEY_PREFIX, DAY_S)
         self._call_keys = _Series("once/", Request, ONCE_KEY_PREFIX, DAY_S)
-        self._call_key_bytes = quota_bytes / 4
+        self._call_key_bytes = quota_bytes * CALL_KEYS_SHARE
         self._series = [
-            _Series("ended/", EndedStart, "", 7 * DAY_S, keep_newest=250_000, keep_bytes=quota_bytes / 8),
+            _Series("ended/", EndedStart, "", KEEP_ENDED_S, KEEP_NEWEST_ENDED, quota_bytes * ENDED_SHARE),
             self._start_keys,
             self._call_keys,
             _Series("brief/", Request, ONCE_KEY_PREFIX, DAY_S, None, quota_bytes / 32, BRIEF_S, minor=True),
-            _Series("refused/", EndedStart, "", 7 * DAY_S, 250_000, quota_bytes / 32, minor=True),
+            _Series(
+                "refused/", EndedStart, "", KEEP_ENDED_S, KEEP_NEWEST_ENDED, quota_bytes / 32, minor=True
+            ),
         ]
 
     @property

@@ -1,0 +1,1 @@
+"""Programs for working on Weightline. They are no part of the package."""
