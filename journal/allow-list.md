@@ -72,6 +72,30 @@ A folder cannot be both live and without one name, unless something stands in ea
 - Under an ordinary user, the one folder that holds such a file is shown entry by entry. Release 0.6.0 froze that folder, so nothing that ran then stops running.
 - The keeper enters a wrapper's private mounts to cover a replaced path there too, where it used to stay in view for good. Killing the server would have been shorter, but one edit of the runtimes file would then stop such a runtime on every machine.
 
+### A second attempt to do without covers
+
+We built two roots that never show a real folder above what the nodes keep, and ran six runtimes under root, in a project folder that holds the store and the runtimes file.
+
+| The runtime | Covers | Each such folder is a read-only tmpfs | A writable one |
+|---|---|---|---|
+| Writes into an existing folder | Runs | Runs | Runs |
+| Writes a new log, or has a new `HF_HOME` | Runs | Refused | Runs, and the files never reach the machine |
+| Writes a file after `cd` | Runs | Fails | The same loss |
+| Renames a file between two folders of the project | Runs | Fails with `EXDEV` | The same |
+| Reads a file that appears after its launch | Runs | Fails | Fails |
+
+Time is not the obstacle. With 900 entries in the folder, three medians of 11 launches were 70, 95 and 86 ms, against 78, 64 and 61 with covers, at a load average near 40. With 100 entries the noise was larger than the difference.
+
+Having the keeper bind later entries in looked as if it would turn the leak into a delay. It would not: an editor's draft is such an entry, and its bind would go on showing the file after the rename.
+
+We also tried an overlay whose *upper* layer is the real folder. Writes do reach the machine, and the cover does outlast a rename. But a draft that was once looked up still gave the new secret after the rename, `flock` was not shared with the machine,
+a socket that the server bound refused the machine's clients, and later entries stayed absent until a remount. It also needs a work folder outside the exposed one, on the same file system.
+FUSE, or a seccomp filter on every call that makes a name, would put the keeper back into the server's look-ups. Neither was built.
+
+So covers stay, but only where the folder has to be live: **a folder above what the nodes keep is shown whole only if the server may write to it, or its runtime awaits an entry there.** One that cannot be listed, or is too large, also stays whole.
+That ends the race under the systemd unit wherever root owns the folders above the store, the credentials and the runtimes file. Of the 11 kinds of replacement in `test_secrets.py`, 10 showed the new secret to such a server before, and none does now.
+The price is that such a server sees no entry that root adds to those folders later. Under root every folder is writable, so nothing changes there.
+
 A file that is mounted alone would go stale when it is replaced, as `/etc/resolv.conf` is. The keeper compares those once a second. That bears on no secret.
 
 ## A copy that comes later

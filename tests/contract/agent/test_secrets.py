@@ -40,14 +40,14 @@ CHANGES = {
 
 
 @needs_root
-@either_user
+@pytest.mark.parametrize(("user", "kind"), [(0, "secrets"), (NOBODY, "secrets"), (NOBODY, "own")])
 @pytest.mark.parametrize("change", CHANGES)
-def test_nothing_that_takes_a_hidden_name_is_ever_in_view(home, user, change):
+def test_nothing_that_takes_a_hidden_name_is_ever_in_view(home, user, kind, change):
     """No keeper runs here, so nothing can be covered afterwards."""
     hidden, before, after = CHANGES[change]
     subprocess.run(["sh", "-ec", f"{NEW}; {before}; rm -rf new etc/key"], cwd=home, check=True)
     script = "echo begun; read _; cat top/keys/key; grep -rh secret .; cat etc/public"
-    server = confined(home, user, script, secrets=[f"{home}/{hidden}"])
+    server = confined(home, user, script, **{"secrets": []} | {kind: [f"{home}/{hidden}"]})
     assert server.stdout.readline() == "begun\n"
     subprocess.run(["sh", "-ec", f"{NEW}; {after}"], cwd=home, check=True)
     assert server.communicate("\n")[0] == "open\n"
@@ -225,9 +225,21 @@ def test_the_folder_above_that_of_the_runtimes_file_stays_live(home, user):
 
 
 @needs_root
+@pytest.mark.parametrize("why", ["awaited", "unlistable"])
+def test_a_read_only_folder_above_the_store_stays_live_where_the_start_would_otherwise_fail(home, why):
+    home.chmod(0o711 if why == "unlistable" else 0o755)
+    named = [f"{home}/later"] if why == "awaited" else []
+    server = confined(home, NOBODY, "echo begun; read _; cat later store/other/w", secrets=[], named=named)
+    assert server.stdout.readline() == "begun\n"
+    write(home / "later", "made\n")
+    assert server.communicate("\n")[0] == "made\n"
+
+
+@needs_root
 @either_user
 @COVERED_LATE
-def test_a_folder_of_the_agents_is_never_in_view_in_an_exposed_folder(home, user):
+def test_a_folder_of_the_agents_is_never_in_view_in_a_folder_that_the_server_may_write_to(home, user):
+    home.chmod(0o777)
     server = confined(home, user, "echo begun; read _; cat etc/key", own=[f"{home}/etc"], secrets=[])
     assert server.stdout.readline() == "begun\n"
     (home / "etc").rename(home / "old")

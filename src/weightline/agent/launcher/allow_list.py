@@ -122,10 +122,10 @@ class AllowList:
                 self._narrow(path, wanted[path])
         covered = {path for path in own if path in self._tree.hidden and self.shows(path)}
         self.covers = sorted(path for path in covered if not _lies_in(os.path.dirname(path), covered))
-        for file in self.covers if os.geteuid() else ():
-            # They are saved anew in ordinary use. Root's servers have always been able to write beside them.
-            if os.path.isfile(file) and self.shows(folder := os.path.dirname(file)):
-                self._ways[folder] = own[file]
+        ways = self._ways_to_narrow(own)
+        self._ways |= ways
+        for folder in sorted(ways):
+            if self.shows(folder):
                 self.shown.pop(folder, None)
                 self._narrow(folder, True)
                 if folder in TEMPORARY:
@@ -139,18 +139,39 @@ class AllowList:
             link: target for link, target in self.links.items() if not (self.shows(link) or self.hides(link))
         }
 
+    def _ways_to_narrow(self, own: dict[str, str]) -> dict[str, str]:
+        """A folder above what the nodes keep stays whole only if the server may make or await entries in it.
+
+        No other folder needs a cover, which a rename would lift. journal/allow-list.md has the alternatives.
+        """
+        above = {folder: path for name, path in own.items() for folder in _folders_above(name)}
+        ways = {
+            folder: path
+            for folder, path in above.items()
+            if self.shows(folder)
+            and not (folder in self._awaited or self.hides(folder) or _lies_in(folder, self._tree.opaque))
+            and not os.access(folder, os.W_OK)
+            and self._can_narrow(folder)
+        }
+        # Files are saved anew in ordinary use. Root's servers have always been able to write beside them.
+        files = filter(os.path.isfile, self.covers if os.geteuid() else ())
+        return ways | {os.path.dirname(file): own[file] for file in files}
+
+    def _can_narrow(self, folder: str) -> bool:
+        return os.access(folder, os.R_OK | os.X_OK) and len(self._tree.names(folder)) <= _MOST_ENTRIES
+
     def _narrow(self, path: str, is_folder: bool) -> None:
         """A cover would be lost when somebody replaces the secret, or a folder above it. This cannot be."""
         if not is_folder or path not in self._ways:
             self.shown[path] = is_folder
             return
-        if not os.access(path, os.R_OK | os.X_OK) or len(names := self._tree.names(path)) > _MOST_ENTRIES:
+        if not self._can_narrow(path):
             raise Unhideable(
                 f"cannot hide {self._ways[path]} from the server, whose runtime needs {path}; move it out of "
                 f"that folder, which has over {_MOST_ENTRIES} entries or cannot be listed"
             )
         self.narrowed.add(path)
-        for entry in (f"{path}/{name}" for name in names):
+        for entry in (f"{path}/{name}" for name in self._tree.names(path)):
             if not self.hides(entry) and (found := self._tree.look(entry)):
                 if isinstance(found, str):
                     self.links[entry] = found
