@@ -62,6 +62,33 @@ Two more changes concern the kernel's own unmapping. A locked mapping now declin
 That setting is the whole host's, so we have not tried it, and go by the kernel's manual. And a page that was only moved between the launch's check and the lock used to make the start wait for the disk. A test met that once, on a busy host.
 Such blocks are now hashed again under the lock.
 
+## The 20 ms that stay open without the host's setting
+
+When compaction splits a large page of a file, the kernel unmaps it from everybody, and nothing maps it again before the mapper's next look. We looked for an ordinary design that closes this without a wait for the disk, and found none.
+The figures are three runs each on 256 MiB of ext4, on a loaded host.
+
+| Option | Why it does not do |
+|---|---|
+| Find out afterwards that a page came from the disk, by the server's count of blocks read or by the page's frame number | The server has used the bytes by then. The read of the disk already finds the rot afterwards |
+| Write copies in pages of 4 KiB, which are moved without being unlocked | Writing takes 445 to 602 ms in place of 99 to 146 (with outliers of 448 and 702), and locking 16 to 28 ms in place of 0.1 to 0.4. That is 9 to 15 s before a start on 140 GB is offered. Read-ahead brings a file back in large pages anyway |
+| Split the large pages before the lock, with `MADV_COLD` on a part of each | It took 21 to 25 ms, and unmapped all 256 MiB, which ends their proof. Mapping and locking again took 18 to 56 ms, and the whole copy would need a new hash |
+| Shield only what lies in pages of 2 MiB, of which we saw none unmapped | Everything else then waits for the disk, and the kernel gives such pages only when it has them |
+
+So the installation's setting stays the cure, and the test stays marked as failing.
+
+## A lost lock that routers cannot hear of
+
+A server that loses its lock leaves the endpoints, which takes a catalog. One that its agent restarts is reached from its launch on, so it went on answering from a disk that had not been read. So did any warm start while the catalog was away.
+
+| Option | Verdict |
+|---|---|
+| Read the disk before every restart | Each restart waits for a whole read, and ordinary starts stay open |
+| Kill the server, and restart it | It costs an engine's start for a mere doubt, and a start outside a deployment would be gone for good |
+| The keeper stops all its processes until the disk has been read | Chosen. It is a note in the record like the hold on direct reads, so it outlasts the agent, and missed health checks do not count |
+
+A keeper cannot stop what a daemon runs, so such a server is now restarted only after the read, even with `direct_io = false`. A restarted server's attachments were loaded before their locks, and are now read first too.
+A `pin` start and a daemon's first run can still be withdrawn only through the catalog.
+
 ## Smaller decisions
 
 - **A mapper outlives its agent** while it has locks. It compares each file with the disk itself and then ends, so no later agent has to find it. The next agent cannot know that it is there, and so keeps the start out of the endpoints for one read.

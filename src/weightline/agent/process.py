@@ -266,6 +266,8 @@ class Agent:
                 self._servers.launch(start, copy.manifest, copy.staged, action.unconfirmed)
             case actions.ReleaseReads():
                 self._servers.release_reads(action.start_id, action.load)
+            case actions.PauseServer():
+                self._servers.pause(action.start_id, action.load)
             case actions.MoveLoad(wanted=wanted):
                 held = self._state.store.usage.copies.get(wanted.version)
                 self._servers.move_load(action, held.manifest if held else None)
@@ -385,8 +387,9 @@ class Agent:
         self_checking = frozenset(key for key in names if names[key] in CHECKSUMS)
         cache_only = frozenset(key for key in loadings if runtimes[names[key]].direct_io is False)
         prestarting = frozenset(key for key in loadings if runtimes[names[key]].prestart)
-        unheld = (key for key in loadings if runtimes[names[key]].daemon or not self._servers.can_hold_reads)
-        unshielded = frozenset(unheld) - cache_only - self_checking
+        unheld = frozenset(() if self._servers.can_hold_reads else loadings) - cache_only - self_checking
+        # What a daemon runs can be neither held nor paused.
+        unshielded = unheld | {key for key in loadings if runtimes[names[key]].daemon}
         self._emit(events.RuntimesLoaded(loadings, self_checking, cache_only, prestarting, unshielded))
 
     def _samples(self) -> list[metrics.Sample]:

@@ -3,6 +3,7 @@
 import asyncio
 import sys
 
+import psutil
 import pytest
 
 from tests.support.agent.confined import home, shell
@@ -165,3 +166,23 @@ async def test_an_ordinary_wrapper_is_not_held(home):
         start = agent.launch("r", unconfirmed=True)
         await until(lambda: agent.seen(start, ServerReady) or agent.seen(start, ReadsWaiting))
         assert not agent.seen(start, ReadsWaiting)
+
+
+@pytest.mark.parametrize("settings", [{}, {"direct_io": False}])
+async def test_all_of_a_paused_server_stands_still_until_some_agent_releases_it(home, settings):
+    def stopped() -> set[bool]:
+        return {process.status() == psutil.STATUS_STOPPED for process in processes}
+
+    runtimes = {"r": shell("setsid sleep 600 & true", **settings)}
+    async with launcher(home, runtimes) as agent:
+        start = await agent.run("r", unconfirmed=True)
+        notes = agent.servers._supervisors[start]._keeper.notes
+        processes = psutil.Process(notes.parent).children(recursive=True)
+        agent.servers.pause(start)
+        await until(lambda: stopped() == {True})
+        assert len(processes) == 2 and notes.is_held, "its missed health checks must not count"
+    async with launcher(home, runtimes) as agent:
+        await agent.next(start, ReadsWaiting)
+        assert stopped() == {True}
+        agent.servers.release_reads(start)
+        await until(lambda: stopped() == {False})

@@ -69,8 +69,13 @@ class Server:
     ready: bool = False
     stopping: bool = False
     killed: bool = False
+    pauses: set[LoadKey | None] = field(default_factory=set)
     loads: dict[LoadKey, ServerLoad] = field(default_factory=dict)
     """In the order of their last requests."""
+
+    @property
+    def is_paused(self) -> bool:
+        return any(each.unconfirmed for key, each in {None: self, **self.loads}.items() if key in self.pauses)
 
     @property
     def has_wrong_bytes(self) -> bool:
@@ -240,6 +245,8 @@ class FakeAgent:
                 case actions.ReleaseReads():
                     assert not self._old_rot(action.start_id), "direct reads were let onto a rotten disk"
                     self.servers[action.start_id].unconfirmed = False
+                case actions.PauseServer():
+                    self.servers[action.start_id].pauses.add(action.load)
                 case actions.StopServer():
                     self.servers[action.start_id].stopping = True
                 case actions.KillServer():

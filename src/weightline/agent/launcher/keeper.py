@@ -136,6 +136,7 @@ class _Parent:
         self._failure = b""
         self._private: PrivateCopy | None = None
         self._hold: Hold | None = None
+        self._is_paused = False
         self._root: Upkeep | None = None
         self._needs_loader = False
         self._loader: Loader | None = None
@@ -210,6 +211,9 @@ class _Parent:
 
     def _heed_agent(self) -> None:
         notes = self._reader.read()[1]
+        if notes.is_paused != self._is_paused:
+            self._is_paused = notes.is_paused
+            self._signal_all(signal.SIGSTOP if notes.is_paused else signal.SIGCONT)
         if self._hold and not notes.must_hold:
             self._hold.release()
         if self._loader:

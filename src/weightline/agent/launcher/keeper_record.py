@@ -135,7 +135,7 @@ class Notes(SimpleNamespace):
     ready: bool = False
     """The server has printed its `ready_text`, or has begun to run if it has none."""
     has_served: bool = False
-    """An agent has found the server ready. Agents write only this note and the next seven."""
+    """An agent has found the server ready. Agents write only this note and the next eight."""
     unconfirmed: bool | None = None
     """The disk beneath its copies has yet to be read. An agent of 0.6.0 did not say."""
     unhealthy: bool = False
@@ -150,6 +150,8 @@ class Notes(SimpleNamespace):
     """The fields of each load's `Request`."""
     unread: dict[Key, bool]
     """The loads beneath whose copies the disk has yet to be read."""
+    pauses: dict[Key | None, bool]
+    """The server stands still while any of these loads is unread. None stands for its launch's copies."""
     progress: dict[Key, tuple[str, str | None, bool]]
     """The arguments of each load's `Progress`. An agent deletes it along with the request."""
     serves: str | None = None
@@ -172,15 +174,19 @@ class Notes(SimpleNamespace):
     """The copy failed to reach the disk, so the server never started."""
 
     def __init__(self) -> None:
-        super().__init__(requests={}, unread={}, progress={}, pins={})
+        super().__init__(requests={}, unread={}, pauses={}, progress={}, pins={})
 
     @property
     def must_hold(self) -> bool:
         return self.unconfirmed is not False or bool(self.unread)
 
     @property
+    def is_paused(self) -> bool:
+        return any(key in self.unread if key else self.unconfirmed for key in self.pauses)
+
+    @property
     def is_held(self) -> bool:
-        return self.reads_wait and self.must_hold
+        return self.is_paused or (self.reads_wait and self.must_hold)
 
     def stage_of(self, key: Key) -> str | None:
         return self.progress[key][0] if key in self.progress else None

@@ -242,6 +242,11 @@ class Servers:
             with suppress(OSError):  # The next agent then reads the disk once more.
                 self._book.put(start_id, entry._replace(unconfirmed=False))
 
+    def pause(self, start_id: str, load: LoadKey | None = None) -> None:
+        """Until `release_reads`."""
+        if supervisor := self._supervisors.get(start_id):
+            supervisor.pause(load)
+
     def stop(self, start_id: str, reason: Reason | None = None) -> None:
         if supervisor := self._supervisors.get(start_id):
             supervisor.stop(reason)

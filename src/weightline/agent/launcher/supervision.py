@@ -30,7 +30,7 @@ from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import MoveLoad
-from weightline.records.loads import MAIN, Wanted
+from weightline.records.loads import MAIN, LoadKey, Wanted
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
 
@@ -101,12 +101,20 @@ class Supervisor:
             self._trouble = failure and _unhealthy(failure)
 
     def note_unconfirmed(self, unconfirmed: bool) -> None:
-        if self._launched.holds_reads and not unconfirmed:
+        if (self._launched.holds_reads or self._keeper.notes.pauses) and not unconfirmed:
             with suppress(OSError):
                 self._keeper.ask(unconfirmed=False)
                 self._keeper.read()
         else:
             self._keeper.tell_next_agent(unconfirmed=unconfirmed)
+
+    def pause(self, load: LoadKey | None) -> None:
+        if self._launched.is_confined and not self._launched.clean_up:
+            try:
+                self._keeper.ask(pauses={load: True})
+                self._keeper.read()
+            except OSError:
+                self._keeper.kill()
 
     def stop(self, reason: Reason | None = None) -> None:
         """A `reason` fails the start, even if this agent does not live to say so."""
@@ -130,7 +138,7 @@ class Supervisor:
 
     async def run(self) -> Reason:
         """Returns how the server ended, once nothing of it is left."""
-        if self._launched.holds_reads or self._keeper.notes.requests:
+        if self._launched.holds_reads or self._keeper.notes.requests or self._keeper.notes.pauses:
             self._keeper.ask()  # An earlier agent may have died between a note and its signal.
         if self._stop_reason:
             self._emit(events.ServerTrouble(self._id, self._stop_reason, fatal=True))

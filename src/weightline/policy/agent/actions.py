@@ -317,6 +317,13 @@ class ReleaseReads(Data):
     """If it is this load's copy, and not those of the launch."""
 
 
+class PauseServer(Data):
+    """Makes a server stand still until the ReleaseReads with the same fields, whichever agent sends that."""
+
+    start_id: str
+    load: LoadKey | None = None
+
+
 class MoveLoad(Data):
     """Has a server's keeper take a load to a goal. Answered by LoadMoved, unless the server ends first.
 
@@ -426,6 +433,7 @@ Action = (
     | DiscardServer
     | Launch
     | ReleaseReads
+    | PauseServer
     | MoveLoad
     | ForgetLoad
     | BeginPrestart

@@ -4,17 +4,19 @@ A check through the page cache says nothing of what a server reads once a page h
 bypasses the cache. So each file is read from the disk itself after its start has come to the machine.
 A server is offered before that only while it is *shielded*: the pages of every unread file are locked, and it
 cannot read past them. Such a read is in no hurry, and leaves the disk to others.
+A server that loses its lock leaves the endpoints. If routers would not hear of that, it is also paused.
 journal/warm-starts.md has the reasons.
 """
 
 from collections.abc import Collection, Iterable, Mapping
 from math import inf
 
-from weightline.policy.agent.actions import ActionQueue, ReleaseReads
+from weightline.policy.agent.actions import ActionQueue, PauseServer, ReleaseReads
 from weightline.policy.agent.disk_usage import Copy, HeldFile
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.memory import Memory
 from weightline.policy.agent.pins import Hold
+from weightline.policy.agent.restarts import AWAY_AFTER_S
 from weightline.policy.agent.store import Store
 from weightline.policy.agent.verifier import Confirmation, Verifier
 from weightline.records.reasons import Code, Reason
@@ -90,6 +92,15 @@ class Beneath:
                     hold.phase, hold.reason = Phase.READY, None
                 elif now >= hold.ready_at + EXPLAIN_AFTER_S:
                     hold.reason = _READY
+
+    def pause_unlocked(self, holds: Iterable[Hold], orders_age_s: float, now: float) -> None:
+        """Routers have a restarted server's port from its launch, and keep any while the catalog is away."""
+        lost = self._memory.locks.lost
+        for hold in holds if lost else ():
+            is_reached = hold.restart or (hold.ready_at <= now and orders_age_s >= AWAY_AFTER_S)
+            if is_reached and hold.page_lock in lost and hold.unconfirmed and not hold.was_paused:
+                hold.was_paused, hold.held_since = True, min(hold.held_since, now)
+                self._actions_due.add(PauseServer(*hold.address))
 
     def read(
         self, holds: Iterable[Hold], first: Mapping[str, float], others: Mapping[str, float], now: float

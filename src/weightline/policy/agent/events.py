@@ -50,7 +50,7 @@ class RuntimesLoaded(Data):
     """The runtimes that say that their servers never read past the page cache."""
     prestarting: frozenset[str | None] = frozenset()
     unshielded: frozenset[str | None] = frozenset()
-    """The runtimes whose servers nothing here can keep from reading past the page cache."""
+    """The runtimes whose servers nothing here can keep from reading past the page cache, or pause."""
 
 
 class CachesFound(Data):

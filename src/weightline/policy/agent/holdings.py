@@ -296,9 +296,11 @@ class Holdings:
         if not (orders and orders.custody and ordered and ordered.spec == hold.start.spec):
             return
         if restart := restarts.after(ordered, hold.reason, hold.restart):
-            self.holds[event.start_id] = Hold(ordered, Phase.PINNED, restart=restart)
-            self.loads.rule_out(self.holds[event.start_id], hold.blamed)
+            again = self.holds[event.start_id] = Hold(ordered, Phase.PINNED, restart=restart)
+            self.loads.rule_out(again, hold.blamed)
             self.loads.obey(replace(orders, starts=(ordered,)))
+            for load in again.loads.values():
+                load.restart = restart if load.key[0] else None  # Routers know its attachments too.
 
     def advance(
         self,

@@ -20,6 +20,7 @@ class Locks:
         self._actions_due = actions_due
         self._files: dict[int, set[HeldFile]] = {}
         self._pending: dict[int, Mapping[int, HeldFile]] = {}
+        self.lost: set[int] = set()
 
     def files(self) -> set[HeldFile]:
         return set().union(*self._files.values())
@@ -46,13 +47,15 @@ class Locks:
             self._files[job] &= {asked[number] for number in numbers}
 
     def lose(self, jobs: Iterable[int]) -> None:
-        for job in jobs:
-            self._files.get(job, set()).clear()
+        for job in self._files.keys() & jobs:
+            self._files[job].clear()
+            self.lost.add(job)
 
     def release_all_but(self, in_use: Collection[int]) -> None:
         for job in [job for job in self._files if job not in in_use]:
             del self._files[job]
             self._pending.pop(job, None)
+            self.lost.discard(job)
             self._actions_due.add(UnlockPages(job))
 
 

@@ -390,6 +390,7 @@ class AgentState:
         holds = list(everyone) if in_doubt else self.holdings.unsettled()
         self.holdings.advance(holds, self.incarnation, self.store.may_be_sound, damaged, blind, now)
         self._beneath.offer(holds, now)
+        self._beneath.pause_unlocked(holds, self.holdings.orders_age_s, now)
         # Before the store's work is ordered, since no locked file may be deleted.
         locks_in_use = {hold.page_lock for hold in everyone if hold.page_lock and hold.phase in PINNING}
         self.memory.locks.release_all_but(locks_in_use)

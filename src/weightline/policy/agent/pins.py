@@ -57,6 +57,8 @@ class Hold:
     """Its keeper holds its direct reads for as long. It is None until the launcher has said."""
     held_since: float = inf
     """Since when its server has stood still for that."""
+    was_paused: bool = False
+    """It lost its lock where routers would still have reached it."""
     unchecked: bool = False
     endpoint: str | None = None
     meeting: Meeting | None = None

@@ -185,3 +185,36 @@ def test_another_starts_check_does_not_launch_it_before_its_lock():
     other = scene.queue(scene.manifests["m:1"], runtime="held")
     scene.settle(scene.agent.read_chores)
     assert scene.phase(other) is Phase.PINNED and scene.agent.launches == [name]
+
+
+@pytest.mark.parametrize("runtime", ["held", "cached", "prestart"])
+@pytest.mark.parametrize("has_rotted", [False, True])
+def test_it_stands_still_from_the_loss_of_its_lock_until_its_disk_is_found_right(runtime, has_rotted):
+    scene, name = crashed_while_resident(runtime, has_rotted)
+    tick(scene, 2)
+    scene.settle(lambda: [] if name in scene.agent.servers else scene.agent.chores())
+    server = scene.agent.servers[name]
+    assert server.unconfirmed and not server.is_paused
+    scene.agent.kill_mapper()
+    assert server.is_paused
+    scene.settle()
+    assert (server.is_paused, scene.phase(name)) == (has_rotted, Phase.EXITED if has_rotted else Phase.READY)
+
+
+def test_it_is_not_given_an_attachment_again_before_the_disk_beneath_that_has_been_read():
+    scene, name = crashed_while_resident("held", has_rotted=False)
+    tick(scene, 2)
+    scene.manifests["lora:1"] = manifest_of("lora:1", lora=300 * MB)
+    scene.attachments[name] = (Wanted("lora", "lora:1", 1),)
+    scene.send_orders()
+    for _ in range(3):
+        scene.settle()
+        scene.wait(200)
+    assert scene.holding(name).loads[0].step is Step.LOADED
+    scene.wait(1)
+    scene.agent.end_server(name)
+    tick(scene, 2)
+    while chores := scene.agent.chores():
+        chores[0]()
+        assert not any(x.unconfirmed for each in scene.agent.servers.values() for x in each.loads.values())
+    assert scene.holding(name).loads[0].step is Step.LOADED

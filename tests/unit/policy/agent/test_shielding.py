@@ -125,6 +125,18 @@ def test_once_the_lock_is_in_doubt_it_is_not_offered_until_the_disk_has_been_rea
     assert is_offered(scene, start) and sorted(scene.agent.hashed) == ["a", "b"]
 
 
+def test_one_that_has_lost_its_lock_is_paused_only_if_routers_cannot_be_told(scene):
+    server = scene.agent.servers[start := started(scene)]
+    scene.agent.tell(events.Tick(orders_age_s=60))
+    scene.agent.tell(events.Tick(orders_age_s=0))
+    scene.agent.kill_mapper()
+    assert not server.is_paused
+    scene.agent.tell(events.Tick(orders_age_s=60))
+    assert server.is_paused
+    scene.settle()
+    assert is_offered(scene, start) and not server.is_paused
+
+
 def test_a_stream_of_warm_starts_takes_a_tenth_of_the_disks_time_and_each_is_read_for(scene):
     starts, busy_s = [], 0
     for second in range(1, 401):
