@@ -1,4 +1,4 @@
-"""The fault suite. docs/concepts/promises.md says what it checks and how to run it."""
+"""The fault suite. docs/internals/testing.md says what it checks and how to run it."""
 
 import asyncio
 import os

@@ -1,4 +1,4 @@
-"""The fault suite for replicas of several machines. docs/concepts/groups.md says what it checks."""
+"""The fault suite for replicas of several machines. docs/concepts/promises.md says what it checks."""
 
 import sys
 from functools import partial

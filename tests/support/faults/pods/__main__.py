@@ -1,4 +1,4 @@
-"""The fault suite for Kubernetes Pods. docs/concepts/promises.md says what it checks and how to run it."""
+"""The fault suite for Kubernetes Pods. docs/internals/testing.md says what it checks and how to run it."""
 
 import asyncio
 import logging

@@ -1,4 +1,4 @@
-"""The fault suite for sites. docs/concepts/shared-versions.md says what it checks."""
+"""The fault suite for sites. docs/concepts/promises.md says what it checks."""
 
 import sys
 import tempfile
