@@ -286,6 +286,6 @@ def inability(cache: SchedulerCache, replica: Start) -> Reason | None:
     for machine in filter(None, map(cache.state.machines.get, replica.machines)):
         if not machine.spec.can(Ability.ATTACH, replica.spec.runtime):
             runtime = replica.spec.runtime or machine.spec.default_runtime
-            message = f"the runtime {runtime} on {machine.name} has no `on_attach` and `on_detach`"
+            message = f"the runtime {runtime} on {machine.name} has no `on_attach`"
             return Reason(Code.CONFLICT, message, CANNOT_ATTACH)
     return None

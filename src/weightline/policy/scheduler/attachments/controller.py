@@ -210,7 +210,7 @@ class Attachments:
         if reason:
             raise WeightlineError.of(reason)
         if not any(each.spec.can(Ability.ATTACH, runtime) for each in self._state.machines.values()):
-            message = f"the runtime of {target} has no `on_attach` and `on_detach` on any machine"
+            message = f"the runtime of {target} has no `on_attach` on any machine"
             raise WeightlineError(Code.CONFLICT, message, CANNOT_ATTACH)
 
     def _check_name(self, target: Target, alias: str) -> None:
