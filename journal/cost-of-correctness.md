@@ -1,6 +1,6 @@
 # What the fixes after 0.5.0 cost
 
-Each entry in [bugs/](bugs) has its own cost. [The manual](../docs/reference/performance.md#what-the-checks-of-060-cost) has the latest measurement of all of them together.
+Each entry in [bugs/](bugs) has its own cost. [The manual](../docs/reference/performance.md) has the latest measurement of all of them together.
 These are the earlier ones. Each ran on an idle host with 32 cores, in turn with 0c1bacd, three times each.
 
 | Commit | Figure | 0.5.0 | With the fixes |

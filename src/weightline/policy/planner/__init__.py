@@ -1,4 +1,6 @@
-"""Placement and caching, decided together. docs/concepts/placement.md gives the rules and their reasons.
+"""Placement and caching, decided together.
+
+docs/concepts/placement.md gives the rules, and journal/warm-copies.md their reasons.
 
 `index` knows what is where. `placement` chooses machines for starts, and `caching` decides what to fetch
 and load ahead of them. `advice` tells the agents, and `Planner` is the face of all four.
