@@ -26,7 +26,7 @@ the orders, and sends a command to adopt what they lack. Either can be first:
 2. A start is placed only if the report that shows its pin shows no live server on its GPUs. Until then it is queued, and an adoption moves it.
 3. So a placed rival can only mean that the adoption is late, and it is dropped.
 
-Rule 2 costs nothing otherwise, since GPUs are handed out only after an exit is reported. `tests/unit/policy/scheduler/test_restore.py` runs the real agent
+Rule 2 costs nothing otherwise, since GPUs are handed out only after an exit is reported. `tests/simulation/scheduler/test_restore.py` runs the real agent
 and scheduler through restores to random backups, with both ways delayed. 600 seeds pass. Of the 30 in CI, 7 fail without rule 2 and 4 without rule 3.
 None fails without rule 1, because that agent reports again, so it has a test of its own.
 

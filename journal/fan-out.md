@@ -9,7 +9,7 @@ libtorrent at 1.55x. The aim was the first figure with a swarm's steadiness.
 
 Unless marked otherwise, figures are single runs of `bench/fanout.py` (transfer only, encrypted) on a quiet 32-core EPYC
 virtual machine, as the p99 of starts over the floor. "Shared" marks a machine under other load. "Model" marks the fluid
-model in `tests/unit/policy/fanout/test_fanout.py`, which has no latency and no noise.
+model in `tests/simulation/fanout/test_fanout.py`, which has no latency and no noise.
 
 ## The shape
 

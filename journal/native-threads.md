@@ -73,7 +73,7 @@ Trials on a relay that the processor limited took it from 5.6 to 4.3 GB/s, so su
 
 ## When the processor is the limit
 
-The planner may always blame one machine against the link's nominal rate. With every feed below that rate it blamed them in turn, which the fluid model in `tests/unit/policy/fanout/test_fanout.py` reproduces.
+The planner may always blame one machine against the link's nominal rate. With every feed below that rate it blamed them in turn, which the fluid model in `tests/simulation/fanout/test_fanout.py` reproduces.
 Dropping the nominal rate would hide a slow machine in a small burst. So each stripe now reports whether its thread mostly runs, waits for a core or keeps to its share, and the planner goes by that.
 
 ## What went wrong

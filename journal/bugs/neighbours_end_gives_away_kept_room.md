@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Claims on machines with spare room [kept everybody from idle GPUs](sound_roll_closes_idle_machines.md), in sound rolls too.
 
-**Test.** `test_the_freed_gpu_is_kept_when_another_server_on_its_machine_ends` in `tests/unit/policy/scheduler/test_room_on_broken_machines.py`, as an expected failure.
+**Test.** `test_the_freed_gpu_is_kept_when_another_server_on_its_machine_ends` in `tests/simulation/scheduler/test_room_on_broken_machines.py`, as an expected failure.
 
 **Scripts.** `neighbours_end_gives_away_kept_room`, which still exits 1.

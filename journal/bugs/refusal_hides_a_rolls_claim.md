@@ -8,7 +8,7 @@
 
 **Fix.** The refusal of a start also names a machine that a roll keeps. It does not work out whether the start would have fitted there.
 
-**Test.** `test_a_refusal_names_the_machine_that_a_roll_keeps` in `tests/unit/policy/scheduler/test_room_on_broken_machines.py`.
+**Test.** `test_a_refusal_names_the_machine_that_a_roll_keeps` in `tests/simulation/scheduler/test_room_on_broken_machines.py`.
 
 **Cost.** None.
 

@@ -17,7 +17,7 @@ Giving the room up once a replacement had been started was not enough either, be
 **Still open.** The room is given up once the new replica has run for 3 s and passed a health check. A machine that ends it later is like one that breaks after the roll.
 It is also given up if [more room comes free on its machine](neighbours_end_gives_away_kept_room.md).
 
-**Test.** `tests/unit/policy/scheduler/test_room_on_broken_machines.py`.
+**Test.** `tests/simulation/scheduler/test_room_on_broken_machines.py`.
 
 **Cost.** On a full fleet, a sound roll that moves a replica to another machine keeps the freed one closed to others for one load.
 

@@ -8,7 +8,7 @@
 
 **Fix.** No machine is claimed for the good release if it has more room for that release than the roll has freed. A roll that may not dip makes no such claim.
 
-**Test.** `test_a_sound_roll_closes_no_machine_with_idle_gpus` in `tests/unit/policy/scheduler/test_room_on_broken_machines.py`.
+**Test.** `test_a_sound_roll_closes_no_machine_with_idle_gpus` in `tests/simulation/scheduler/test_room_on_broken_machines.py`.
 
 **Cost.** Idle GPUs that are too few for a replica of the good release can still be closed for one drain and one load.
 
