@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo demo-kubernetes test test-vllm test-image lint docs lock
+.PHONY: setup demo demo-kubernetes test test-unit test-vllm test-image lint docs lock
 
 setup: .venv/installed
 
@@ -17,9 +17,13 @@ demo: setup
 demo-kubernetes: setup
 	$(BIN)/python -m tests.system.kubernetes.demo
 
-# A test cluster is a dozen processes, so one test worker gets four cores.
+# A test cluster is a dozen processes, so one test worker gets four cores. tests/support/ordering.py orders the files.
 test: setup
-	$(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile
+	$(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile --no-loadscope-reorder
+
+# It takes under a minute on four cores.
+test-unit: setup
+	$(BIN)/pytest tests/unit -n $$(nproc) --maxprocesses 8 --dist worksteal
 
 # It installs 3.5 GB on first use, and takes six to ten minutes.
 test-vllm: setup

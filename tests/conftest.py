@@ -1,4 +1,4 @@
-"""Fixtures that bring up real local clusters, and leave no process behind."""
+"""The order of the files, and fixtures that bring up real local clusters and leave no process behind."""
 
 import tempfile
 from collections.abc import Iterator
@@ -8,8 +8,14 @@ from pathlib import Path
 import pytest
 
 from tests.support.clusters.local import Up
+from tests.support.ordering import turns
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    turn = turns({item.path for item in items})
+    items.sort(key=lambda item: (turn[item.path], item.path))
 
 
 @contextmanager

@@ -8,7 +8,7 @@ from tests.support.agent.fake_agent import Chore, FakeAgent
 from weightline.policy.agent import events
 from weightline.records.custody import CustodyOrders
 from weightline.records.guidance import Guidance, Wants
-from weightline.records.loads import Wanted
+from weightline.records.loads import MAIN, Goal, Wanted
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
@@ -152,3 +152,17 @@ class Scene:
         for holding in message.holdings:
             if holding.phase is Phase.PINNED and (unlisted := {*holding.spec.versions} - {*self.inventory}):
                 assert self.agent.disk_is_slow and unlisted == {holding.spec.version}
+
+
+def order(
+    scene: Scene, start: str, name: str, manifest: Manifest, goal: Goal = Goal.LOADED, serial=1
+) -> Wanted:
+    scene.manifests[manifest.version] = manifest
+    wanted = Wanted(name, manifest.version, serial, goal)
+    if name == MAIN:
+        scene.change(start, reload=wanted)
+    else:
+        others = (each for each in scene.attachments.get(start, ()) if each.key != wanted.key)
+        scene.attachments[start] = (*others, wanted)
+        scene.send_orders()
+    return wanted

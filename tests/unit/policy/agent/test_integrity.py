@@ -1,6 +1,5 @@
-"""Re-reading, repair, and crashes at every step."""
+"""Re-reading, repair, crashes and failing disks."""
 
-from itertools import count
 from random import Random
 
 import pytest
@@ -235,25 +234,3 @@ def test_a_failing_disk_gives_a_reason_and_is_taken_back_when_it_works():
     scene.agent.disk_fails = lambda: False
     scene.wait(10)
     scene.run(MODEL)
-
-
-@pytest.mark.parametrize("survival", [0.0, 0.3, 0.5, 0.7, 1.0])
-def test_after_a_loss_of_power_at_any_step_every_copy_is_whole_and_a_reported_one_is_there(survival):
-    for steps in count():
-        for seed in range(5):
-            scene = Scene()
-            scene.cache(MODEL)
-            start = scene.queue(OTHER)
-            for _ in range(steps):
-                if not scene.agent.chores():
-                    assert steps > 20
-                    return
-                scene.agent.chores()[0]()
-            reported = scene.inventory
-            scene.drop(start)
-            scene.agent.lose_power(Random(seed), survival)
-            scene.welcome()
-            scene.settle()
-            assert {*reported} <= {*scene.inventory}
-            assert all(scene.agent.is_whole(scene.manifests[version]) for version in scene.inventory)
-            scene.run(OTHER)

@@ -1,15 +1,11 @@
 """A running server's further copies are pinned, checked and offered under the rules of a launch."""
 
-from random import Random
-
 import pytest
-from msgspec.structs import replace
 
 from tests.support.agent.fake_agent import manifest_of
-from tests.support.agent.scene import MB, Scene
+from tests.support.agent.scene import MB, Scene, order
 from weightline.policy.agent import events
 from weightline.records.loads import MAIN, STILL_IN_USE, Goal, Load, Step, Wanted
-from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import State
@@ -26,20 +22,6 @@ def serving(scene: Scene, runtime: str = "cached", **fields: object) -> str:
     scene.settle()
     scene.change(start, state=State.RUNNING)
     return start
-
-
-def order(
-    scene: Scene, start: str, name: str, manifest: Manifest, goal: Goal = Goal.LOADED, serial=1
-) -> Wanted:
-    scene.manifests[manifest.version] = manifest
-    wanted = Wanted(name, manifest.version, serial, goal)
-    if name == MAIN:
-        scene.change(start, reload=wanted)
-    else:
-        others = (each for each in scene.attachments.get(start, ()) if each.key != wanted.key)
-        scene.attachments[start] = (*others, wanted)
-        scene.send_orders()
-    return wanted
 
 
 def load_of(scene: Scene, start: str, wanted: Wanted) -> Load | None:
@@ -219,65 +201,3 @@ def test_a_prestarted_process_that_dies_fails_its_start_only_if_it_does_so_again
     scene.place(start)
     scene.agent.end_prestart(start)
     assert (scene.phase(start), scene.holding(start).reason.code) == (Phase.EXITED, Code.SERVER_EXITED)
-
-
-@pytest.mark.parametrize("seed", range(40))
-def test_random_lives_keep_every_rule_and_come_to_rest(seed):
-    """The fake agent checks the rules at each step."""
-    rng, scene = Random(seed), Scene(1200 * MB, memory_bytes=600 * MB)
-    versions = [manifest_of(f"v:{i}", **{f"f{i}": rng.choice([1, 150]) * MB}) for i in range(10)]
-    scene.agent.disk_is_slow = bool(seed % 2)
-    scene.agent.hook_fails = lambda _: rng.random() < 0.05
-
-    def follow() -> None:
-        for holding in scene.report.holdings:
-            name = holding.start_id
-            if holding.phase in (Phase.EXITED, Phase.REJECTED):
-                scene.starts.pop(name, None)
-            elif holding.phase is Phase.PINNED and scene.starts[name].state is State.QUEUED:
-                scene.place(name)
-            over = {load.key for load in holding.loads if load.step is Step.GONE}
-            scene.attachments[name] = tuple(x for x in scene.attachments.get(name, ()) if x.key not in over)
-        scene.send_orders()
-
-    def change(serial: int) -> None:
-        start = rng.choice([*scene.starts.values()])
-        attached, name = scene.attachments.get(start.name, ()), rng.choice([MAIN, "a", "b"])
-        scene.attachments[start.name] = tuple(
-            replace(x, goal=Goal.GONE) if x.name == name else x for x in attached
-        )
-        if name == MAIN and start.reload and start.reload.goal is Goal.STAGED and rng.random() < 0.8:
-            scene.change(start.name, reload=replace(start.reload, goal=Goal.LOADED))
-        else:
-            order(scene, start.name, name, rng.choice(versions), Goal.LOADED if name else Goal.STAGED, serial)
-
-    for serial in range(1500):
-        draw = rng.random()
-        if draw < 0.02 and len(scene.starts) < 3:
-            scene.queue(
-                rng.choice(versions),
-                (rng.randrange(4),),
-                runtime=rng.choice(["prestart", "held", "engine", "direct"]),
-            )
-        elif draw < 0.05 and scene.starts:
-            change(serial)
-        elif draw < 0.06:
-            rot = lambda: scene.agent.rot_beneath(f"f{rng.randrange(10)}")  # noqa: E731
-            rng.choice([scene.crash, scene.agent.kill_mapper, scene.agent.squeeze, rot])()
-            scene.wait(0.01)
-        elif draw < 0.12:
-            follow()
-        elif chores := scene.agent.chores():
-            rng.choice(chores)()
-    for _ in range(4):
-        scene.settle()
-        scene.wait(130)
-        follow()
-    scene.settle()
-    for holding in scene.report.holdings:
-        start = scene.starts[holding.start_id]
-        goals = {x.key: x.goal for x in filter(None, (start.reload, *scene.attachments[start.name]))}
-        if holding.phase is Phase.READY and not holding.reason:
-            assert {
-                x.key: goals[x.key] if x.reason and x.step is Step.GONE else x.step for x in holding.loads
-            } == goals

@@ -1,0 +1,41 @@
+"""The order in which the workers take the test files."""
+
+from collections import defaultdict
+from pathlib import Path
+
+from tests.support.paths import REPOSITORY
+
+TESTS = REPOSITORY / "tests"
+LONGEST = [
+    TESTS / name
+    for name in (
+        "system/faults/test_storms.py",
+        "simulation/test_simulation.py",
+        "system/agent/test_as_ordinary_user.py",
+        "system/kubernetes/test_real_kubelet.py",
+        "system/faults/test_sites.py",
+        "system/kubernetes/test_node_changes.py",
+        "system/faults/test_faults.py",
+        "system/kubernetes/test_container_starts.py",
+        "system/faults/test_pods.py",
+        "system/kubernetes/test_controller_pods.py",
+    )
+]
+"""The files that take minutes, longest first."""
+LONGEST_BEGUN_BY = 0.6
+
+
+def turns(files: set[Path]) -> dict[Path, float]:
+    """How far into the run each file begins.
+
+    The longest begin early and the unit tests last, so that the workers finish together. Files of one
+    folder strain the host alike, so they are spread evenly, as are the longest.
+    """
+    turn = {file: LONGEST_BEGUN_BY * index / len(LONGEST) for index, file in enumerate(LONGEST)}
+    folders = defaultdict(list)
+    for file in sorted(files - turn.keys()):
+        folders[file.parent].append(file)
+    for folder, alike in folders.items():
+        after = 1 if folder.is_relative_to(TESTS / "unit") else 0
+        turn |= {file: after + (index + 0.5) / len(alike) for index, file in enumerate(alike)}
+    return turn
