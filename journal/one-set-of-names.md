@@ -60,9 +60,27 @@ An origin that lost the notes too, during a cut of every site that had the versi
 
 The record has a hash of the files and terms. So the name is safe even when every site that had the version is gone for good, and the same files can be published again.
 
-One case cannot be closed without a quorum. Site A saves while it reaches the origin but not B, and the origin then loses the claim and its notes before B hears from any site that knows.
-All that B can observe is the same as if A had saved nothing, and in that history B must accept a save. A restore of B to a time before it heard, during such a cut, is the same case.
-Afterwards the record has both hashes, and the audit of the site whose claim was lost reports the difference.
+One case was left. Site A saves while it reaches the origin but not B, and the origin then loses the claim and its notes before B hears from any site that knows.
+We wrote that only a quorum could close it. That was wrong, since it assumed that an absent object must mean a free name.
+
+| Option | Why not |
+|---|---|
+| A majority, with the senior site breaking a tie | The other of two sites could not save while that one is down, and any trusted site may save |
+| One site owns each name, by its hash | Each site that is away blocks its share of the names |
+| More copies of the claim in other folders | A wiped bucket still looks like an empty one |
+| A log of saves at the origin | The loss of its tail cannot be seen |
+| **A register on 16 shelves, which exist from the fleet's first invitation** | Chosen. A name is free only if its shelf is there, whole, and lacks it, or if every trusted site answers |
+
+So no loss or damage of objects frees a name, whichever sites are away or were restored. An entry is 24 bytes, so a shelf has 105 kB at 70,000 versions. A look for an unknown name costs one or two more requests.
+A save costs five more, of which three run beside requests that it already made. The price is that a fleet whose origin has lost a shelf saves nothing on it while a trusted site is away, until that is back or removed.
+Two writers can each leave an object without the other's entry, and the loss of one would then free a name. So each goes on until every object has its entry.
+
+What is left is an origin that is *set back*, as from a backup, while B hears from no site that knows. That cannot be closed. Take one history in which A saves nothing and is away, and one in which A saves and
+the origin is then returned to the moment before. B reads the same bytes and hears the same silence in both, so it acts alike. It must accept the save in the first, unless a save needs other sites. A reads the
+same as if B were merely down, so it must accept too. Holding back starts instead of saves fails in the same way, since a site that is cut off must start what it holds.
+
+So that case is contained. The `Taken` records merge to two hashes once any link joins the sides. Every trusted site then refuses to start the name, and names it in `status`.
+Choosing a winner would give one publisher's users the other's bytes, and retiring it unasked cannot be undone. Running servers stay. A guest hears no facts, so it goes on until the name is retired.
 
 ## Last copies
 
@@ -91,6 +109,6 @@ The site now asks the others. At first it passed over those that were away, so a
 | Put each file's hash in `Taken` | About 17 MB in every catalog, and it misses what was saved during the cut |
 | **Read only the claims whose savers did not answer** | Chosen. `Taken` says whose each is, and shows when one is lost. Only then is everything kept |
 
-The purge at the origin asks the same question, since it had trusted holds that the origin can lose too. What is left is the case above: a version that was never heard of here, and whose claim is lost.
+The purge at the origin asks the same question, since it had trusted holds that the origin can lose too. What is left is a version that was never heard of here, and whose claim is lost.
 
 For guests, the simplest rule was that every copy may go at once. It was rejected because a guest's copy can be the last one of what the origin has lost.

@@ -59,9 +59,21 @@ def test_the_sites_keep_one_set_of_names_through_every_fault():
             "version_in_use",
             "import_failed",
             "mended claims",
+            "lost registers",
             "relied on another site",
         )
     )
+
+
+def test_a_name_that_got_two_contents_is_reported_and_started_nowhere_once_the_cut_heals():
+    counts, failures = run("--set-back", "--seeds", 2)
+    assert "failures" not in counts, failures
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing in reach shows that time was set back")
+def test_a_name_keeps_its_bytes_if_the_origin_is_set_back_during_a_cut():
+    strictly = "from tests.simulation import names; names.SetBack.may_differ = False\n"
+    assert "a name has two contents" not in run("--set-back", "--seeds", 1, before=strictly)[1]
 
 
 @pytest.mark.parametrize("invariant", BREAKAGES)

@@ -191,7 +191,7 @@ class Core:
                 tasks.create_task(work())
             tasks.create_task(self._feeding.run())
             tasks.create_task(self.retainer.run(lambda: self.leader() == self.config.name))
-            for work in (self.sites.run, self.names.run, self._hearsay.run):
+            for work in (self.sites.run, self.names.run, self.names.registrar.run, self._hearsay.run):
                 tasks.create_task(work())
 
     async def barrier(self) -> None:
@@ -252,7 +252,7 @@ class Core:
                 "over a third of the fleet is silent, so the fault may be the controllers': machines are "
                 f"declared dead only after {self.config.dead_after_s * SUSPICION_PATIENCE:g} s"
             )
-        notices += self.sites.notices()
+        notices += self.sites.notices() + self._hearsay.notices()
         notices += self._hearing.notices() + self.telemetry.notices(self.monotonic())
         return notices + self._leadership.scheduler.notices(self.now())
 

@@ -239,6 +239,10 @@ class LocalCluster:
             wait_for("to be ready", Kind.AGENT, _not_ready)
             if blueprint.options.sites:
                 wait_for("to reach the other sites", Kind.CONTROLLER, partial(_not_linked, sites))
+            if blueprint.options.sites and is_new:
+                from weightline.lab.provision import begin_register
+
+                pool.submit(begin_register, self.layout, blueprint).result()
 
     def _clear_remains(self, processes: NodeProcesses, nodes: Sequence[Node]) -> None:
         """Ends what is left of nodes that are about to start again.

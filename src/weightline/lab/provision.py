@@ -1,5 +1,6 @@
 """Turning a blueprint into each node's configuration and credentials."""
 
+import asyncio
 import json
 from collections.abc import Sequence
 from pathlib import Path
@@ -16,6 +17,9 @@ from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.cluster import Installation
 from weightline.lab.addresses import LOCALHOST
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node
+from weightline.origin.bucket import Bucket
+from weightline.origin.register import SHELVES, Shelf
+from weightline.origin.tasks import in_parallel
 from weightline.records.sites import Site
 
 
@@ -58,6 +62,16 @@ def provision(layout: Layout, blueprint: Blueprint) -> None:
     if records:
         _write_json(layout.site_records, records)
     _record(layout, blueprint)
+
+
+def begin_register(layout: Layout, blueprint: Blueprint) -> None:
+    """Gives new sites the empty register of names that a real fleet gets with its first invitation."""
+    records = msgspec.json.decode(layout.site_records.read_bytes(), type=list[Site])
+    site = next(each for each in records if not each.guest)
+    controller = blueprint.in_site(site.name, Kind.CONTROLLER)[0]
+    bucket = Bucket(config.load(layout.config(controller.name), ControllerConfig).origin)
+    shelves = (Shelf(bucket, site.fleet, number) for number in range(SHELVES))
+    asyncio.run(in_parallel(lambda shelf: shelf.enter([], are_all=True), shelves))
 
 
 def provision_machines(layout: Layout, blueprint: Blueprint, machines: Sequence[Node]) -> None:

@@ -10,6 +10,7 @@
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
     catalogs/ID/...     that cluster's lists of what a restore must not undo
     fleets/ID/...       the site that owns each name in that fleet, and a trace of each invitation
+    fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
     hints/HASH          shortcuts for publishers; losing one costs only time
     witness             an empty object that sorts last, and so shows that a listing is whole
 

@@ -9,7 +9,7 @@ from msgspec.structs import astuple, replace
 from weightline.records.base import Data
 from weightline.records.retention import Retention
 from weightline.records.teams import NamedToken, Team
-from weightline.records.versions import Archived, Terms
+from weightline.records.versions import Archived, Terms, Version
 
 MOST_RULINGS = 500
 """In one command."""
@@ -50,7 +50,7 @@ class Taken(Data, tag="taken"):
 
     name: str
     contents: tuple[str, ...]
-    """A hash of its files and terms. There are two only if the origin let two sites claim it during a cut."""
+    """A hash of its files and terms. There are two only if the origin was set back during a cut."""
     site: str = ""
     """The one that saved it, and so can say which files it has."""
     at: float = 0.0
@@ -61,6 +61,15 @@ class Taken(Data, tag="taken"):
         fields = zip(terms.__struct_fields__, astuple(terms), astuple(Terms()), strict=True)
         given = {field: value for field, value, default in fields if value != default}
         return cls(name, (sha256(msgpack.encode((files.identity, given))).hexdigest()[:24],), site, at)
+
+    @classmethod
+    def by(cls, saved: Version) -> "Taken":
+        files = saved.archived or Archived.of(saved.manifest)
+        return cls.of(saved.name, files, saved.terms, saved.claimant.site, saved.claimant.at)
+
+    @property
+    def is_contested(self) -> bool:
+        return len(self.contents) > 1
 
     def merged(self, other: "Taken | None") -> "Taken":
         if other is None:

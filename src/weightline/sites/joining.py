@@ -50,6 +50,7 @@ class Joining:
         self._answering: set[asyncio.Task[None]] = set()
         self._joining = asyncio.Lock()
         self.require_unadmitted: Callable[[str], Awaitable[None]]
+        self.begin_register: Callable[[], Awaitable[None]]
 
     async def invite(self, terms: InvitationBody, now: float) -> InvitationToken:
         home = self._home
@@ -76,6 +77,8 @@ class Joining:
             terms.guest,
         )
         await self._at_origin(self._bucket.put(_witness_key(token), b""))
+        if len(home.known) == 1:
+            await self.begin_register()
         authority = home.trust.authority_of(secret)
         await home.submit(Invite(Invitation(token.name, authority, expires_at, name, region, terms.guest)))
         return token

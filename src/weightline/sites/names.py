@@ -20,10 +20,12 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Fact, Taken
 from weightline.records.sites import Site
 from weightline.records.teams import NamedToken, Team
+from weightline.records.versions import Version
 from weightline.sites.ancestry import Ancestry
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.peers import ask_each, listed, nearest_trusted, shares_names
+from weightline.sites.registrar import Registrar
 from weightline.sites.rulings import Hearsay
 
 WAIT_S = 4.0
@@ -56,7 +58,7 @@ class Finding(Data):
     is_free: bool = False
     """The origin has no such claim."""
     was_claimed: bool = False
-    """It has lost one, so the name is free only if every trusted site says that it lacks the version."""
+    """It may have lost one, so the name is free only if every trusted site says that it lacks the version."""
     taken: Taken | None = None
     """What a site knows of a version that it lacks."""
 
@@ -84,6 +86,7 @@ class SharedNames:
         self._catalog = sites.home.catalog
         self._origin = origin
         self._hearsay = hearsay
+        self.registrar = Registrar(sites, origin.bucket)
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
         self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
         self._ancestry = Ancestry(lambda: self._catalog.state, self._make_known)
@@ -108,6 +111,23 @@ class SharedNames:
     def is_taken_by_another(self, claim: Claim) -> bool:
         known = self._catalog.state.taken.get(claim.manifest.version)
         return known is not None and not claim.taken.agrees_with(known)
+
+    async def consult_register(self, name: str) -> bool:
+        """Records what the origin's register has of the name. Returns whether that shows it to be free."""
+        if contents := await self.registrar.contents_of(name):
+            await self._record(Taken(name, contents))
+        return contents == ()
+
+    async def announce_again(self, saved: Version) -> None:
+        """For a repeated save, whose first try may have ended just after the claim."""
+
+        async def enter() -> None:
+            with suppress(WeightlineError, TimeoutError):
+                await asyncio.wait_for(self.registrar.enter(taken), WAIT_S)
+
+        if self.are_shared:
+            taken = Taken.by(saved)
+            await asyncio.gather(self.announce(taken), enter())
 
     async def announce(self, *facts: Fact) -> set[str]:
         """Call it before that is acknowledged. Returns the sites that will hear of it only later."""
@@ -253,7 +273,7 @@ class SharedNames:
             for task in asking:
                 task.cancel()
         if (was_claimed or (is_free and name in self._catalog.state.taken)) and silent:
-            message = f"the origin has lost its record of {name}, and {listed(silent)} cannot be asked for it"
+            message = f"the origin has lost records that tell of {name}, and {listed(silent)} cannot be asked"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "import_failed")
         return Finding(is_free=is_free)
 
@@ -261,7 +281,8 @@ class SharedNames:
         try:
             claim, was_claimed = await self._origin.sure_claim_of(name)
             if claim is None or self.is_taken_by_another(claim):
-                return Finding(is_free=True, was_claimed=was_claimed)
+                is_shown_free = await self.consult_register(name)
+                return Finding(is_free=True, was_claimed=was_claimed or not is_shown_free)
             # One round trip will do, since that site cannot have purged it without a ruling.
             would_know = self._hearsay.is_caught_up and self._sites.is_reachable(claim.site)
             if would_know and name not in self._catalog.state.rulings:

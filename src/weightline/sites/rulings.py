@@ -49,6 +49,14 @@ class Hearsay:
     def catalog_changed(self, transitions: list[Transition]) -> None:
         self._index.follow(self._home.catalog.state, transitions)
 
+    def notices(self) -> list[str]:
+        if not (names := sorted(self._index.contested.difference(self._home.catalog.state.rulings))):
+            return []
+        return [
+            f"two sites have saved different bytes as {', '.join(names[:10])}, so no site starts that any "
+            "more; publish under a new tag, roll to it, and retire the name"
+        ]
+
     async def run(self) -> None:
         await self._linked.wait()
         while True:

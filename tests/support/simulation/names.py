@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from hashlib import sha256
+from itertools import count
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -25,6 +26,7 @@ from weightline.controller.api import versions as calls
 from weightline.controller.api.context import Api
 from weightline.controller.api.version_lists import NAMES, VIEWS, NamesWanted, ViewsWanted
 from weightline.origin import layout
+from weightline.origin.register import shelf_of
 from weightline.policy.scheduler.rulings import CONSENT_S
 from weightline.policy.sites.rulings import SHELVES
 from weightline.protocol.messages import Proving, ProvingTurn
@@ -39,6 +41,7 @@ from weightline.records.views import FileView, VersionBody, VersionView
 from weightline.sites.consent import MOVE, Motion
 from weightline.sites.names import FIND, Search
 from weightline.sites.proofs import TAKE_TURN, TurnWanted
+from weightline.sites.registrar import LOOK_S
 from weightline.sites.rulings import COMPARE, Checksums
 
 ROUNDS, ROUND_S, NAMES_A_ROUND, CALLERS = 3, 12.0, 6, 5
@@ -88,6 +91,7 @@ class SharedNames:
             await self._settle()
             await self._lose_a_claim()
             await self._steer_a_pod()
+        await self._forget_an_unheard_save()
 
     async def _begin_alone(self, site: SimulatedSite) -> None:
         self.names = ["old:0", "old:1"]
@@ -394,6 +398,39 @@ class SharedNames:
                 self.counts["mended claims"] += 1
             self.store.objects |= lost
 
+    async def _forget_an_unheard_save(self) -> None:
+        """One site saves during a cut, the origin loses any of its records, and another tries that name."""
+        saver, rival = (self.fleet.sites[name] for name in self.rng.sample(self._trusted(), 2))
+        objects, trusted = self.store.objects, self._trusted()
+        self.fleet.cut(self.rng.choice((saver, rival)).name, origin=False)
+        await self.save(saver, "unheard:1", b"first")
+        share = self.rng.choice([0, 0.5, 1])
+        for key in sorted(objects):
+            if key.startswith(layout.VERSIONS) or ("/names/" in key and self.rng.random() < share):
+                damaged = objects.pop(key)[24:]
+                if "/names/" in key and self.rng.random() < 0.3:
+                    objects[key] = damaged
+        with suppress(WeightlineError):
+            await self.save(rival, "unheard:1", b"other")
+        await self._try(self.show(rival, "unheard:1"), "show")
+        if not share:
+            await self.save(rival, "unheard:2", b"other")
+        self.fleet.heal()
+        await self._until(
+            lambda: not all(self.fleet.is_linked(each, trusted) for each in trusted) and "no link"
+        )
+        await self.save(rival, "unheard:3", b"other")
+        await asyncio.sleep(2 * LOOK_S)
+        self.fleet.cut(rival.name, origin=False)
+        beside = (name for n in count(4) if shelf_of(name := f"unheard:{n}") == shelf_of("unheard:3"))
+        await self.save(rival, next(beside), b"other")
+        self.counts["lost registers"] += share == 1
+
+    async def save(self, site: SimulatedSite, name: str, content: bytes) -> None:
+        body = VersionBody((self._upload("x", content),), warm=0)
+        self._see(await site.call(lambda api: calls.save_version(api, name, body, None)))
+        self.stories[name].saved_at = min(self.stories[name].saved_at, self.now())
+
     def _check_catalogs(self) -> None:
         for site in self.fleet.sites.values():
             state = site.state
@@ -451,6 +488,42 @@ class SharedNames:
         while problem := wrong():
             assert self.now() < until, problem
             await asyncio.gather(asyncio.sleep(0.5), *([mend()] if mend else []))
+
+
+class SetBack(SharedNames):
+    """The origin is restored from a backup during a cut, and each side saves the same name."""
+
+    may_differ = True
+
+    async def run(self) -> None:
+        simulate_surroundings(self.rng)
+        self.now, self.names = asyncio.get_running_loop().time, ["m:1"]
+        a, b, _ = sites = [await self.fleet.add(name, REGIONS[name]) for name in "abc"]
+        self.fleet.cut("a", origin=False)
+        backup = dict(self.store.objects)
+        await self.save(a, "m:1", b"first")
+        await self.start(a, "m:1")
+        self.store.objects = backup
+        if self.may_differ:
+            del self.stories["m:1"]
+        with suppress(WeightlineError):
+            await self.save(b, "m:1", b"other")
+        self.fleet.heal()
+        for site in sites:
+            notices = site.leader.core._hearsay.notices
+            await self._until(lambda notices=notices: "m:1" not in str(notices()) and "nobody is told")
+        for site in sites:
+            await self._try(self.start(site, "m:1"), "start")
+            await self._try(self.scale(site, "m:1"), "scale")
+        assert self.counts[Code.VERSION_CONFLICT.value] == 2 * len(sites), "a name with two contents starts"
+        assert [start.state for start in a.state.starts.values()] == [State.RUNNING]
+        await self.retire(a, "m:1", forcing=0)
+        await self._until(lambda: [each for site in sites for each in site.leader.core._hearsay.notices()])
+
+
+def simulate_set_back(seed: int) -> Counter[str]:
+    with tempfile.TemporaryDirectory(prefix="weightline-names-") as folder:
+        return play(SetBack(seed, Path(folder)), f"--set-back --first {seed} --seeds 1")
 
 
 def simulate_names(seed: int) -> Counter[str]:

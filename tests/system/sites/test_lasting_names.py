@@ -91,20 +91,22 @@ def test_a_name_outlasts_its_only_site_and_the_origin_in_a_site_that_was_away_at
     assert at["s2"].publish("m:1", first, warm=0).files == saved.files
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a site that has heard of a save from nobody has only the origin's word"
-)
+def lose(lab, folder):
+    for key, path in OriginDisk(lab.layout.disk("origin")).paths.items():
+        if key.startswith(folder):
+            os.unlink(path)
+
+
 def test_a_name_takes_no_other_bytes_in_a_site_that_never_met_its_saver_while_the_origin_forgot(up, tmp_path):
     lab = up(sites=2, machines=1, controllers=1)
+    first, other = (write_model(tmp_path / str(seed), SIZES, seed) for seed in range(2))
     await_state(lab, "s1", "s0", "reachable")
     with lab.client("s0") as here, lab.client("s1") as there:
         lab.fault("kill", "site:s1")
-        here.publish("m:1", write_model(tmp_path / "first", SIZES, 0), warm=0)
+        here.publish("m:1", first, warm=0)
         lab.fault("kill", "site:s0")
-        for key, path in OriginDisk(lab.layout.disk("origin")).paths.items():
-            if key.startswith(layout.VERSIONS):
-                os.unlink(path)
+        lose(lab, layout.VERSIONS)
         lab.fault("restart", "site:s1")
         await_state(lab, "s1", "s0", "unreachable")
-        there.publish("m:2", other := write_model(tmp_path / "other", SIZES, 1), warm=0)
-        refusal_of(there.publish, "m:1", other, warm=0)
+        there.publish("m:2", other, warm=0)
+        assert refusal_of(there.publish, "m:1", other, warm=0).cause == "import_failed"

@@ -8,12 +8,14 @@ that was never committed commits it.
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import NoReturn
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
-from weightline.origin.layout import Claim, holds_folder, new_id
+from weightline.origin.layout import Claim, holds_folder, new_id, version_key
+from weightline.origin.tasks import together
 from weightline.policy.retention import time_of_save
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import check_places
@@ -56,6 +58,7 @@ async def save_new(
     key: str | None,
 ) -> None:
     origin, hold, site = api.core.origin, new_id(), own_site(api.state.sites)
+    names = api.core.names
     check_places(terms, api.state.sites)
     base = await _base_of(api, body)
     patches = [(patch.path, patch.bytes, patch.sha256) for patch in body.patches]
@@ -71,10 +74,8 @@ async def save_new(
         if len(msgpack.encode(with_delta.to_save(body.warm))) <= MAX_COMMIT_BYTES:
             claim = with_delta
     await _refuse_as_the_leader_would(api, claim.to_save(body.warm), key)
-    if api.core.names.is_taken_by_another(claim):
-        await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
-        message = f"{version} has been saved with other bytes or terms, and never changes; choose a new tag"
-        raise WeightlineError(Code.VERSION_CONFLICT, message)
+    if names.is_taken_by_another(claim):
+        await _give_way(api, version, hold)
     try:
         claim = await origin.claim(claim)
     except WeightlineError as error:
@@ -87,11 +88,14 @@ async def save_new(
             )
             raise WeightlineError(Code.VERSION_CONFLICT, message) from None
         raise
-    announcing = asyncio.create_task(api.core.names.announce(claim.taken))
+    # A rival may have saved it since this call looked, and the origin have lost that claim already.
+    if member and not await names.consult_register(version) and names.is_taken_by_another(claim):
+        await origin.bucket.delete(version_key(version))
+        await _give_way(api, version, hold)
+    announcing = asyncio.create_task(names.announce(claim.taken))
     try:
-        await origin.confirm_hold(version, hold)
-        if member:
-            await origin.leave_note(version, cluster)
+        records = [origin.leave_note(version, cluster), names.registrar.enter(claim.taken)] if member else []
+        await together(origin.confirm_hold(version, hold), *records)
         await api.core.submit(claim.to_save(body.warm), key)
     except WeightlineError as error:
         if error.reason.code in (Code.VERSION_CONFLICT, Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE):
@@ -100,6 +104,12 @@ async def save_new(
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
     finally:
         await announcing
+
+
+async def _give_way(api: Api, version: str, hold: str) -> NoReturn:
+    await api.core.origin.bucket.delete(f"{holds_folder(version)}/{hold}")
+    message = f"{version} has been saved with other bytes or terms, and never changes; choose a new tag"
+    raise WeightlineError(Code.VERSION_CONFLICT, message)
 
 
 async def _base_of(api: Api, body: VersionBody) -> Manifest | None:

@@ -19,7 +19,6 @@ from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.saving import finish_save, save_new, take_key, terms_of
 from weightline.controller.api.version_lists import page_of_versions
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
-from weightline.origin.layout import Claim
 from weightline.origin.store import name_taken, require_same_terms
 from weightline.policy.sites.places import not_allowed
 from weightline.protocol.messages import VerifyCopies
@@ -112,7 +111,7 @@ async def get_version(api: Api, version: str, request: web.Request) -> VersionVi
     await finish_save(api, version)
     saved = await api.whole_version(version)
     if views.PUBLISHING_HEADER in request.headers:
-        await api.core.names.announce(Claim.of(saved).taken)
+        await api.core.names.announce_again(saved)
     return api.render.version(saved)
 
 
@@ -140,7 +139,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         raise name_taken(version)
     if saved:
         require_same_terms(version, saved.terms, terms)
-        await api.core.names.announce(Claim.of(saved).taken)
+        await api.core.names.announce_again(saved)
     if body.bytes not in (None, total := sum(size for _, size, _ in files)):
         raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
     if saved and (saved.purged or not saved.origin_broken):

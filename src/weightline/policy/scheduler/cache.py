@@ -151,6 +151,9 @@ class SchedulerCache:
                 return Reason(Code.VERSION_RETIRED, f"version {name} is retired")
             if version.barred:
                 return not_allowed(name, version.terms)
+            if (taken := self.state.taken.get(name)) and taken.is_contested:
+                message = f"two sites have saved {name} with different bytes; publish under a new tag"
+                return Reason(Code.VERSION_CONFLICT, message)
         return None
 
     def machines(self, names: tuple[str, ...]) -> list[Machine]:

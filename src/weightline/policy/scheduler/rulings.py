@@ -13,7 +13,7 @@ from weightline.records.commands import GiveConsent, HearRulings, PurgeVersion, 
 from weightline.records.reasons import WeightlineError
 from weightline.records.rulings import MOST_RULINGS, Consent, Fact, Ruling, Taken, with_revocations
 from weightline.records.sites import Site
-from weightline.records.versions import Archived, Version
+from weightline.records.versions import Version
 
 CONSENT_S = 15.0
 """A consent lapses after this long, so that a site which dies while it asks leaves nothing blocked."""
@@ -65,8 +65,7 @@ class Rulings:
             for name in list(islice(self._unrecorded, MOST_RULINGS)):
                 del self._unrecorded[name]
                 if saved := cache.state.versions.get(name):
-                    files = saved.archived or Archived.of(saved.manifest)
-                    self._record(Taken.of(name, files, saved.terms, saved.claimant.site, saved.claimant.at))
+                    self._record(Taken.by(saved))
         if self._has_moved:
             self._has_moved, site = False, cache.site
             for version in list(cache.state.versions.values()):

@@ -9,7 +9,7 @@ from msgspec import msgpack
 from msgspec.structs import astuple
 
 from weightline.policy.state import CatalogState, Transition
-from weightline.records.rulings import Fact, Ruling
+from weightline.records.rulings import Fact, Ruling, Taken
 from weightline.records.versions import Version
 
 SHELVES = 64
@@ -21,6 +21,8 @@ class RulingIndex:
     """Sorts a catalog's rulings onto shelves, each with a checksum. A retired version counts as a ruling."""
 
     def __init__(self) -> None:
+        self.contested: set[str] = set()
+        """The names that have two contents."""
         self._shelves: list[dict[str, Ruling]] = [{} for _ in range(SHELVES)]
         self._facts: list[dict[tuple[type, str], Fact]] = [{} for _ in range(SHELVES)]
         self._sums = defaultdict[str, list[int]](lambda: [0] * SHELVES)
@@ -43,6 +45,8 @@ class RulingIndex:
                     self._sums[TRUSTED][number] ^= _checksum(one)
                 if fact:
                     self._facts[number][type(fact), fact.name] = fact
+                if isinstance(fact, Taken) and fact.is_contested:
+                    self.contested.add(fact.name)
 
     def sums(self, hearer: str = TRUSTED) -> tuple[int, ...]:
         return tuple(self._sums[hearer])

@@ -1,0 +1,101 @@
+"""A fleet's register of the names that are taken. Unlike a claim, it cannot be lost unnoticed.
+
+A name that has no claim may be free, or its claim may be lost. But each shelf of the register exists from the
+fleet's first day, so a name is shown to be free by an object that is there, and lacks it.
+
+No object is ever replaced, since not every origin can make that conditional. A writer adds one with all of
+those that it has read, deletes those, and repeats this until each that is left has its entries.
+"""
+
+from collections.abc import Iterable
+from zlib import crc32
+
+from blake3 import blake3
+
+from weightline.origin import layout
+from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.listing import read_listed
+from weightline.origin.tasks import in_parallel
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import Taken
+
+SHELVES = 16
+_HASH_BYTES = 12
+_ENTRY_BYTES = 2 * _HASH_BYTES
+"""The hashes of a name and of its contents."""
+_MOST_TRIES = 30
+
+
+def shelf_of(name: str) -> int:
+    return crc32(name.encode()) % SHELVES
+
+
+class Shelf:
+    def __init__(self, bucket: Bucket, fleet: str, number: int) -> None:
+        self._bucket = bucket
+        self._folder = f"{layout.FLEETS}/{fleet}/names/{number:x}"
+        self._seen: dict[str, bytes] = {}
+
+    async def contents_of(self, name: str) -> tuple[str, ...] | None:
+        """Empty if the name is free, and None if the shelf is lost."""
+        if not (whole := self._whole(await self._read())):
+            return None
+        hashed, entries = _hash(name.encode()), set[bytes]().union(*whole)
+        return tuple(sorted(entry[_HASH_BYTES:].hex() for entry in entries if entry.startswith(hashed)))
+
+    async def enter(self, names: Iterable[Taken], are_all: bool = False) -> bool:
+        """False if the shelf is lost. It is begun anew only if these `are_all` that belong on it."""
+        wanted = {_hash(each.name.encode()) + bytes.fromhex(one) for each in names for one in each.contents}
+        for _ in range(_MOST_TRIES):
+            whole = self._whole(objects := await self._read())
+            if not (whole or are_all):
+                return False
+            if whole and all(map(wanted.issubset, whole)):
+                return True
+            await self._write(wanted.union(*whole))
+            await in_parallel(self._bucket.delete, objects)
+        raise self._unusable("does not keep what is written to")
+
+    async def _write(self, entries: set[bytes]) -> None:
+        key, body = f"{self._folder}/{layout.new_id()}", b"".join(sorted(entries))
+        try:
+            await self._bucket.put(key, content := body + self._checksum(body))
+        except Gone:
+            raise self._unusable("answers 404 to a write in") from None
+        self._seen = self._seen | {key: content}
+
+    async def _read(self) -> dict[str, bytes]:
+        async def read(key: str) -> bytes | None:
+            return self._seen.get(key) or await read_listed(self._bucket, key, sizes[key])
+
+        for _ in range(_MOST_TRIES):
+            try:
+                # A false listing is empty, which only makes the shelf look lost.
+                sizes = await self._bucket.sizes(self._folder)
+            except Gone:
+                raise self._unusable("answers 404 to a listing of") from None
+            read_in_turn = zip(sizes, await in_parallel(read, sizes), strict=True)
+            objects = {key: content for key, content in read_in_turn if content is not None}
+            if len(objects) == len(sizes):
+                self._seen = {key: content for key, content in objects.items() if self._is_whole(content)}
+                return objects
+        raise self._unusable("has too many writers in")
+
+    def _whole(self, objects: dict[str, bytes]) -> list[set[bytes]]:
+        return [
+            {content[at : at + _ENTRY_BYTES] for at in range(0, len(content) - _HASH_BYTES, _ENTRY_BYTES)}
+            for content in filter(self._is_whole, objects.values())
+        ]
+
+    def _is_whole(self, content: bytes) -> bool:
+        return content[-_HASH_BYTES:] == self._checksum(content[:-_HASH_BYTES])
+
+    def _checksum(self, body: bytes) -> bytes:
+        return _hash(self._folder.encode() + body)
+
+    def _unusable(self, problem: str) -> WeightlineError:
+        return WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{self._bucket.access.url} {problem} {self._folder}")
+
+
+def _hash(data: bytes) -> bytes:
+    return blake3(data).digest(_HASH_BYTES)
