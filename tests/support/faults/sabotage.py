@@ -168,7 +168,9 @@ SAFEGUARDS = {
         {"preempted_wrongly"},
         ("--batch",),
         elsewhere={
-            "policy/planner/planner.py": {"gains(need.spec.priority)": "gains(need.spec.priority + 1)"}
+            "policy/planner/placement/needs.py": {
+                "gains(need.spec.priority)": "gains(need.spec.priority + 1)"
+            }
         },
     ),
     "preemption-drain": Sabotage(

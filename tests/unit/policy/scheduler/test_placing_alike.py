@@ -3,9 +3,9 @@
 import pytest
 
 from tests.support.policy.scheduling import Fleet
-from weightline.policy.planner import Planner
 from weightline.policy.planner.index.entities import Fetch
 from weightline.policy.planner.placement import soonest
+from weightline.policy.planner.placement.placing import Placing
 from weightline.records.commands import CreateStarts, StopStarts
 from weightline.records.starts import StartSpec
 
@@ -25,12 +25,12 @@ def test_they_take_the_same_gpus_of_as_few_machines(gpus, monkeypatch):
             sorted(start.gpus for start in on.values()) for on in fleet.catalog.starts_on.values() if on
         )
 
-    spared, place_alike = [], Planner.place_alike
+    spared, place_alike = [], Placing.place_alike
     monkeypatch.setattr(
-        Planner, "place_alike", lambda *given: spared.append(place_alike(*given)) or spared[-1]
+        Placing, "place_alike", lambda *given: spared.append(place_alike(*given)) or spared[-1]
     )
     quick = layout()
-    monkeypatch.setattr(Planner, "place_alike", lambda *_: None)
+    monkeypatch.setattr(Placing, "place_alike", lambda *_: None)
     assert any(spared) and quick == layout()
 
 

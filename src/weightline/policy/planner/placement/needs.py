@@ -1,0 +1,74 @@
+"""Works out what a spec, or a queued start, needs of a machine."""
+
+from collections.abc import Collection, Iterator
+
+from weightline.policy.planner.index.copies import CopyIndex
+from weightline.policy.planner.index.masks import without
+from weightline.policy.planner.placement import filters
+from weightline.policy.planner.placement.filters import Need
+from weightline.policy.planner.placement.queue import Queue
+from weightline.policy.planner.placement.yielding import Yielding
+from weightline.policy.state import CatalogState
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import Start, StartSpec
+
+
+class Needs:
+    def __init__(self, state: CatalogState, index: CopyIndex, queue: Queue, yielding: Yielding) -> None:
+        self._state = state
+        self._index = index
+        self._queue = queue
+        self._yielding = yielding
+        self._fleet = index.fleet
+        self.latest: dict[str, Need] = {}
+        """By version. They hold until a machine, a version or a group of Pods changes."""
+
+    def of(
+        self, spec: StartSpec, deployment: str | None = None, avoid: Collection[str] = ()
+    ) -> Need | Reason:
+        need = self.latest.get(spec.version)
+        if need is None or need.spec != spec:
+            if unknown := [name for name in spec.versions if not self._state.holdable(name)]:
+                return Reason(Code.UNKNOWN_VERSION, f"{unknown[0]} is not a saved version")
+            gpus = self._state.versions[spec.version].gpus if spec.gpus is None else spec.gpus
+            versions = tuple(map(self._index.version, spec.versions))
+            need = Need(versions, spec, gpus, self._fleet.registered)
+            if spec.part is None and spec.machines:
+                # A replica in parts is judged by the largest, since no machine needs room for the whole.
+                ranks = (self.for_rank(need, rank) for rank in range(spec.machines))
+                need = max(ranks, key=lambda each: each.version.room_bytes)._replace(spec=spec)
+            need = need._replace(possible=filters.passing(self._fleet, need, filters.LASTING))
+            self.latest[spec.version] = need
+        if deployment or avoid or self._queue.reserving:
+            avoided, reserved = self._fleet.mask(avoid), self._queue.against(spec, deployment)
+            return need._replace(deployment=deployment, avoided=avoided, reserved=reserved)
+        return need
+
+    def to_move(self, start: Start, avoid: Collection[str], keeps_rack: bool = True) -> Need | Reason:
+        need, fleet = self.of(start.spec, start.deployment, avoid), self._fleet
+        if start.member is None or isinstance(need, Reason):
+            return need
+        others = [m.machine for m in self._state.fellows(start) if m.machine and m.name != start.name]
+        near = sum(fleet.having("rack", rack) for rack in {fleet.host(name).spec.rack for name in others})
+        far = without(fleet.registered, near) if keeps_rack else 0
+        return need._replace(avoided=need.avoided | fleet.mask(others) | far, near=near)
+
+    def for_rank(self, need: Need, rank: int) -> Need:
+        spec = need.spec.for_rank(rank, self._state.versions[need.spec.version].terms)
+        if spec is need.spec:
+            return need
+        return need._replace(spec=spec, versions=tuple(map(self._index.version, spec.versions)))
+
+    def preempting(self, need: Need) -> Need:
+        return need._replace(gains=self._yielding.gains(need.spec.priority)) if need.gpus else need
+
+    def ways_to_meet(self, need: Need, suspects: Collection[str]) -> Iterator[Need]:
+        """Free GPUs go before preemption, and in each case sound machines before suspects."""
+        cautious = need.avoided | self._fleet.mask(suspects) if suspects else 0
+        if cautious:
+            yield need._replace(avoided=cautious)
+        yield need
+        if (need := self.preempting(need)).gains:
+            if cautious:
+                yield need._replace(avoided=cautious)
+            yield need
