@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.agent.confined import home, shell
 from tests.support.agent.launcher import Launcher, kill_servers, launcher, marked, until
-from weightline.agent.launcher import keeper_handle, pin_book, processes, servers
+from weightline.agent.launcher import keeper_handle, pin_book, pin_records, processes
 from weightline.policy.agent.events import Booted, ServerExited, ServerReady
 from weightline.records.reasons import Code
 from weightline.records.starts import Start, StartSpec, State
@@ -45,7 +45,7 @@ async def test_pins_that_await_their_launch_pass_to_the_next_agent_unless_they_w
     async with launcher(home, {}) as agent:
         for pin in pins:
             agent.servers.record_pin(pin)
-        assert len(helpers(agent)) == servers.MAX_SPARE_KEEPERS + 1
+        assert len(helpers(agent)) == pin_records.MAX_SPARE_KEEPERS + 1
         for pin in pins[::2]:
             agent.servers.discard(pin.name)
     async with launcher(home, {}) as agent:
@@ -87,7 +87,7 @@ async def test_a_pin_keeps_its_gpus_across_a_restart(home):
 async def test_at_each_write_of_a_launch_the_next_agent_would_find_the_pin_or_the_launch(
     home, monkeypatch, runtime
 ):
-    monkeypatch.setattr(servers, "MAX_SPARE_KEEPERS", 0)
+    monkeypatch.setattr(pin_records, "MAX_SPARE_KEEPERS", 0)
     states = []
 
     def look() -> None:

@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 from collections.abc import Collection
+from contextlib import ExitStack
 from functools import cached_property
 from typing import NamedTuple
 
@@ -47,6 +48,8 @@ class Gpus:
         numbers = tuple(map(int, self.devices)) if numbered else ()
         self.numbers = () if numbers == tuple(range(len(names))) else numbers
         """For `MachineSpec.gpu_indexes`."""
+        self._held: dict[str, tuple[str, ...]] = {}
+        """The GPUs of every start that runs and has any."""
         self._named: list[_Device] = []
         """What nvidia-smi lists, once names of several kinds have had to be told apart."""
         self.by_bus = bool(config.gpu_indexes) and _ORDER not in os.environ and not self._are_alike
@@ -70,6 +73,15 @@ class Gpus:
     @property
     def _are_alike(self) -> bool:
         return len({device.model for device in self._listing}) < 2
+
+    @property
+    def busy(self) -> set[str]:
+        return {device for devices in self._held.values() for device in devices}
+
+    def hold(self, start_id: str, devices: tuple[str, ...], held: ExitStack) -> None:
+        if devices:
+            self._held[start_id] = devices
+            held.callback(self._held.pop, start_id)
 
     def as_busy(self, devices: tuple[str, ...], by_bus: bool) -> tuple[str, ...]:
         """An earlier server's GPUs. If it numbers them in another order, they may be any."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
@@ -18,15 +17,17 @@ from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.direct_reads import can_hold
 from weightline.agent.launcher.exit_reasons import KEEPER_KILLED, TOLD_TO_STOP
 from weightline.agent.launcher.gpus import Gpus
-from weightline.agent.launcher.keeper_handle import Keeper, NewKeeper
+from weightline.agent.launcher.head_ports import HeadPorts
+from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.keeper_record import PIN_BOOK, LaunchSpec
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder, mount_of
-from weightline.agent.launcher.pin_book import Entry, PinBook
+from weightline.agent.launcher.pin_records import PinRecords
 from weightline.agent.launcher.runtimes import BUILT_IN, Runtime, RuntimesWatcher
+from weightline.agent.launcher.server_caches import ServerCaches
 from weightline.agent.launcher.server_loads import cannot_load
 from weightline.agent.launcher.server_logs import ServerLogs
-from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
+from weightline.agent.launcher.supervision import Supervisor, clean_up, daemon_not_stopped
 from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
@@ -35,13 +36,10 @@ from weightline.records.loads import LoadKey
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Meeting
-from weightline.records.starts import CACHE, PIN_RUNTIMES, Start
+from weightline.records.starts import PIN_RUNTIMES, Start
 
 log = logging.getLogger(__name__)
 
-PREPARE_AFTER_S = (0.5, 2.5)
-"""How long after a fetch has begun its keeper is started, so as not to slow that beginning."""
-MAX_SPARE_KEEPERS = 8
 _STRAYS_WAIT_S = 3.0
 _OPEN_WITHOUT_WEIGHTS = Reason(
     Code.SERVER_EXITED,
@@ -80,28 +78,23 @@ class Servers:
         self.gpus = Gpus(config)
         note = None if config.pods_socket else Path(config.credentials, "own-address")
         self._host = ports.ServerNetwork(config.host, config.listen_peer is not None, note)
-        self._caches = Caches(builder.caches, config.cache_bytes)
-        self._spares: dict[str, NewKeeper | asyncio.TimerHandle] = {}
+        self._caches = ServerCaches(Caches(builder.caches, config.cache_bytes), root, watcher, emit)
         self._preparations: dict[str, _Preparation] = {}
-        self._head_ports: dict[str, ports.Port] = {}
-        """Set aside from a pin of rank 0 until its launch."""
+        self._head_ports = HeadPorts(config.host)
         self._supervisors: dict[str, Supervisor] = {}
         self._tidying = WeakValueDictionary[str, asyncio.Event]()
         """A restart waits until nothing more is done to the log of the run before."""
         self._prestarted: dict[str, tuple[Launched, ExitStack]] = {}
         """The processes that await their launch, and what they hold."""
-        self._devices: dict[str, tuple[str, ...]] = {}
-        """The GPUs of every start that runs and has any."""
-        self._book = PinBook(self._new_keeper, tasks)
+        owner = processes.owner_of(config.credentials)
+        self._pins = PinRecords(root, owner, tasks, self._needs_keeper)
+        self._book = self._pins.book
         self._serverless: dict[str, ExitStack] = {}
         """What each running start holds that is only an entry in the book."""
-        self._pins_before: dict[str, tuple[Start, Keeper]] = {}
-        """Those that earlier agents left with a keeper of their own."""
         self.can_hold_reads = can_hold()
         self._books_before: list[Keeper] = []
         self._found: list[tuple[Keeper, Launched]] = []
-        self._owner = processes.owner_of(config.credentials)
-        self._survivors = processes.survivors(root, self._owner)
+        self._survivors = processes.survivors(root, owner)
         processes.refuse_outdated(root, self._survivors)
         seen = set()
         for session, (pid, record_number) in self._survivors.keepers.items():
@@ -137,7 +130,7 @@ class Servers:
         ending |= {start_id: self._kill_strays(start_id) for start_id in strays - ending.keys()}
         if ending:
             await asyncio.wait(map(self._tasks.create_task, ending.values()), timeout=_STRAYS_WAIT_S)
-        await in_thread("look-up", self.gpus.learn_names, self._busy_devices())
+        await in_thread("look-up", self.gpus.learn_names, self.gpus.busy)
         supervisors = [self._supervisor(keeper, launched) for keeper, launched, _ in found]
         await asyncio.gather(*(supervisor.first_probe() for supervisor in supervisors))
         adopted = []
@@ -154,35 +147,24 @@ class Servers:
         trouble = daemon_not_stopped("its keeper has gone")
         adopted += [events.Adoption(each.start, None, inf, trouble=trouble) for each in self._orphans]
         adopted += [events.Adoption(each.start, *self._facts(each), None, owed) for each, owed in serverless]
-        pins = {name: start for name, (start, _) in self._pins_before.items()}
-        for name, entry in self._book.entries.items():
-            pins |= {} if entry.runs else {name: json.decode(entry.content, type=Start)}
         prestarted = tuple(launched.start for launched, _ in self._prestarted.values())
-        self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, tuple(pins.values()), prestarted))
+        self._emit(events.Booted(tuple(adopted), self.logs.earlier_exits, self._pins.inherited(), prestarted))
         for launched, _ in serverless:
             self._emit(events.ServerReady(launched.start.name))
         self._has_booted = True
-        self._tasks.create_task(self._review_caches(trim=True))
+        self._tasks.create_task(self._caches.review(trim=True))
 
     def prepare(self, start: Start, soon: bool) -> None:
-        """Starts the keeper now, so that its own start-up overlaps the fetch or the re-read."""
-        if self._may_have_spare(start):
-            delay_s = 0 if soon else random.uniform(*PREPARE_AFTER_S)
-            self._spares[start.name] = asyncio.get_running_loop().call_later(
-                delay_s, self._prepare, start.name
-            )
+        self._pins.prepare(start, soon)
 
     def record_pin(self, start: Start) -> None:
-        """Records a pin in a keeper's memory: its own if it is among the few that are started ahead."""
-        with suppress(OSError):  # The start then fails if this agent dies before the launch.
-            self._void_pin(start.name)
-            if (keeper := self._take_spare(start.name)) or self._may_have_spare(start):
-                keeper = self._spares[start.name] = keeper or self._new_keeper()
-                keeper.record(json.encode(start))
-            else:
-                self._book.put(start.name, Entry(json.encode(start)))
+        self._pins.record(start)
         if start.member:
-            self._emit(events.MeetingChosen(start.name, start.attempt, self._meeting(start)))
+            try:
+                outcome: Meeting | Reason = self._head_ports.meeting(start)
+            except (WeightlineError, OSError) as error:
+                outcome = _cannot_launch(error)
+            self._emit(events.MeetingChosen(start.name, start.attempt, outcome))
 
     def prepare_launch(self, start: Start) -> None:
         self._prepare_then(start, lambda failure: self._emit(events.LaunchPrepared(start.name, failure)))
@@ -210,10 +192,8 @@ class Servers:
 
     def discard(self, start_id: str) -> None:
         self._drop_preparation(start_id)
-        self._void_pin(start_id)
-        self._release_head_port(start_id)
-        if keeper := self._take_spare(start_id):
-            self._dismiss(keeper)
+        self._head_ports.release(start_id)
+        self._pins.discard(start_id)
 
     def launch(self, start: Start, manifest: Manifest, is_staged: bool, unconfirmed: bool = False) -> None:
         """Launches a prepared start at once, since its copies have only just been checked.
@@ -280,9 +260,7 @@ class Servers:
             case bytes(content) if content == PIN_BOOK:
                 self._books_before.append(keeper)
             case bytes(pin):
-                start = json.decode(pin, type=Start)
-                self._void_pin(start.name)
-                self._pins_before[start.name] = start, keeper
+                self._pins.inherit(json.decode(pin, type=Start), keeper)
             case None:
                 self._tasks.create_task(keeper.close())
 
@@ -291,9 +269,9 @@ class Servers:
         for number in filter(None, (launched.port, launched.head_port)):
             with suppress(OSError):
                 held.callback(ports.Port(number).release)
-        self._hold_devices(launched.start.name, self.gpus.as_busy(launched.devices, launched.by_bus), held)
+        self.gpus.hold(launched.start.name, self.gpus.as_busy(launched.devices, launched.by_bus), held)
         if launched.cache_dir:
-            self._hold_cache(launched.cache_dir, held)
+            self._caches.hold(launched.cache_dir, held)
         return held
 
     async def _end_orphan(self, launched: Launched, held: ExitStack) -> None:
@@ -315,80 +293,20 @@ class Servers:
     async def _kill_strays(self, start_id: str) -> None:
         with ExitStack() as held:
             devices = tuple(self._survivors.starts[start_id].split(","))
-            self._hold_devices(start_id, self.gpus.as_busy(devices, by_bus=False), held)
+            self.gpus.hold(start_id, self.gpus.as_busy(devices, by_bus=False), held)
             await processes.kill_strays(self._root, start_id)
 
-    def _void_pin(self, start_id: str) -> None:
-        """Wherever it is recorded, other than with this agent's keeper for that start."""
-        self._book.drop(start_id)
-        self._void_earlier_keeper(start_id)
-
-    def _void_earlier_keeper(self, start_id: str) -> None:
-        if found := self._pins_before.pop(start_id, None):
-            found[1].void()
-            self._tasks.create_task(found[1].close())
-
-    def _meeting(self, start: Start) -> Meeting | Reason:
-        """The port is chosen at the pin, since every member must know it at its launch."""
-        if start.rank:
-            return Meeting(self._config.host)
-        self._release_head_port(start.name)
-        try:
-            port = self._head_ports[start.name] = ports.Port.choose()
-        except (WeightlineError, OSError) as error:
-            return _cannot_launch(error)
-        return Meeting(self._config.host, port.number)
-
-    def _release_head_port(self, start_id: str) -> None:
-        if port := self._head_ports.pop(start_id, None):
-            port.release()
-
-    def _hold_head_port(self, start: Start, held: ExitStack) -> int:
-        port = self._head_ports.pop(start.name, None)
-        if start.member is None:
-            port = ports.Port.choose()
-        elif start.rank:
-            return start.member.head_port
-        elif port is None:  # An earlier agent chose it.
-            port = ports.Port(start.member.head_port)
-        held.callback(port.release)
-        return port.number
-
-    def _may_have_spare(self, start: Start) -> bool:
+    def _needs_keeper(self, start: Start) -> bool:
         name = start.spec.runtime or self._config.default_runtime or ""
         runtime = self._watcher.runtimes.get(name)
         is_prestarted = start.name in self._prestarted or (runtime and runtime.prestart)
-        return not (name in PIN_RUNTIMES or is_prestarted) and len(self._spares) < MAX_SPARE_KEEPERS
+        return not (name in PIN_RUNTIMES or is_prestarted)
 
     def _run_serverless(self, start_id: str, held: ExitStack) -> None:
         self._serverless[start_id] = held
         self.logs.silent.add(start_id)
         held.callback(self.logs.silent.discard, start_id)
         held.callback(self._book.drop, start_id)
-
-    def _prepare(self, start_id: str) -> None:
-        del self._spares[start_id]
-        with suppress(OSError):
-            self._spares[start_id] = self._new_keeper()
-
-    def _new_keeper(self) -> NewKeeper:
-        return NewKeeper(self._root, self._owner)
-
-    def _take_spare(self, start_id: str) -> NewKeeper | None:
-        match self._spares.pop(start_id, None):
-            case NewKeeper() as keeper if keeper.alive:
-                return keeper
-            case NewKeeper() as keeper:
-                self._dismiss(keeper)
-            case None:
-                pass
-            case timer:
-                timer.cancel()
-        return None
-
-    def _dismiss(self, keeper: NewKeeper) -> None:
-        keeper.release(None)
-        self._tasks.create_task(keeper.close())
 
     def _runtime_of(self, start: Start) -> tuple[str, Runtime]:
         name = start.spec.runtime or self._config.default_runtime or ""
@@ -427,7 +345,7 @@ class Servers:
             if "host" in runtime.placeholders or any(hook.http for hook in runtime.hooks.values()):
                 preparation.addresses = await self._host.addresses()
             if "cache_dir" in runtime.placeholders:
-                await self._prepare_cache(start, name, runtime, preparation)
+                preparation.cache = await self._caches.prepare(start, name, runtime, preparation.held)
         except (WeightlineError, OSError) as error:
             return _cannot_launch(error)
         return None
@@ -438,7 +356,7 @@ class Servers:
         launched, held = self._prestarted[start.name]
         if not (supervisor := self._supervisors.get(start.name)):
             raise WeightlineError(Code.SERVER_EXITED, "its prestarted process has just ended")
-        launched = self._builder.placed(launched, start, self._hold_head_port(start, held))
+        launched = self._builder.placed(launched, start, self._head_ports.hold(start, held))
         del self._prestarted[start.name]
         self.discard(start.name)  # The pin's record never outlasts the launch.
         supervisor.launch(launched, manifest, is_staged, unconfirmed)
@@ -459,9 +377,7 @@ class Servers:
             )
             if is_unfit or not all(has[key] for key in has.keys() & runtime.placeholders):
                 raise WeightlineError(Code.UNKNOWN_RUNTIME, f"the runtime {name} has just been changed")
-            self._hold_devices(
-                start.name, devices := self.gpus.assign(start.gpus, self._busy_devices()), held
-            )
+            self.gpus.hold(start.name, devices := self.gpus.assign(start.gpus, self.gpus.busy), held)
             if port := runtime.uses_port and ports.Port.of(start.endpoint):
                 held.callback(port.release)
             log_bytes = 0 if name in PIN_RUNTIMES else self.logs.admit(start.name)
@@ -477,86 +393,32 @@ class Servers:
                 staged,
                 self.gpus.by_bus,
                 (unconfirmed or bool(runtime.abilities)) and self.can_hold_reads,
-                self._hold_head_port(start, held)
+                self._head_ports.hold(start, held)
                 if manifest and (start.member or name not in BUILT_IN)
                 else 0,
                 prepared.addresses.probe or self._config.host,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:
-                self._void_earlier_keeper(start.name)
-                self._book.put(start.name, Entry(json.encode(launched), True, unconfirmed))
+                self._pins.launch_serverless(launched, unconfirmed)
                 self._run_serverless(start.name, held.pop_all())
             elif runtime.prestart:
-                (keeper := self._new_keeper()).release(launch_spec)
+                (keeper := self._pins.new_keeper()).release(launch_spec)
                 (supervisor := self._supervisor(keeper, launched)).note_unconfirmed(False)
                 self._supervise(supervisor, keeper, launched, held.pop_all())
             else:
-                keeper = self._spares[start.name] = self._take_spare(start.name) or self._new_keeper()
-                # The pin is always recorded somewhere, and never outlasts the launch.
-                keeper.record(json.encode(start))
-                self._void_pin(start.name)
-                keeper.release(launch_spec)
-                del self._spares[start.name]
+                keeper = self._pins.launch(start, launch_spec)
                 (supervisor := self._supervisor(keeper, launched)).note_unconfirmed(unconfirmed)
                 self._supervise(supervisor, keeper, launched, held.pop_all())
         verb = "launched" if manifest else "prestarted"
         log.info("%s %s: %s with the runtime %s", verb, start.name, start.spec.copy, name)
         return launched
 
-    async def _prepare_cache(
-        self, start: Start, name: str, runtime: Runtime, preparation: _Preparation
-    ) -> None:
-        if self._caches.root.is_relative_to(self._root):
-            raise WeightlineError(
-                Code.BAD_CONFIG, "set the agent's `cache_dir` to a folder outside its `dir`"
-            )
-        message = f"its cache folder in {self._caches.root} is still being prepared"
-        slow = Reason(Code.NOT_READY, message, "filling_cache")
-        trouble = events.ServerTrouble(start.name, slow)
-        timer = asyncio.get_running_loop().call_later(EXPLAIN_AFTER_S, self._emit, trouble)
-        try:
-            async with asyncio.timeout(runtime.ready_timeout_s):
-                await self._make_cache(start, name, runtime, preparation)
-        except TimeoutError:
-            raise WeightlineError.of(slow) from None
-        finally:
-            timer.cancel()
-
-    async def _make_cache(self, start: Start, name: str, runtime: Runtime, preparation: _Preparation) -> None:
-        filling = start.spec.with_versions.get(CACHE)
-        own = self._caches.folder(name, start.spec.version, filling)
-        cache = preparation.cache = await self._caches.unmixed(own)
-        self._hold_cache(cache, preparation.held)
-        contents = self._copies_of(start).get(filling or "")
-        if runtime.inherit_cache and start.cache_from:
-            ancestor = self._caches.folder(name, start.cache_from, filling)
-            self._caches.bequeath(await self._caches.fit_for(start.spec.version, ancestor), cache)
-        await self._caches.prepare(cache, contents)
-
-    async def _review_caches(self, trim: bool) -> None:
-        if trim:
-            await self._caches.trim()
-        heirs = [name for name, runtime in self._watcher.runtimes.items() if runtime.inherit_cache]
-        self._emit(events.CachesFound(await in_thread("cache", self._caches.filled, heirs)))
-
-    def _busy_devices(self) -> set[str]:
-        return {device for devices in self._devices.values() for device in devices}
-
-    def _hold_devices(self, start_id: str, devices: tuple[str, ...], held: ExitStack) -> None:
-        if devices:
-            self._devices[start_id] = devices
-            held.callback(self._devices.pop, start_id)
-
-    def _hold_cache(self, folder: str, held: ExitStack) -> None:
-        self._caches.hold(folder)
-        held.callback(self._caches.release, folder)
-
     def _supervisor(self, keeper: Keeper, launched: Launched) -> Supervisor:
         def emit(event: events.Event) -> None:
             self._emit(event)
             if launched.cache_dir and isinstance(event, events.ServerReady):
-                self._tasks.create_task(self._review_caches(trim=False))
+                self._tasks.create_task(self._caches.review(trim=False))
 
         return Supervisor(keeper, launched, self._root, self._host, self.logs, emit)
 
@@ -584,7 +446,7 @@ class Servers:
                 del self._prestarted[start_id]
                 self._emit(events.PrestartEnded(start_id, reason))
             if launched.cache_dir:
-                await self._review_caches(trim=True)
+                await self._caches.review(trim=True)
 
         self._tasks.create_task(until_it_ends())
 
