@@ -39,6 +39,21 @@ Placement still books the release's room on the disk. Any release may have to be
 | A copy in memory can be kept like any other | Its base yielded to a start, or a reboot made only the latest release again. The kept copy was then gone, even as the last of what the origin had lost | Kept copies are sought on disks. The base of one in memory never yields, and a reboot makes them all again |
 | A release for which the tmpfs has no room goes to the disk | In a tmpfs below the budget, one idle release sent all later ones to the disk for an hour | The idle ones go first |
 
+## A kept release is written
+
+Holding on to the base does nothing for a release that is kept after its base has gone or rotted. With no second machine, a reboot lost it.
+
+| Option | Why not |
+|---|---|
+| Give the copy up and repair it on the disk | It must wait until no server reads it, and a kept release is usually being served. It is also unlisted meanwhile, so its lease ends |
+| Exchange the link for a folder | Running servers would keep the memory with no copy to count it |
+| A second copy, from which the repair takes hard links | An ONNX model takes no links, and would need room for both |
+| **A second copy, the backing, which is renamed to the release's leftover when the first is lost** | Chosen. Leftovers already have the rules for last copies, salvage and purges |
+
+Where the disk cannot hold both base and backing, the base stays, since giving it up would leave the release in memory alone during the write. The first
+simulation of that case, with repeated power cuts, lost the release in 4 of 40 seeds. Recovery deleted the record before it rebuilt, so a second crash forgot the release. And the lease
+ends while the copy is away, so it could be dropped as idle. The agent now keeps that record, and counts the release as kept from its own `kept.json`. Then 160 of 160 passed.
+
 ## What it gains
 
 `python -m bench.drive_wear` has the method, and [the manual](../docs/reference/performance.md#the-agent-and-its-servers) the share that is written.

@@ -9,6 +9,10 @@ BREAKAGES = {
 from weightline.policy.agent.in_memory import InMemory
 InMemory.sources = lambda *_: []
 """,
+    "a kept release is lost": """
+from weightline.policy.agent.backings import Backings
+Backings.review = lambda *_: []
+""",
     "over the budget": """
 from weightline.policy.agent import durable
 durable.remove_from_memory = durable.remove_leftover
@@ -21,6 +25,7 @@ def test_releases_in_memory_come_through_every_fault(options):
     counts, failures = run("--in-memory", *options, "--seeds", 12)
     assert "failures" not in counts, failures
     assert counts["steps with a release in memory"] and counts["rebuilt after a reboot"]
+    assert counts["kept in memory"]
 
 
 @pytest.mark.parametrize("invariant", BREAKAGES)

@@ -52,6 +52,7 @@ class FakeDisk:
         """Files that cannot be deleted."""
         self.memory: dict[str, Folder] = {}
         """By name. Each stands in the tree for its link, and outlasts that."""
+        self._links: set[Folder] = set()
         self._numbers = count(1)
 
     def find(self, path: str) -> File | Folder | None:
@@ -88,7 +89,8 @@ class FakeDisk:
         manifests = [layout.decode_manifest(file.content) for file in self.files(layout.MANIFESTS).values()]
         folders = tuple(path for path, node in self.walk() if isinstance(node, Folder))
         found = tuple(filter(None, manifests))
-        return DiskScanned(job, self.stamps(self.files()), folders, found, frozenset(self.memory))
+        linked = (path.rpartition("/")[2] for path, node in self.walk() if node in self._links)
+        return DiskScanned(job, self.stamps(self.files()), folders, found, frozenset((*self.memory, *linked)))
 
     def folder_fault(self, manifest: Manifest, root: str) -> str | None:
         folders = {path for path, node in self.walk(root) if isinstance(node, Folder)}
@@ -127,7 +129,8 @@ class FakeDisk:
                 self._add(step.path, Folder())
             case actions.MakeInMemory():
                 self._remove(step.path)
-                self.memory[step.path.rpartition("/")[2]] = self._add(step.path, Folder())
+                self.memory[step.path.rpartition("/")[2]] = link = self._add(step.path, Folder())
+                self._links.add(link)
             case actions.FreeMemory():
                 self.memory.pop(step.name, Folder()).content.clear()
             case actions.Link() if self._is_in_memory(step.existing) or self._is_in_memory(step.path):

@@ -15,7 +15,7 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import is_delta
 from weightline.records.plans import Route
 from weightline.records.reasons import Code, Reason
-from weightline.records.versions import Terms
+from weightline.records.versions import Damage, Terms
 from weightline.transfer.fetch import PLAN_WAIT_S
 
 SIZES = {"a": 100 * MB, "b": 100 * MB, "common": 50 * MB, "config": 100, "fresh": MB}
@@ -58,7 +58,8 @@ class Releases(Cluster):
         memory_bytes: int = 0,
     ) -> None:
         """With `memory_bytes`, each machine has so much, and the releases may live in it."""
-        self._memory_bytes = memory_bytes
+        self.memory_bytes = memory_bytes
+        self._kept: dict[str, tuple[str, ...]] = {}
         self.from_origin = Counter[str]()
         self._sources: dict[tuple[str, int, str], str] = {}
         self._unfed_since: dict[tuple[str, int, str], float] = {}
@@ -81,9 +82,26 @@ class Releases(Cluster):
     def restart(self, name: str) -> None:
         self._sources = {key: each for key, each in self._sources.items() if key[0] != name}
         self._unfed_since = {key: each for key, each in self._unfed_since.items() if key[0] != name}
-        if self._memory_bytes:
-            self.nodes[name].agent.memory_bytes = self._memory_bytes
+        if self.memory_bytes:
+            self.nodes[name].agent.memory_bytes = self.memory_bytes
+        self.note_kept(name)
         super().restart(name)
+        if kept := self._kept.get(name):
+            self.nodes[name].agent.tell(events.KeptBefore(kept))
+
+    def note_kept(self, name: str) -> None:
+        """As an agent does on its disk, for the next one."""
+        if (kept := self.nodes[name].agent.state.kept) is not None:
+            self._kept[name] = kept
+
+    def keep(self, version: str, why: str, copies: int = 1) -> None:
+        """It is `asked` for, or the origin has `lost` it."""
+        command: commands.Command = commands.WarmVersion(version, copies, True)
+        if why == "lost":
+            file = self.models[version].files[0]
+            self.lost.add(file.sha256)
+            command = commands.RecordDamage(version, (), (Damage(file.path, file.sha256),))
+        assert not self.submit(command).refusal
 
     def downloaded(self, name: str) -> set[str]:
         return {*self.nodes[name].agent.fetched}

@@ -1,11 +1,12 @@
 """The same stream of releases and faults as in `rebuilds`, with releases that may live in memory alone."""
 
 from collections import Counter
+from collections.abc import Callable
 from random import Random
 
 from tests.support.policy.custody import MB
 from tests.support.policy.rebuilding import weights_of
-from tests.support.simulation.rebuilds import RELEASES, STEPS, World
+from tests.support.simulation.rebuilds import COLD, RELEASES, STEPS, World
 from weightline.records import commands
 
 
@@ -48,17 +49,64 @@ class VolatileWorld(World):
             left = [v for v in node.agent.state.store.usage.copies if v.startswith("hot:")]
             assert not (left or node.agent.disk.memory), f"a purged release stays: {left} on {name}"
 
+    def keep_late(self) -> None:
+        """The last release is kept after its base has gone or rotted, and then the origin loses it."""
+        rng, last = self.rng, f"hot:{RELEASES - 1}"
+        for name, node in self.nodes.items():
+            if rng.random() < 0.5:
+                self.submit(commands.StopStarts(tuple(self.state.starts_on[name])))
+            if last in self.state.inventories[name].in_memory:
+                self._crowd(name)
+                if self.cap_mb > 520 and rng.random() < 0.5:
+                    for number in range(RELEASES - 1):
+                        node.agent.corrupt(f"a{number}", silently=True)
+        self.keep(last, rng.choice(["asked", "lost"]), len(self.nodes))
+        self._shake(self.restart)
+        self.run(30)
+        kept = [each.machine for each in self.state.leases.values() if each.version == last]
+        self.counts["kept in memory"] += sum(last in self.state.inventories[name].in_memory for name in kept)
+        self.keep(last, "lost")
+        self.lost |= weights_of(RELEASES - 1)
+        self.run(2)
+        for name in self.nodes:
+            self._cut_power(name)
+        self._shake(self._cut_power, self.restart, lambda name: self.start(rng.choice(COLD).version, name))
+        self.run(45)
+        assert self.holders(last) or not kept, "a kept release is lost"
+
+    def _crowd(self, name: str) -> None:
+        starts = tuple(self.start(each.version, name) for each in COLD[: self.rng.randrange(4)])
+        self.run(3)
+        self.submit(commands.StopStarts(starts))
+
+    def _cut_power(self, name: str) -> None:
+        self.note_kept(name)
+        self.nodes[name].agent.lose_power(self.rng)
+        self.restart(name)
+
+    def _shake(self, *faults: Callable[[str], object]) -> None:
+        for _ in range(12):
+            name = self.rng.choice(list(self.nodes))
+            for _ in range(self.rng.randrange(60)):
+                self.deliver(name), self.hear(name), self.work(name, self.rng.choice), self.answer(name)
+            self.commit()
+            self.rng.choice(faults)(name)
+
 
 def simulate_in_memory(seed: int, in_parts: bool = False) -> Counter[str]:
-    world = VolatileWorld(seed, in_parts, Random(f"memory {seed}").choice([200, 300, 520, 520, 1100]) * MB)
+    memory_bytes = Random(f"memory {seed}").choice([200, 300, 520, 520, 1100]) * MB
+    world = VolatileWorld(seed, in_parts, memory_bytes)
+    keeping = VolatileWorld(seed, in_parts, 1100 * MB, machines=1 + (seed % 4 == 3))
     try:
         for _ in range(STEPS):
             world.step()
         world.converge()
         world.reboot()
+        keeping.converge()
+        keeping.keep_late()
     except Exception as error:
         error.add_note(
             f"python -m tests.simulation --in-memory{' --parts' * in_parts} --first {seed} --seeds 1"
         )
         raise
-    return world.counts
+    return world.counts + keeping.counts

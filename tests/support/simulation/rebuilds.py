@@ -24,11 +24,11 @@ COLD = [manifest_of(f"cold:{n}", **{f"cold{n}": 120 * MB}) for n in range(3)]
 
 
 class World(Releases):
-    def __init__(self, seed: int, in_parts: bool, memory_bytes: int = 0) -> None:
+    def __init__(self, seed: int, in_parts: bool, memory_bytes: int = 0, machines: int = 0) -> None:
         self.rng, self.counts, self.newest = Random(seed), Counter[str](), 0
         self.cap_mb = self.rng.choice([300, 509, 520, 650, 650, 1000])
         super().__init__(
-            self.rng.randint(2, 6),
+            machines or self.rng.randint(2, 6),
             *COLD,
             count=RELEASES,
             cap_bytes=self.cap_mb * MB,

@@ -1,10 +1,19 @@
 """Releases that live in memory alone, on a real cluster with every fault of theirs."""
 
 import re
+from pathlib import Path
+from tempfile import gettempdir
 
 import pytest
 
-from tests.support.faults.in_memory import run
+from tests.support.clusters.local import PATIENCE_S, eventually, sha256_of_files
+from tests.support.faults.in_memory import MEMORY_BYTES, SIZE, run
+from tests.support.publish.deltas import nudged
+from weightline.client import State
+from weightline.lab.cluster import LocalCluster
+from weightline.lab.scratch import scratch_folder
+from weightline.lab.weights import weights
+from weightline.policy.agent import layout
 
 WRITTEN_TWICE = re.compile(
     r"delta deleted and power cut: 20\d\.\d% was written of .*'hot:8', machine='m0'.*in_memory=False"
@@ -17,3 +26,39 @@ def test_no_fault_gives_a_server_wrong_bytes_or_makes_a_later_release_reach_the_
     if len(violations) == 1 and WRITTEN_TWICE.match(violations[0]):
         pytest.xfail("the release after a damaged base is sometimes written twice")
     assert not violations
+
+
+def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_power_cut_without_the_origin(tmp_path):
+    base = weights("bf16", SIZE, 1)
+    for name, data in {"hot:0": base, "hot:1": nudged(base, 0.02, 2), "cold:0": base[::-1]}.items():
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.bin").write_bytes(data)
+        (tmp_path / name / "step").write_text(name)
+    with scratch_folder(Path(gettempdir())) as folder:
+        lab = LocalCluster(folder)
+        lab.up(machines=1, controllers=1, disk_bytes=int(1.4 * SIZE), memory_bytes=MEMORY_BYTES)
+        with lab.client() as client:
+
+            def serve(version: str) -> str:
+                client.stop(start.id for start in client.starts(state="running"))
+                eventually(lambda: not list(client.starts(state="running,stopping")))
+                (start,) = client.wait(client.start(version), PATIENCE_S)
+                assert start.state is State.RUNNING, start.reason
+                return start.model_dir
+
+            def copies() -> dict[str, bool]:
+                return {copy.version: copy.in_memory for copy in client.copies()}
+
+            delta = {"base": "hot:0", "base_dir": tmp_path / "hot:0", "in_memory": True}
+            for version, options in {"hot:0": {}, "hot:1": delta, "cold:0": {}}.items():
+                client.publish(version, tmp_path / version, warm=0, **options)
+                serve(version)
+            serve("hot:1")
+            eventually(lambda: copies() == {"hot:1": True, "cold:0": False})
+            client.warm("hot:1", 1, keep=True)
+            eventually((lab.layout.disk("m0") / layout.copy_path(layout.backing_of("hot:1"))).exists)
+            lab.fault("kill", "origin")
+            lab.fault("power", "m0")
+            eventually(lambda: copies() == {"hot:1": False})
+            assert sha256_of_files(serve("hot:1")) == sha256_of_files(tmp_path / "hot:1")
+        lab.down()

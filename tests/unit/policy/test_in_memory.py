@@ -5,13 +5,13 @@ from random import Random
 import pytest
 
 from tests.support.agent.fake_agent import manifest_of
+from tests.support.agent.fake_disk import Weights
 from tests.support.policy.custody import MB
 from tests.support.policy.rebuilding import Releases, release, weights_of
-from weightline.policy.agent import actions
+from weightline.policy.agent import actions, events
 from weightline.policy.agent.in_memory import IDLE_S, MOST_DELTAS
 from weightline.records import commands
 from weightline.records.starts import State
-from weightline.records.versions import Damage
 
 SIZE = release(0).bytes
 COLD = [manifest_of(f"cold:{n}", **{f"cold{n}": 200 * MB}) for n in range(4)]
@@ -130,13 +130,7 @@ def test_an_idle_release_gives_its_memory_back():
 
 
 def keep(cluster: Releases, version: str, why: str) -> None:
-    if why == "lost":
-        file = cluster.models[version].files[0]
-        cluster.lost.add(file.sha256)
-        command = commands.RecordDamage(version, (), (Damage(file.path, file.sha256),))
-    else:
-        command = commands.WarmVersion(version, 1, True)
-    assert not cluster.submit(command).refusal
+    cluster.keep(version, why)
     cluster.run(5)
 
 
@@ -185,9 +179,6 @@ def test_an_idle_release_gives_way_in_a_tmpfs_that_is_smaller_than_the_budget():
     assert cluster.reports["m0"].written_bytes < 1.1 * SIZE
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a copy never moves from memory to its own disk"
-)
 @pytest.mark.parametrize("why", ["asked", "lost"])
 def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_reboot(why):
     cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
@@ -200,3 +191,64 @@ def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_reboot(why):
     cluster.restart("m0")
     cluster.run(5)
     assert "hot:1" in cluster.nodes["m0"].held
+
+
+def serving_with_no_base() -> tuple[Releases, str]:
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    for version in ("hot:0", "hot:1", "cold:0"):
+        cluster.cache(version, "m0")
+    return cluster, cluster.start("hot:1", "m0")
+
+
+@pytest.mark.parametrize("fault", ["reboot", "damage"])
+def test_a_kept_release_is_written_beside_its_server_and_comes_back_from_the_disk(fault):
+    cluster, start = serving_with_no_base()
+    keep(cluster, "hot:1", "lost")
+    assert cluster.latest(start).state is State.RUNNING
+    cluster.origin_is_away, agent = True, cluster.nodes["m0"].agent
+    if fault == "reboot":
+        agent.lose_power(Random(1), survival=0)
+        cluster.restart("m0")
+    else:
+        for file in agent.disk.files_in_memory():
+            file.content = Weights(len(file.content), None)
+        agent.tell(events.VerifyAsked(0, None))
+        cluster.run(5)
+        cluster.start("cold:1", "m0")
+        cluster.run(15)
+        cluster.submit(commands.StopStarts(tuple(cluster.state.starts)))
+    cluster.run(5)
+    assert agent.is_whole(release(1)) and not (agent.disk.memory or cluster.deltas_on("m0") - {"hot:1~d"})
+    assert cluster.custodians("hot:1") == ["m0"]
+
+
+@pytest.mark.parametrize("end", ["start", "idle", "purge"])
+def test_a_release_that_is_no_longer_kept_gives_the_disk_back(end):
+    cluster, start = serving_with_no_base()
+    keep(cluster, "hot:1", "asked")
+    assert (disk := cluster.nodes["m0"].agent.disk).used_bytes() > SIZE
+    cluster.submit(commands.WarmVersion("hot:1", 0, True))
+    cluster.submit(commands.StopStarts((start,)))
+    cluster.run(2)
+    if end == "start":
+        cluster.cache("cold:1", "m0")
+    elif end == "purge":
+        purge(cluster, 1)
+    else:
+        cluster.now += IDLE_S
+    cluster.run(3)
+    assert disk.used_bytes() < (210 if end == "start" else 10) * MB
+
+
+@pytest.mark.parametrize("why", ["asked", "lost"])
+def test_a_kept_release_with_no_memory_left_takes_its_bases_room_only_if_the_origin_has_it(why):
+    cluster = Releases(1, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    cluster.cache("hot:0", "m0")
+    cluster.cache("hot:1", "m0")
+    keep(cluster, "hot:1", why)
+    for cluster.memory_bytes in (MB, 2 * SIZE):
+        cluster.note_kept("m0")
+        cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+        cluster.restart("m0")
+        cluster.run(15)
+        assert ("hot:1" in cluster.nodes["m0"].held) == (why == "asked" or cluster.memory_bytes > SIZE)

@@ -232,7 +232,7 @@ class Disk:
         """Performs one step, which is safe to repeat. Steps that take longer for more bytes are not timed."""
         match step:
             case Write():
-                Path(self.path(step.path)).write_bytes(step.content)
+                files.save_record(self.path(step.path), step.content)
             case MakeFolder():
                 with self.delays.timing():
                     files.make_folder(self.path(step.path))

@@ -180,13 +180,13 @@ def settle_mode(descriptor: int) -> None:
             os.fchmod(descriptor, mode)
 
 
-def save_chunk_list(path: str, hashes: bytes) -> None:
-    """Peers may be reading it, so a right one is left alone."""
-    with suppress(FileNotFoundError), open(path, "rb") as file:
-        if file.read() == hashes:
+def save_record(path: str, content: bytes) -> None:
+    """A right one is left alone, since peers may be reading it, and a crash could leave it empty."""
+    with suppress(OSError), open(path, "rb") as file:
+        if file.read() == content:
             return
     with open(path, "wb") as file:
-        file.write(hashes)
+        file.write(content)
 
 
 def uncache(path: str) -> None:

@@ -193,7 +193,7 @@ class Filling:
     def _finish(self, chunk_lists: dict[str, bytes], behind: bool) -> tuple[Stamps, tuple[int, ...]]:
         for digest, path in self._paths.items():
             if stored_list_bytes(self._firsts[digest]):
-                files.save_chunk_list(self._disk.path(layout.chunk_list_path(digest)), chunk_lists[digest])
+                files.save_record(self._disk.path(layout.chunk_list_path(digest)), chunk_lists[digest])
             if lease := self._leases.get(path):
                 with lease.reading() as descriptor:
                     files.settle_mode(descriptor)

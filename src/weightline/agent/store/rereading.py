@@ -302,7 +302,7 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
         if stored_list_bytes(sized[path]) and disk.path(path) in reading.hashed:
             # The stored list is only for peers, and can rot like anything else.
             with suppress(OSError):
-                files.save_chunk_list(
+                files.save_record(
                     disk.path(layout.chunk_list_path(sized[path].digest)), lists[disk.path(path)]
                 )
     stamps = disk.stamps(f"{folder}/{f.path}" for folder, m in order.copies.items() for f in m.files)

@@ -252,6 +252,9 @@ class DiskUsage:
     def memory_bytes(self) -> int:
         return sum(copy.manifest.bytes for copy in self.in_memory.values())
 
+    def backings(self) -> list[Copy]:
+        return [copy for name, copy in self.deltas.items() if layout.is_backing(name)]
+
     def coming(self) -> list[Copy]:
         listed = Stage.LISTED
         return [copy for copy in self.copies.values() if copy.stage is not listed and not copy.committed]
@@ -310,6 +313,14 @@ class DiskUsage:
                     del self.by_digest[file.entry.digest]
         self.used_bytes -= copy.own.bytes + sum(file.room.bytes for file in copy.shared if not file.holders)
         self.add_leftover(copy_folder(copy.version), copy.room, {f: f.room.bytes for f in copy.shared})
+
+    def rename_leftover(self, name: str, heir: Manifest) -> None:
+        """It takes the place of any that this version has."""
+        room, links, new = self.leftovers[name], self._links[name], copy_folder(heir.version)
+        for each in (name, new):
+            self.drop_leftover(each)
+        self.add_leftover(new, room, links)
+        self.remains[new] = Remains(heir, True, frozenset())
 
     def add_leftover(self, name: str, room: Room, links: Links | None = None) -> None:
         self._links[name] = links or {}

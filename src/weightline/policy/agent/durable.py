@@ -117,8 +117,16 @@ def uncommit(name: str, is_evicted: bool = False) -> list[Step]:
     ]
 
 
-def remove_from_memory(name: str) -> list[Step]:
-    return [*remove_leftover(name), FreeMemory(name)]
+def bequeath(version: str, heir: str) -> list[Step]:
+    """One rename makes a copy's folder the staged one of another."""
+    staged = layout.staged_path(heir)
+    moving = Rename(layout.copy_path(version), staged), Sync((layout.STAGING, layout.COPIES))
+    return [Remove(staged), *moving, Remove(layout.manifest_path(version))]
+
+
+def remove_from_memory(name: str, keeps_record: bool = False) -> list[Step]:
+    record, *rest = remove_leftover(name)
+    return [*([] if keeps_record else [record]), *rest, FreeMemory(name)]
 
 
 def remove_leftover(name: str) -> list[Step]:

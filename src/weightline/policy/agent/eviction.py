@@ -3,9 +3,9 @@
 from collections.abc import Callable, Collection, Iterator
 from math import inf
 
-from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, Stage
 from weightline.policy.agent.last_copies import LastCopies
-from weightline.policy.agent.layout import version_in
+from weightline.policy.agent.layout import backed_by, is_backing, version_in
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.stages import Stages
@@ -37,7 +37,7 @@ class Evictor:
         """By name: folders that could not be removed, and when to try again."""
         self.cramped_until = -inf
         self.beneath_kept: set[str] = set()
-        """The bases and deltas that are all that the disk has of a kept copy."""
+        """The bases and deltas that are all that the disk has of a kept copy, until it has a backing."""
         self._stages = stages
         self._leases = leases
         self._last_copies = last_copies
@@ -58,6 +58,10 @@ class Evictor:
 
         A start's lease lasts until its server has gone. `wants.protect` stands in during an upgrade.
         """
+        if is_backing(version) and version in self._usage.copies:
+            # A release that is withdrawn or lost has no lease of its own, and needs its backing most.
+            release = self._usage.copies.get(backed_by(version))
+            return not (release and release.stage is Stage.LISTED) or self.is_kept(release.version, needs)
         of_start = version in needs.pinned or version in needs.awaited
         return of_start or self.is_kept(version, needs) or version in self.beneath_kept
 

@@ -6,6 +6,7 @@ from math import inf
 
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
 from weightline.policy.agent.eviction import Evictor
+from weightline.policy.agent.layout import backing_of, is_backing
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.recipes import ingredients
 from weightline.policy.agent.stages import Stages
@@ -18,6 +19,7 @@ MOST_DELTAS = 16
 """Each makes a rebuild from the disk slower. The next release is written whole, and becomes the base."""
 IDLE_S = 3600.0
 """The kernel cannot take a tmpfs's pages back, so a release that is idle for this long gives them up."""
+LEASE_RETURNS_S = 60.0
 
 
 class InMemory:
@@ -28,6 +30,10 @@ class InMemory:
         """Wanted versions that must go to the disk after all."""
         self.crowded: set[str] = set()
         """Those for which the tmpfs had no room. Each gets one more try, in place of all that are idle."""
+        self.kept: dict[str, float] = {}
+        """Until when each counts as kept. A lease ends while its copy is made again after a reboot."""
+        self.lost: list[Manifest] = []
+        """What a reboot has taken, and has yet to find room."""
         self.locked_bytes: Callable[[], int] = int
         self._evictor = evictor
         self._capacity_bytes = capacity_bytes
@@ -35,16 +41,28 @@ class InMemory:
         """Releases that were asked for beside a later one. Dropped early, they would be asked for again."""
         self._sources: dict[str, list[Copy]] = {}
 
-    def sources(self, usage: DiskUsage, needs: Needs) -> set[str]:
+    def sources(self, usage: DiskUsage, needs: Needs, now: float) -> set[str]:
         """The bases and deltas that the releases in memory lease."""
         before, self._sources = self._sources, {}
-        for version, copy in usage.in_memory.items():
-            known = before.get(version, [])
+        for manifest in (*(copy.manifest for copy in usage.in_memory.values()), *self.lost):
+            known, copy = before.get(version := manifest.version, []), usage.copies.get(manifest.version)
             is_current = known and all(usage.copies.get(each.version) is each for each in known)
-            self._sources[version] = known if is_current else _sources_of(usage, copy.manifest)
-        kept = (each for version, each in self._sources.items() if self._evictor.is_kept(version, needs))
-        self._evictor.beneath_kept = {copy.version for copy in chain(*kept)}
+            self._sources[version] = known if is_current else _sources_of(usage, manifest)
+            if self._evictor.is_kept(version, needs):
+                self.kept[version] = now
+            elif version in self.kept and not (copy and copy.stage is Stage.LISTED):
+                self.kept[version] = inf
+            elif version in self.kept:
+                self.kept[version] = min(self.kept[version], now + LEASE_RETURNS_S)
+        self.kept = {v: until for v, until in self.kept.items() if v in self._sources and now <= until}
+        written = {copy.version for copy in usage.backings() if copy.stage is Stage.LISTED}
+        unbacked = (self._sources[version] for version in self.kept if backing_of(version) not in written)
+        self._evictor.beneath_kept = {copy.version for copy in chain(*filter(_have_not_failed, unbacked))}
         return {copy.version for copy in chain(*self._sources.values())}
+
+    def owes(self, manifest: Manifest, usage: DiskUsage) -> bool:
+        """Whether it is a kept release that has yet to be made again from the disk."""
+        return manifest.version in self.kept and _can_be_made_again(usage, manifest)
 
     def place(self, manifest: Manifest, stages: Stages, needs: Needs, now: float) -> bool:
         """Reserves it in memory, in place of any room on the disk to which nothing has been written yet."""
@@ -53,7 +71,9 @@ class InMemory:
         if reserved and (reserved.in_memory or reserved.stage is not Stage.RESERVED or reserved.precious):
             return False
         delta = needs.ahead.get(delta_name(version)) or (held.manifest if held else None)
-        if not (delta and delta.in_memory) or version in self.refused or usage.is_precious(name):
+        if not ((delta and delta.in_memory) or self.owes(manifest, usage)) or version in self.refused:
+            return False
+        if usage.is_precious(name) or backing_of(version) in usage.copies:
             return False
         victims, idle = list[Copy](), self._idle(usage, needs)
         if not _can_be_made_again(usage, manifest):
@@ -62,7 +82,7 @@ class InMemory:
             idle = [copy for copy in idle if copy.version not in needs.spared]
         if version not in needs.awaited:
             # Or two that are being warmed would displace each other for ever.
-            earlier = _made_into_others(usage, [manifest], delta.hops)
+            earlier = _made_into_others(usage, [manifest], delta.hops if delta else ())
             idle = [copy for copy in idle if _has_any(copy.manifest, earlier)]
         if version in self.crowded:
             if not idle:
@@ -108,6 +128,7 @@ class InMemory:
         """The most recently used first."""
         copies = (c for v, c in usage.in_memory.items() if c.committed and v not in needs.ahead)
         idle = (copy for copy in copies if not self._evictor.has_lease(copy.version, needs))
+        idle = (copy for copy in idle if copy.version not in self.kept)
         return sorted(idle, key=lambda copy: -copy.used_at)
 
 
@@ -136,22 +157,32 @@ def _made_into_others(usage: DiskUsage, releases: Iterable[Manifest], coming: It
 
 def _can_be_made_again(usage: DiskUsage, manifest: Manifest) -> bool:
     deltas = [copy for copy in _sources_of(usage, manifest) if copy.is_delta]
-    return 0 < len(deltas) <= MOST_DELTAS and not any(delta.has_failed for delta in deltas)
+    return 0 < len(deltas) <= MOST_DELTAS and _have_not_failed(deltas)
+
+
+def _have_not_failed(sources: list[Copy]) -> bool:
+    return not any(copy.has_failed for copy in sources)
+
+
+def _can_be_source(file: HeldFile) -> bool:
+    """A backing cannot, since it goes with its own release."""
+    return not all(copy.in_memory or is_backing(copy.version) for copy in file.holders)
 
 
 def _sources_of(usage: DiskUsage, manifest: Manifest) -> list[Copy]:
     """The copies on the disk from which all its files can be made. None if any cannot."""
-    made = ingredients(usage, manifest.files, lambda file: not file.in_memory)
+    made = ingredients(usage, manifest.files, _can_be_source)
     files: list[HeldFile] = list(made.bases)
     for digest in manifest.distinct_files():
         if digest not in made.hops:
-            if not (twins := [f for f in usage.by_digest.get(digest, ()) if f.whole and not f.in_memory]):
+            if not (twins := [f for f in usage.by_digest.get(digest, ()) if f.whole and _can_be_source(f)]):
                 return []
             files.append(twins[0])
     sources = dict.fromkeys(made.deltas)
     for file in files:
         if sources.keys().isdisjoint(file.holders):
-            sources[file.location()[0]] = None
+            holders = (copy for copy in file.holders if not is_backing(copy.version))
+            sources[max(holders, key=lambda copy: copy.stage is Stage.LISTED)] = None
     return list(sources)
 
 

@@ -9,6 +9,7 @@ from msgspec import json
 from weightline.policy.footprint import BLOCK_BYTES
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
+from weightline.records.names import delta_name
 
 DISK_FORMAT = 2
 
@@ -33,6 +34,8 @@ LOGS = "logs"
 POD_PINS = "pins"
 """A file for each Pod that may have copies mounted, by its UID. It is no part of the store."""
 
+_BACKING = delta_name("~kept")
+"""The store takes a backing for a delta that has every file whole, so it is never pinned or reported."""
 _FOLDERS_BYTES = 16 * BLOCK_BYTES
 _MIB = 1024 * 1024
 
@@ -74,6 +77,18 @@ def version_in(folder: str) -> str:
 
 def staged_path(version: str) -> str:
     return f"{STAGING}/{copy_folder(version)}"
+
+
+def backing_of(version: str) -> str:
+    return version + _BACKING
+
+
+def backed_by(backing: str) -> str:
+    return backing.removesuffix(_BACKING)
+
+
+def is_backing(name: str) -> bool:
+    return name.endswith(_BACKING)
 
 
 def memory_folder(root: str, memory_dir: str) -> str:

@@ -227,9 +227,10 @@ class AgentState:
     @property
     def kept(self) -> tuple[str, ...] | None:
         """The copies that must never be evicted, or None before the scheduler has said."""
-        if self._guidance is _NO_GUIDANCE and not self.store.leases.are_committed:
+        store = self.store
+        if self._guidance is _NO_GUIDANCE and not store.leases.are_committed:
             return None
-        return tuple(sorted({*self._guidance.wants.protect, *self.store.leases.versions}))
+        return tuple(sorted({*self._guidance.wants.protect, *store.leases.versions, *store.in_memory.kept}))
 
     @property
     def _wants(self) -> Wants:
@@ -254,6 +255,7 @@ class AgentState:
                 self.store.survey()
             case events.KeptBefore():
                 self._kept_before, self._alone_from = event.versions, now + GUIDANCE_WAIT_S
+                self.store.in_memory.kept = dict.fromkeys(event.versions, now)
             case events.DeadlineFound():
                 self.deadlines.found(event)
             case events.Welcomed():

@@ -41,6 +41,7 @@ def recover(
     pinned: Collection[str],
     now: float,
     known_damage: Collection[str] = (),
+    must_keep: Collection[str] = (),
 ) -> Recovery:
     usage = DiskUsage(capacity_bytes)
     # By store folder, then by name in it, then by path below that name.
@@ -99,14 +100,16 @@ def recover(
         _strand(usage, copy, {} if copy.in_memory else folders.get(copy_folder(version), {}), inodes)
 
     marks = (name + layout.DAMAGED for name in folders)
-    kept = {layout.MANIFESTS: {*names, *marks}, layout.CHUNK_LISTS: _listed_digests(whole)}
+    # The record of a kept release is all that says how to make it again, so it stays through further crashes.
+    owed = {copy_folder(m.version): m for m in survey.manifests if m.version in must_keep}
+    kept = {layout.MANIFESTS: {*names, *marks, *owed}, layout.CHUNK_LISTS: _listed_digests(whole)}
     strays = [(top, name) for top in kept for name in tree[top] if name not in kept[top]]
     stray_bytes = sum(_room(tree[top][name].values()).bytes for top, name in strays)
     usage.used_bytes += stray_bytes
     steps: list[Step] = [Remove(f"{top}/{name}") for top, name in strays]
     steps += [Remove(f"{layout.COPIES}/{name}") for name in stand_ins if name not in early]
     for name in sorted(survey.in_memory.difference(names)):
-        steps += durable.remove_from_memory(name)
+        steps += durable.remove_from_memory(name, keeps_record=name in owed)
         folders.pop(name, None)
         tree[layout.STAGING].pop(name, None)
     for name, files in tree[layout.STAGING].items():
@@ -124,6 +127,7 @@ def recover(
         steps = [Sync((layout.COPIES,)), *steps, durable.SYNC_REMOVALS]
     repairs = {v: m for v, m in found.items() if v not in usage.copies}
     lost = [repairs.pop(version) for version in sorted(repairs) if copy_folder(version) in survey.in_memory]
+    lost += [each for name, each in sorted(owed.items()) if name not in folders and each not in lost]
     return Recovery(usage, steps, stray_bytes, repairs, damaged, lost)
 
 

@@ -24,7 +24,7 @@ from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.recipes import ingredients
 from weightline.policy.footprint import SMALL_FILE_BYTES, Footprint, stored_list_bytes
 from weightline.records.machines import copy_folder
-from weightline.records.manifests import Share
+from weightline.records.manifests import Manifest, Share
 from weightline.records.names import delta_name
 from weightline.records.plans import FetchPlan
 from weightline.records.reports import CopyWork, Phase
@@ -108,10 +108,22 @@ class Stages:
         if copy.in_memory:
             self.usage.drop_leftover(name)
             steps = durable.remove_from_memory(name)
-        listed = {file.entry.digest: None for file in copy.files.values() if stored_list_bytes(file.entry)}
-        steps += [Remove(layout.chunk_list_path(d)) for d in listed if d not in self.usage.by_digest]
+        steps += self._unlist(copy)
         if steps:
             self._remove(name, steps, copy.shared)
+
+    def bequeath(self, copy: Copy, heir: Manifest) -> None:
+        """Makes a listed copy the leftover of another with the same files, which takes no further room."""
+        self.usage.abandon(copy)
+        self.usage.rename_leftover(name := copy_folder(copy.version), heir)
+        self.offer(file.digest for file in heir.files)
+        self.unmap(file for file in copy.files.values() if not file.saved)
+        self._remove(name, durable.bequeath(copy.version, heir.version) + self._unlist(copy), copy.shared)
+
+    def _unlist(self, gone: Copy) -> list[Step]:
+        """Removes the chunk lists that no other copy needs."""
+        listed = {file.entry.digest: None for file in gone.files.values() if stored_list_bytes(file.entry)}
+        return [Remove(layout.chunk_list_path(d)) for d in listed if d not in self.usage.by_digest]
 
     def unmap(self, files: Iterable[HeldFile], uncache: bool = False) -> None:
         """Stops keeping these files in memory. Their proofs end, so they must be read again before a pin."""

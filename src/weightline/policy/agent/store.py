@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from weightline.policy.agent import line
 from weightline.policy.agent.actions import ActionQueue, Note, ScanDisk, Withdraw
+from weightline.policy.agent.backings import Backings
 from weightline.policy.agent.damage import KnownDamage
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
 from weightline.policy.agent.events import (
@@ -25,6 +26,7 @@ from weightline.policy.agent.eviction import CRAMPED_S, Evictor
 from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.in_memory import InMemory
 from weightline.policy.agent.last_copies import LastCopies
+from weightline.policy.agent.layout import backed_by, is_backing
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.pins import Pin
@@ -75,6 +77,7 @@ class _Attempt:
     """What the file system was short of at the last write, although the agent was within its cap."""
     freed: Room = field(default_factory=Room)
     awaited_since: float = inf
+    has_failed: bool = False
 
 
 class Store:
@@ -109,7 +112,7 @@ class Store:
             lambda version: self._repairs.pop(version, None),
         )
         self.in_memory = InMemory(self.evictor, memory_bytes)
-        self._lost_from_memory: list[Manifest] = []
+        self._backings = Backings(self.evictor)
 
     @property
     def written_bytes(self) -> int:
@@ -128,7 +131,7 @@ class Store:
         return [copy for copy in copies if copy.stage is listed and not copy.is_delta]
 
     def listed_deltas(self) -> tuple[str, ...]:
-        return tuple(sorted(filter(self.listed, self.usage.deltas)))
+        return tuple(sorted(name for name in self.usage.deltas if self.listed(name) and not is_backing(name)))
 
     def pinnable(self, version: str) -> Copy | None:
         """A listed copy, or one that may be pinned early and whose folder is not being renamed."""
@@ -166,8 +169,9 @@ class Store:
 
     def surveyed(self, survey: DiskScanned, pinned: Collection[str], now: float) -> None:
         if survey.job == self._survey_job:
-            found = recover(survey, self.usage.capacity_bytes, pinned, now, self.damage.versions)
-            usage, steps, self._stray_bytes, repairs, damaged, self._lost_from_memory = found
+            kept = self.in_memory.kept
+            found = recover(survey, self.usage.capacity_bytes, pinned, now, self.damage.versions, kept)
+            usage, steps, self._stray_bytes, repairs, damaged, self.in_memory.lost = found
             self.damage.surveyed(damaged)
             self._stages = Stages(usage, self._actions_due, self.written_bytes)
             self._repairs = {v: m for v, m in (repairs | self._repairs).items() if v not in usage.copies}
@@ -233,9 +237,8 @@ class Store:
 
     def begun(self) -> tuple[str, ...]:
         """The versions of the leftovers that have no good file."""
-        return tuple(
-            sorted(each.manifest.version for each in self.usage.remains.values() if not each.precious)
-        )
+        versions = (each.manifest.version for each in self.usage.remains.values() if not each.precious)
+        return tuple(sorted(version for version in versions if not is_backing(version)))
 
     def offer(self, files: Collection[HeldFile]) -> None:
         self._stages.offer(file.entry.digest for file in files)
@@ -314,19 +317,25 @@ class Store:
 
     def _use_memory(self, needs: Needs, now: float) -> Needs:
         """Gives the needs with the leases of the releases in memory."""
-        if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory or self.evictor.beneath_kept):
+        if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory or self.in_memory.kept):
             return needs
+        self._repairs |= {each.version: each for each in self._backings.review(self._stages, needs)}
         memory, wanted = self.in_memory, {**needs.awaited, **needs.ahead, **self._repairs}
         memory.refused &= wanted.keys()
         memory.crowded &= wanted.keys()
         for manifest in wanted.values():
             memory.place(manifest, self._stages, needs, now)
-        lost, self._lost_from_memory = self._lost_from_memory, []
+        lost, memory.lost = memory.lost, []
         for manifest in lost:
+            version = manifest.version
             if memory.place(manifest, self._stages, needs, now):
-                self._repairs[manifest.version] = manifest
+                self._repairs[version] = manifest
+            elif memory.owes(manifest, self.usage):
+                self._repairs[version] = manifest
+                # It may take its base's room only if the origin has it.
+                memory.lost += [manifest] * len(self.last_copies.unconfirmed({version: manifest}, now))
         memory.tidy(self._stages, needs, now)
-        return needs._replace(sources=memory.sources(self.usage, needs))
+        return needs._replace(sources=memory.sources(self.usage, needs, now))
 
     def obey(self, orders: Orders, now: float) -> None:
         before = self.leases.orders
@@ -340,7 +349,7 @@ class Store:
         """Keeps within the cap, and does nothing else."""
         self.last_copies.expire(now)
         if self.condition is Condition.SOUND:
-            self.evictor.shrink(needs, now)
+            self.evictor.shrink(self._use_memory(needs, now), now)
 
     def _copy_failed(self, copy: Copy, event: Failed, now: float) -> None:
         """Handles a failed job of a copy.
@@ -516,6 +525,9 @@ class Store:
         self._repairs.pop(manifest.version, None)
         if attempt := self._attempts.get(manifest.version):
             attempt.disk_failures, attempt.lack, attempt.freed = 0, None, Room()
-            attempt.awaited_since = inf
+            if is_backing(manifest.version) and not attempt.has_failed:
+                text = f"cannot write the kept {backed_by(manifest.version)} to the disk: {reason.message}"
+                self._actions_due.add(Note(text, alarming=True))
+            attempt.awaited_since, attempt.has_failed = inf, True
         work = CopyWork(manifest.version, Phase.WAITING, 0, manifest.bytes, reason=reason)
         self._setbacks[manifest.version] = Setback(work, retry_at)

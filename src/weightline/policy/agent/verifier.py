@@ -463,6 +463,7 @@ class Verifier:
             elif max(copy.mend_at, self._crowded_until) <= now and not self._running:
                 copy.mend_at = inf
                 self._inspect([copy], [f for f in copy.files.values() if f.resident], now, gently=True)
+        copies += (copy for copy in self._store.usage.backings() if listed(copy.version))
         if turn := self._scrub.take_turn(copies, bool(self._running), now):
             key = (turn.copy.version, _BESIDE_STARTS) if turn.insists else (turn.copy.version,)
             self._running[key] = self._order(

@@ -1,0 +1,42 @@
+"""A release in memory that is kept is written to the disk as well, where it waits for a reboot.
+
+Servers may be reading the copy in memory, so that stays as it is. Its *backing* is a second copy, under a
+name that only the agent knows. When the first is lost, the backing becomes its leftover, and is repaired.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from weightline.policy.agent.disk_usage import Eviction, Stage
+from weightline.policy.agent.eviction import Evictor
+from weightline.policy.agent.layout import backed_by, backing_of
+from weightline.policy.agent.needs import Needs
+from weightline.policy.agent.stages import Stages
+from weightline.records.machines import copy_folder
+from weightline.records.manifests import Manifest
+
+
+class Backings:
+    def __init__(self, evictor: Evictor) -> None:
+        self._evictor = evictor
+        self._spare: set[str] = set()
+        """The releases that were sound and not kept when last seen. Their backings go when they do."""
+
+    def review(self, stages: Stages, needs: Needs) -> Iterator[Manifest]:
+        """Yields the copies to make from what the machine has: backings, and the releases that they back."""
+        usage, was_spare, self._spare = stages.usage, self._spare, set()
+        for version, each in usage.in_memory.items():
+            if each.stage is Stage.LISTED and not self._evictor.is_kept(version, needs):
+                self._spare.add(version)
+            elif each.stage is Stage.LISTED and backing_of(version) not in usage.copies:
+                yield replace(each.manifest, version=backing_of(version))
+        for backing in usage.backings():
+            copy = usage.copies.get(version := backed_by(backing.version))
+            if backing.stage is not Stage.LISTED or copy_folder(backing.version) in self._evictor.stuck:
+                self._spare |= set() if copy else was_spare & {version}
+            elif (copy.stage is Stage.LISTED and not copy.in_memory) if copy else version in was_spare:
+                stages.evict(Eviction([], [backing]))
+            elif not copy:
+                stages.bequeath(backing, manifest := replace(backing.manifest, version=version))
+                yield manifest
