@@ -26,6 +26,20 @@ A changed binding also commits its replica's `Start` unchanged. So orders, event
 - **The stream of endpoints is never resumed.** It sends the list, and then each changed replica as it is now. Replaying old events after a newer list could offer one that is draining.
 - **Refused requests look like no demand.** The example autoscaler would have scaled down during a slow return from a power cut, so it counts no calm while nothing serves.
 
+## An adapter that ends its server after the hook
+
+Only an end inside the hook was counted, so such an adapter was given to every replacement at once, for ever.
+
+| Option | Why not |
+|---|---|
+| Let no second replica load it until the first has served for a while | Every attachment with several replicas would take 30 s where it takes 0.3 s |
+| Count each crash against all that the server had loaded lately | A replacement loads them all at once, so innocent ones would be blamed, paused and retried in step with the bad one |
+| Count it against the last one loaded | It costs a server for each innocent one |
+| **Trust one that has served for 30 s anywhere, and halve the other suspects with each crash** | Chosen. It costs one more write for each attachment, and about log2(N) servers for N new ones |
+
+Trust is recorded when the leader has seen it earned. Inferring it from the attachment's age would trust a bad one after any 30 s without a catalog.
+The price is that a bad adapter can still end all its replicas once, and that one which serves for 30 s before it does harm is never blamed.
+
 ## Measurements
 
 These are single runs on four cores of an overloaded host. With 800 adapters on the two servers of one machine, the median wait for one more was:

@@ -39,13 +39,17 @@ class Attachment(Data, tag="attachment"):
     replicas: int | None = None
     """None is all of them."""
     proven: bool = False
-    """A server has loaded it, and none has ended in its hook since. Until then they try one at a time."""
+    """A server has loaded it, and none has ended over it since. Until then they try one at a time."""
     kills: int = 0
-    """How many servers in a row have ended in its hook."""
+    """How many servers in a row have ended over it."""
     reason: Reason | None = None
     """How the last of those did."""
     adopted: bool = False
     """The catalog had lost it, so `replicas` is how many servers were found with it."""
+    trusted: bool = False
+    """A replica has served with it for a while, so only an end in its hook counts against it."""
+    company: int = 0
+    """If it is suspected of ending servers, the most suspects that one may try together with it."""
 
 
 class Stage(OpenEnum):
@@ -81,6 +85,12 @@ class Binding(Data, tag="binding"):
     """Why it waits, or from `DETACHING` on, why it has failed."""
     pause_s: float = 0.0
     """How long it drains, or how long the next try waits if this one fails."""
+    company: int = 0
+    """Its attachment's, if this is the trial of a suspect."""
+
+    @property
+    def is_on_trial(self) -> bool:
+        return bool(self.company) and self.stage in (Stage.LOADING, Stage.ATTACHED)
 
     @property
     def is_arriving(self) -> bool:

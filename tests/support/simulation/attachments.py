@@ -21,6 +21,7 @@ from weightline.records.starts import StartSpec, State
 
 ADAPTERS = [manifest_of(f"lora:{index}", **{f"lora{index}": 2 * MB}) for index in range(4)]
 NAMES = "xyz"
+POISON = "poison"
 
 
 class AttachmentReferee(Referee):
@@ -69,6 +70,7 @@ class AttachmentReferee(Referee):
 class AttachmentWorld(World):
     def __init__(self, seed: int) -> None:
         super().__init__(seed)
+        self._poisoned = seed % 10 == 0
         self.referee = AttachmentReferee()
         self.consensus = Consensus(self.network, self.referee.committed)
 
@@ -114,9 +116,37 @@ class AttachmentWorld(World):
         while damaged := self._damaged():
             await self._insist(commands.StopStarts(damaged))
             await self._until(goal, lambda: self._is_as_asked() or self._damaged())
+        if self._poisoned:
+            await self._poison()
         await super()._converge()
         assert not (self.referee.state.attachments or self.referee.state.bindings), "a record was left behind"
         self.counts += self.referee.counts
+
+    async def _poison(self) -> None:
+        """One of two new attachments ends each server some time after its hook."""
+        chat, state = Target("chat"), self.referee.state
+        if not any(each.is_serving for each in state.replicas_of(chat)):
+            return
+        poisoning = asyncio.create_task(self._end_poisoned(self.rng.choice([0.02, 0.5, 3])))
+        for alias in self.rng.sample([POISON, "innocent"], 2):
+            await self._insist(commands.Attach(chat, alias, self.rng.choice(ADAPTERS).version))
+
+        def is_judged() -> bool:
+            bad, good = (state.attachments[chat.attachment(alias)] for alias in (POISON, "innocent"))
+            return bad.kills >= 3 and good.trusted and summary(state, chat, good.alias).state == "attached"
+
+        await self._until("an attachment that ends servers is told from one that does not", is_judged)
+        poisoning.cancel()
+        self.counts["poisonings"] += 1
+
+    async def _end_poisoned(self, every_s: float) -> None:
+        while True:
+            await asyncio.sleep(every_s)
+            for agent in (machine.agent for machine in self.machines):
+                for id, server in list(agent.servers.items()):
+                    if any(key[0] == POISON and x.step is Step.LOADED for key, x in server.loads.items()):
+                        self.referee.harmed.add(agent.name)
+                        agent.end_server(id)
 
     def _damaged(self) -> tuple[str, ...]:
         """The plain starts that never serve again, and whose reason tells their owner to stop them."""

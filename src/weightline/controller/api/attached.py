@@ -93,10 +93,14 @@ def summary(state: CatalogState, target: Target, alias: str, able: int | None = 
     else:
         word = AttachmentState.ATTACHING
         reason = failure or _first_reason(state, arriving or current) or (None if arriving else _NO_REPLICA)
+        reason = reason or (_SUSPECTED if wish.company else None)
     return AttachmentView(alias, wish.version, wish.replicas, word, attached, wanted, reason)
 
 
 _NO_REPLICA = Reason(Code.NO_CAPACITY, "it waits for a replica that is launched and has room", "no_replica")
+_SUSPECTED = Reason(
+    Code.STALLED, "a server ended soon after it was given it, so one replica tries it first", "on_trial"
+)
 
 
 def count_able(state: CatalogState, target: Target) -> int:

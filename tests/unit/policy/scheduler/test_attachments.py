@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.policy.attaching import CHAT, REFUSAL, AttachingFleet
+from weightline.policy.scheduler.attachments.trials import TRIAL_S
 from weightline.records import commands
 from weightline.records.attachments import Attachment, Binding, Target
 from weightline.records.catalog import Deletion
@@ -362,7 +363,6 @@ class PoisonedFleet(AttachingFleet):
         return replace(held, phase=Phase.EXITED, reason=crash, loads=()) if has_loaded else held
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only an end inside the hook is counted")
 def test_one_that_ends_every_server_just_after_its_hook_has_failed() -> None:
     fleet = PoisonedFleet(5)
     fleet.scale("m:1", 3)
@@ -371,3 +371,52 @@ def test_one_that_ends_every_server_just_after_its_hook_has_failed() -> None:
     fleet.run(60)
     assert fleet.view("bad").state == "failed"
     assert fleet.running()
+
+
+def poison(fleet: AttachingFleet, after_s: float) -> None:
+    since: dict[str, float] = {}
+    fleet.breaks = lambda start: (
+        "bad" in fleet.loaded(start.name)
+        and fleet.elapsed_s >= since.setdefault(start.name, fleet.elapsed_s) + after_s
+    )
+
+
+@pytest.mark.parametrize("after_s", [0, 10])
+@pytest.mark.parametrize(("replicas", "machines"), [(1, 1), (3, 1), (2, 2)])
+def test_those_that_came_with_one_that_ends_servers_later_are_cleared(
+    replicas: int, machines: int, after_s: float
+) -> None:
+    fleet, aliases = AttachingFleet(6), ["a", "b", "c", "bad", "d", "e", "f"]
+    fleet.scale(StartSpec("m:1", machines=machines), replicas)
+    fleet.run(5)
+    poison(fleet, after_s)
+    for alias in aliases:
+        fleet.attach(alias, "a:1")
+    fleet.run(400)
+    assert [each.alias for each in fleet.catalog.attachments.values() if not each.trusted] == ["bad"]
+    ended = len(fleet.ended)
+    fleet.run(300)
+    assert len({each.replica_id for each in list(fleet.ended.values())[ended:]}) <= 1
+    if len(fleet.routed("f")) < replicas or fleet.routed("bad"):
+        fleet.run(60)
+    assert [fleet.view(alias).state for alias in aliases] == [*["attached"] * 3, "failed", *["attached"] * 3]
+
+
+@pytest.mark.parametrize("aliases", ["a", "abcd"])
+def test_servers_that_all_crash_for_another_reason_cost_new_ones_a_trial_and_old_ones_nothing(
+    aliases: str,
+) -> None:
+    fleet = serving(4)
+    fleet.attach("old", "a:1")
+    fleet.run(TRIAL_S + 3)
+    for alias in aliases:
+        fleet.attach(alias, "a:1")
+    fleet.run(4)
+    doomed = fleet.routed("old")
+    fleet.breaks = lambda start: start.name in doomed
+    fleet.run(1)
+    fleet.fail_over()
+    fleet.run(TRIAL_S - 2)
+    assert len(fleet.routed("old")) == 4 and all(len(fleet.routed(alias)) == 1 for alias in aliases)
+    fleet.run(TRIAL_S)
+    assert all(len(fleet.routed(alias)) == 4 for alias in aliases)

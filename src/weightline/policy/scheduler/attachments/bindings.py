@@ -6,12 +6,13 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.attachments.group_hooks import GroupHooks
+from weightline.policy.scheduler.attachments.trials import Trials
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import note_use
 from weightline.policy.telemetry import holding_of
 from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, Target, binding_name
 from weightline.records.catalog import Deletion
-from weightline.records.loads import HOOK_FAILED, MAIN, Ability, Load, LoadKey, Step, ended_while_loading
+from weightline.records.loads import HOOK_FAILED, MAIN, Ability, Load, LoadKey, Step
 from weightline.records.machines import Machine
 from weightline.records.names import part_of, version_of
 from weightline.records.reasons import Code, Reason
@@ -39,6 +40,7 @@ class Bindings:
         self._on_staged = on_staged
         self._cache, self._state = cache, cache.state
         self.group_hooks = GroupHooks(cache)
+        self.trials = Trials(cache)
         self._heard: dict[str, _Heard] = {}
         self._serial = 0
         self._pauses_end_s: dict[str, float] = {}
@@ -133,7 +135,7 @@ class Bindings:
                     self._hear(start, held, report.revision)
 
     def ended(self, start: Start) -> None:
-        """A server that fails inside a hook counts against the attachment, which could end them all."""
+        """A server that fails may count against an attachment, which could end them all."""
         heard = self._heard.pop(start.name, None)
         if start.state is not State.FAILED or start.replica_id not in self._state.bindings_on:
             return
@@ -141,15 +143,11 @@ class Bindings:
         held = holding_of(self._cache.report_of(machine), start) if machine else None
         blamed = list(filter(_has_ended_its_server, held.loads)) if held else []
         # An agent that has died with the server blames none.
-        for load in blamed or [each for each in (heard.loads if heard else ()) if each.step is Step.LOADING]:
-            binding = self._state.bindings.get(binding_name(start.replica_id, load.name, load.serial))
-            if binding and not binding.has_failed:
-                why = start.reason or Reason(Code.SERVER_EXITED, "it exited")
-                self._blame(binding, ended_while_loading(start.replica_id, why))
-
-    def _blame(self, binding: Binding, why: Reason) -> None:
-        if known := self._attachment_of(binding):
-            self._cache.write(replace(known, proven=False, kills=known.kills + 1, reason=why))
+        loads = blamed or [each for each in (heard.loads if heard else ()) if each.step is Step.LOADING]
+        names = (binding_name(start.replica_id, load.name, load.serial) for load in loads)
+        in_hook = [each for each in map(self._state.bindings.get, names) if each and not each.has_failed]
+        why = start.reason or Reason(Code.SERVER_EXITED, "it exited")
+        self.trials.server_ended(start.replica_id, why, in_hook)
 
     def _start_of(self, machine: str, server: str) -> Start | None:
         """The report from which a lost server is adopted has its earlier id."""
@@ -202,12 +200,12 @@ class Bindings:
         elif gone:
             reason = gone[0].reason or Reason(Code.STALLED, "its machine gave it up")
             if _has_ended_its_server(gone[0]):
-                self._blame(binding, reason)
+                self.trials.convict(binding, reason)
             self._follow(self._write(replace(binding, stage=Stage.DETACHING, reason=reason)))
         elif all(load.step is Step.LOADED for load in loads):
             if not binding.is_loaded:
                 self._write(replace(binding, stage=Stage.ATTACHED, reason=None, pause_s=0.0))
-                if (known := self._attachment_of(binding)) and not known.proven:
+                if (known := self.trials.attachment_of(binding)) and not (known.proven or known.company):
                     self._cache.write(replace(known, proven=True, kills=0, reason=None))
         elif binding.is_loaded:
             # Its agent has restarted the server, or the record is a backup's.
@@ -251,10 +249,6 @@ class Bindings:
                 part_of(load.version) is not None,
             )
         )
-
-    def _attachment_of(self, binding: Binding) -> Attachment | None:
-        known = self._state.attachments.get(binding.attachment)
-        return known if known and known.version == binding.version else None
 
     def _write(self, binding: Binding) -> Binding:
         self._cache.write(binding)

@@ -61,6 +61,7 @@ class Attachments:
     def lead(self) -> None:
         self._leading, self._moves = True, Moves()
         self._bindings.lead()
+        self._bindings.trials.lead()
         self._due = dict.fromkeys((*self._state.attachments, *self._state.bindings_of))
 
     def follow(self) -> None:
@@ -107,7 +108,7 @@ class Attachments:
 
     def sweep(self) -> None:
         now_s, leaving = self._cache.working_s, self._moves.replicas
-        self._due |= dict.fromkeys(self._bindings.sweep())
+        self._due |= dict.fromkeys((*self._bindings.sweep(), *self._bindings.trials.sweep()))
         for name in [name for name, at_s in self._tries_at_s.items() if at_s <= now_s]:
             del self._tries_at_s[name]
             self._due[name] = None
@@ -149,6 +150,7 @@ class Attachments:
             elif wish is None:
                 self._bindings.release(binding)
         if wish:
+            self._bindings.trials.review(wish)
             spreading = Spreading(self._cache, self._bindings, self._moves, wish)
             if spreading.advance(may_try=name not in self._tries_at_s):
                 self._close(wish)

@@ -4,6 +4,8 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from heapq import nsmallest
 
+from msgspec.structs import replace
+
 from weightline.policy.scheduler.attachments.bindings import Bindings, inability
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.attachments import Attachment, Binding, Stage
@@ -124,6 +126,7 @@ class Spreading:
         having = sum(map(self._has_it, serving))
         is_tried = any(current[id].stage is Stage.LOADING for id in serving)
         is_tried = is_tried or any(map(self._bindings.is_in_hook, current.values()))
+        is_tried = is_tried or any(map(self._bindings.trials.is_under_way, current.values()))
         refusals = sum(
             bool(each.reason and each.reason.cause == HOOK_REFUSED) for each in self._failed.values()
         )
@@ -137,9 +140,12 @@ class Spreading:
                     continue
                 if not self._wish.proven and (is_tried or not may_try or not replica.is_serving):
                     continue
+                if self._wish.company and not self._bindings.trials.admit(self._wish, replica.name):
+                    continue
                 if replica.group and not self._may_load_in_group(binding, having):
                     swaps, having = swaps - bool(old), having - bool(old)
                     continue
+                binding = replace(binding, company=self._wish.company)
                 current[replica.name], is_tried = self._bindings.move(binding, Stage.LOADING), True
             if old:
                 swaps, having = swaps - 1, having - 1

@@ -1,0 +1,128 @@
+"""Finds the attachment that ends servers some time after its hook.
+
+An attachment is *trusted* once a replica has served with it for `TRIAL_S`. A server that crashes makes
+suspects of all that it has and that are not. A suspect is tried on one replica at a time, beside no more
+suspects than its `company`, which halves with each further crash. Only one that was tried alone is convicted.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.attachments import Attachment, Binding, Stage
+from weightline.records.loads import HOOK_FAILED, ended_while_loading
+from weightline.records.reasons import Code, Reason
+
+TRIAL_S = 30.0
+_CRASHES = (Code.SERVER_EXITED, Code.NOT_READY)
+
+
+class Trials:
+    def __init__(self, cache: SchedulerCache) -> None:
+        self._cache, self._state = cache, cache.state
+        self._ends_s: dict[str, float] = {}
+        """By binding, the earliest first. A new leader begins them anew, since it has not seen them serve."""
+        self._tried: dict[str, dict[str, int]] = {}
+        """By replica and binding, the `company` of each suspect that it is trying."""
+        self._turned_away: dict[str, None] = {}
+        self._may_admit_more = False
+        for binding in cache.state.bindings.values():
+            self._changed(None, binding)
+        cache.listen(Binding, self._changed)
+
+    def lead(self) -> None:
+        self._ends_s.clear()
+
+    def admit(self, suspect: Attachment, replica: str) -> bool:
+        """If not, `sweep` yields it when it is worth asking again."""
+        others = self._tried.get(replica, {}).values()
+        if len(others) >= min((suspect.company, *others)):
+            self._turned_away[suspect.name] = None
+            return False
+        return True
+
+    def is_under_way(self, binding: Binding) -> bool:
+        """Also while its server is unhealthy, which may be its doing."""
+        reason = self._state.starts[binding.start].reason
+        return binding.is_on_trial and not (reason and reason.code is Code.MACHINE_SILENT)
+
+    def review(self, wish: Attachment) -> None:
+        """Times its trials. One begins anew after any pause in its replica's service."""
+        for binding in () if wish.trusted else self._state.bindings_of.get(wish.name, {}).values():
+            is_loaded = binding.stage is Stage.ATTACHED and binding.version == wish.version
+            if not (is_loaded and self._state.starts[binding.start].is_serving):
+                self._ends_s.pop(binding.name, None)
+            else:
+                self._ends_s.setdefault(binding.name, self._cache.working_s + TRIAL_S)
+
+    def sweep(self) -> Iterator[str]:
+        """Trusts those whose trial has passed, and yields the attachments that may have a step to take."""
+        while self._ends_s and next(iter(self._ends_s.values())) <= self._cache.working_s:
+            del self._ends_s[name := next(iter(self._ends_s))]
+            binding = self._state.bindings[name]
+            wish, replica = self.attachment_of(binding), self._state.starts.get(binding.start)
+            if wish and not wish.trusted and replica and replica.is_serving:
+                self._trust(wish)
+                yield wish.name
+        if self._may_admit_more:
+            due, self._turned_away, self._may_admit_more = self._turned_away, {}, False
+            yield from due
+
+    def server_ended(self, replica: str, why: Reason, in_hook: list[Binding]) -> None:
+        """Convicts a suspect that was tried alone, or else those `in_hook`, or else a sole new suspect."""
+        own = self._state.bindings_on[replica].values() if why.code in _CRASHES else ()
+        loaded = [each for each in own if each not in in_hook and self._is_suspect(each)]
+        suspects = [*loaded, *filter(self._is_suspect, in_hook)] if loaded else []
+        alone = [each for each in suspects if each.company == 1]
+        convicted = alone or in_hook or (suspects if len(suspects) == 1 else [])
+        after = Reason(why.code, f"{replica} ended soon after it was given it: {why.message}", HOOK_FAILED)
+        for binding in convicted:
+            if binding in in_hook:
+                self.convict(binding, ended_while_loading(replica, why))
+            elif self._is_news(binding):
+                self.convict(binding, after)
+        for binding in filter(self._is_news, suspects):
+            wish, count = self._state.attachments[binding.attachment], len(suspects)
+            company = max(1, min(count, wish.company) // 2) if wish.company else count
+            self._cache.write(replace(wish, proven=False, company=company))
+            if binding.company:
+                self._cache.write(replace(binding, company=0))
+
+    def convict(self, binding: Binding, why: Reason) -> None:
+        if known := self.attachment_of(binding):
+            self._cache.write(replace(known, proven=False, kills=known.kills + 1, reason=why))
+
+    def attachment_of(self, binding: Binding) -> Attachment | None:
+        known = self._state.attachments.get(binding.attachment)
+        return known if known and known.version == binding.version else None
+
+    def _is_suspect(self, binding: Binding) -> bool:
+        """A server can load a copy that its machine holds, and end, between two reports."""
+        wish = self.attachment_of(binding)
+        if not wish or wish.trusted:
+            return False
+        if binding.stage is Stage.LOADING:
+            return binding.machines[0] in self._state.holding_any(binding.version)
+        return binding.is_loaded
+
+    def _is_news(self, binding: Binding) -> bool:
+        """Servers that had it before it was suspected count once, however many of them end."""
+        return bool(binding.company) or not self._state.attachments[binding.attachment].company
+
+    def _trust(self, wish: Attachment) -> None:
+        self._cache.write(replace(wish, trusted=True, proven=True, company=0, kills=0, reason=None))
+        for binding in list(self._state.bindings_of[wish.name].values()):
+            if binding.company:
+                self._cache.write(replace(binding, company=0))
+
+    def _changed(self, old: Binding | None, new: Binding | None) -> None:
+        if old and not (new and new.stage is Stage.ATTACHED):
+            self._ends_s.pop(old.name, None)
+        if old and old.is_on_trial:
+            del self._tried[old.start][old.name]
+            self._may_admit_more |= not (new and new.is_on_trial)
+            if not self._tried[old.start]:
+                del self._tried[old.start]
+        if new and new.is_on_trial:
+            self._tried.setdefault(new.start, {})[new.name] = new.company
