@@ -48,11 +48,12 @@ Holding on to the base does nothing for a release that is kept after its base ha
 | Give the copy up and repair it on the disk | It must wait until no server reads it, and a kept release is usually being served. It is also unlisted meanwhile, so its lease ends |
 | Exchange the link for a folder | Running servers would keep the memory with no copy to count it |
 | A second copy, from which the repair takes hard links | An ONNX model takes no links, and would need room for both |
-| **A second copy, the backing, which is renamed to the release's leftover when the first is lost** | Chosen. Leftovers already have the rules for last copies, salvage and purges |
+| **A second copy, the backing, which becomes the release's leftover when the first is lost** | Chosen. Leftovers already have the rules for last copies, salvage and purges |
 
 Where the disk cannot hold both base and backing, the base stays, since giving it up would leave the release in memory alone during the write. The first
 simulation of that case, with repeated power cuts, lost the release in 4 of 40 seeds. Recovery deleted the record before it rebuilt, so a second crash forgot the release. And the lease
-ends while the copy is away, so it could be dropped as idle. The agent now keeps that record, and counts the release as kept from its own `kept.json`. Then 160 of 160 passed.
+ends while the copy is away, so it could be dropped as idle. The agent now keeps that record, and counts the release as kept from its own `kept.json`. One more seed in 150 lost it
+to a power cut in the rename of the backing, so its files are now linked and synced before it goes.
 
 ## What it gains
 

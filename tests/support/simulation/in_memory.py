@@ -75,7 +75,8 @@ class VolatileWorld(World):
         assert self.holders(last) or not kept, "a kept release is lost"
 
     def _crowd(self, name: str) -> None:
-        starts = tuple(self.start(each.version, name) for each in COLD[: self.rng.randrange(4)])
+        others = ["hot:0", *(each.version for each in COLD)][: self.rng.choice([0, 2, 4])]
+        starts = tuple(self.start(version, name) for version in others)
         self.run(3)
         self.submit(commands.StopStarts(starts))
 

@@ -33,10 +33,14 @@ class Backings:
                 yield replace(each.manifest, version=backing_of(version))
         for backing in usage.backings():
             copy = usage.copies.get(version := backed_by(backing.version))
-            if backing.stage is not Stage.LISTED or copy_folder(backing.version) in self._evictor.stuck:
+            manifest = replace(backing.manifest, version=version)
+            if copy_folder(backing.version) in self._evictor.stuck:
+                # As on a file system with no hard links. The repair then copies its files.
+                yield from () if copy else [manifest]
+            elif backing.stage is not Stage.LISTED:
                 self._spare |= set() if copy else was_spare & {version}
             elif (copy.stage is Stage.LISTED and not copy.in_memory) if copy else version in was_spare:
                 stages.evict(Eviction([], [backing]))
             elif not copy:
-                stages.bequeath(backing, manifest := replace(backing.manifest, version=version))
+                stages.bequeath(backing, manifest)
                 yield manifest

@@ -117,11 +117,14 @@ def uncommit(name: str, is_evicted: bool = False) -> list[Step]:
     ]
 
 
-def bequeath(version: str, heir: str) -> list[Step]:
-    """One rename makes a copy's folder the staged one of another."""
-    staged = layout.staged_path(heir)
-    moving = Rename(layout.copy_path(version), staged), Sync((layout.STAGING, layout.COPIES))
-    return [Remove(staged), *moving, Remove(layout.manifest_path(version))]
+def bequeath(version: str, heir: Manifest) -> list[Step]:
+    """Links a copy's files into the staged folder of another, for good, and only then removes the copy."""
+    name, staged = copy_folder(version), layout.staged_path(heir.version)
+    links = {file.path: f"{layout.copy_path(version)}/{file.path}" for file in heir.files}
+    folders = (*(f"{staged}/{folder}" for folder in subfolders(heir)), staged, layout.STAGING)
+    # If its old link into memory came back, the new folder would be cleared away with that.
+    steps: list[Step] = [Remove(staged), Sync((layout.COPIES,)), *make_folder(heir, links), Sync(folders)]
+    return [*steps, *uncommit(name, is_evicted=True), *remove_leftover(name), SYNC_REMOVALS]
 
 
 def remove_from_memory(name: str, keeps_record: bool = False) -> list[Step]:

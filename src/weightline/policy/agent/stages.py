@@ -118,7 +118,7 @@ class Stages:
         self.usage.rename_leftover(name := copy_folder(copy.version), heir)
         self.offer(file.digest for file in heir.files)
         self.unmap(file for file in copy.files.values() if not file.saved)
-        self._remove(name, durable.bequeath(copy.version, heir.version) + self._unlist(copy), copy.shared)
+        self._remove(name, durable.bequeath(copy.version, heir) + self._unlist(copy), copy.shared)
 
     def _unlist(self, gone: Copy) -> list[Step]:
         """Removes the chunk lists that no other copy needs."""
