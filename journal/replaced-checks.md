@@ -5,5 +5,5 @@
 | `upgrade_hands_out_refused_origin_token` | It upgrades from 0.4.0, and an upgrade now begins at 0.6.0, whose origin takes machines' tokens | `tests/system/install/test_upgrade.py::test_nodes_of_an_earlier_release_are_refused_by_name` |
 | `new_cluster_locks_out_machines` | It restores another cluster's backup, which now needs `--take-over` | `tests/system/catalog/test_restoring.py::test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers` |
 | `pip_upgrade_fails_starts` | It installs this release under an agent of 0.3.0, which is now refused | `tests/system/install/test_upgrade.py::test_an_old_agent_starts_servers_between_the_install_and_its_restart`, from 0.6.0 |
-| `upgrade_moves_etcd_too_early` | It upgrades from 0.4.0 unless it is given `--from=4b9c9a41` | `tests/contract/catalog/test_other_hosts.py::test_the_first_to_leave_the_old_series_hears_all_five` |
+| `upgrade_moves_etcd_too_early` | It upgrades from 0.4.0 unless it is given `--from=4b9c9a41` | `tests/unit/etcd/test_programs.py::test_the_first_to_leave_the_old_series_hears_all_five` |
 | `rotation_leaves_the_origin_write_token` | It looks for the token's name only in the pages directly under `docs/`, and the runbook is now in a folder | `tests/contract/install/test_withdrawn_tokens.py::test_the_manual_rotates_every_token_file_of_a_controller` |

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Keeping a part only while it waits in line would not do, since the agent mostly asks about the other copy instead.
 
-**Test.** `tests/contract/origin/test_alternating_proofs.py`.
+**Test.** `tests/contract/origin/test_resumed_proofs.py`.
 
 **Cost.** Rot that comes during another version's read is missed in the part that was read, as it is in a whole read. Two versions in different buckets that both keep failing can still undo each other, which an expected failure in the same file shows.
 

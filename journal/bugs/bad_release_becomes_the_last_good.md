@@ -8,7 +8,7 @@
 
 **Fix.** `previous` lasts until the good release has been steady, across releases and a halt. A halted deployment whose release keeps ending goes back once more, by the same rules.
 
-**Test.** `test_a_release_that_had_yet_to_show_that_it_is_bad_is_not_the_last_resort` in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** `test_a_release_that_had_yet_to_show_that_it_is_bad_is_not_the_last_resort` in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** None. Only two earlier releases are remembered.
 

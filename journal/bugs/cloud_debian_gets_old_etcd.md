@@ -8,7 +8,7 @@
 
 **Fix.** Each source with a `main` component is tried in turn, and Debian's signature decides.
 
-**Test.** `test_every_source_that_may_be_debians_is_tried` in `tests/contract/catalog/test_other_hosts.py`.
+**Test.** `test_every_source_that_may_be_debians_is_tried` in `tests/contract/catalog/test_programs.py`.
 
 **Cost.** A host with Debian's keyring but other sources asks each of them before it falls back.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The call is made by its number, like `pidfd_getfd` beside it.
 
-**Test.** `test_the_keepalive_is_set_on_a_python_without_pidfd_open` in `tests/contract/catalog/test_other_hosts.py`.
+**Test.** `test_the_keepalive_is_set_on_a_python_without_pidfd_open` in `tests/contract/catalog/test_programs.py`.
 
 **Cost.** None.
 

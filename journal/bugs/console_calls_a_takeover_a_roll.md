@@ -8,7 +8,7 @@
 
 **Fix.** It covers every trial in which the good release takes over.
 
-**Test.** `test_nor_while_it_takes_over_in_a_trial_that_shows_no_halt` in `tests/unit/controller/api/test_outgoing_versions.py`.
+**Test.** `test_nor_while_it_takes_over_in_a_trial_that_shows_no_halt` in `tests/unit/controller/api/test_summaries.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** While a halt is on trial, the last good release is the one that stays.
 
-**Test.** `tests/unit/controller/api/test_outgoing_versions.py`. The page itself is unchanged, and was not looked at again in a browser.
+**Test.** `tests/unit/controller/api/test_summaries.py`. The page itself is unchanged, and was not looked at again in a browser.
 
 **Cost.** None.
 

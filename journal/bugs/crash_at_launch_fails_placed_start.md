@@ -8,6 +8,6 @@
 
 **Fix.** The spec overwrites the pin in one write. Appending it was not done, since 0.5.0 would take such a record for a pin after a rollback. The folder and its link are swapped with `RENAME_EXCHANGE`.
 
-**Test.** `test_a_keepers_record_is_never_empty_between_its_pin_and_its_launch` in `tests/contract/agent/test_what_servers_leave.py`, and `test_a_folder_takes_the_place_of_its_link_in_one_step` in `tests/contract/agent/test_disk_corners.py`.
+**Test.** `test_a_keepers_record_is_never_empty_between_its_pin_and_its_launch` in `tests/contract/agent/test_what_servers_leave.py`, and `test_a_folder_takes_the_place_of_its_link_in_one_step` in `tests/contract/agent/test_unusual_disks.py`.
 
 **Cost.** None. A pin that was inherited is still voided just before its launch, so a second crash in that instant fails the start. The other order could launch it twice.

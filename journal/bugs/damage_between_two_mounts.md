@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Nothing else was tried.
 
-**Test.** `tests/unit/policy/agent/test_half_mounted_pods.py`.
+**Test.** `tests/unit/policy/agent/test_pods.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The catalog keeps the names of this generation's latest 1,000 deletions, and a replica of one is stopped when it is found. A second restore no longer adds to the count of a deployment that was made up.
 
-**Test.** `test_a_replica_that_is_found_after_its_deployment_was_deleted_is_stopped` in `tests/unit/policy/scheduler/test_taking_over.py`.
+**Test.** `test_a_replica_that_is_found_after_its_deployment_was_deleted_is_stopped` in `tests/unit/policy/scheduler/test_restored_deployments.py`.
 
 **Cost.** One new record, which 0.5.0 ignores.
 

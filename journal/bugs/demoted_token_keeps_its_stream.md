@@ -8,7 +8,7 @@
 
 **Fix.** The stream asks for the `read` role, and a backup or a restore's upload ends with its token. Groups apply only to Kubernetes nodes.
 
-**Test.** `test_a_demoted_token_loses_its_stream` in `tests/system/api/test_strangers.py`, and `tests/unit/policy/scheduler/test_pod_groups.py`.
+**Test.** `test_a_demoted_token_loses_its_stream` in `tests/system/api/test_strangers.py`, and `tests/unit/policy/scheduler/test_pods.py`.
 
 **Cost.** None.
 

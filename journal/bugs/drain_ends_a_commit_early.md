@@ -9,7 +9,7 @@ usually lags as much, but not when it comes straight after a commit.
 
 **Fix.** A drain begins at the present value of that clock.
 
-**Test.** That seed, in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** That seed, in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** A drain lasts up to one commit longer than before.
 

@@ -19,7 +19,7 @@
 
 It helps only a slow caller beside few names. With more names each one keeps to `Retry-After`. And a modest program with several calls a second is taken for part of the flood after one refusal, which the last row shows to be worse than before.
 
-**Test.** `tests/system/api/test_posing.py`, and `tests/unit/controller/test_known_limits.py` for the tokens. The README lists the rest as a limit.
+**Test.** `tests/system/api/test_requests.py`, and `tests/unit/controller/test_history.py` for the tokens. The README lists the rest as a limit.
 
 **Cost.** A controller remembers up to 65,536 hashes of names. Beside such a flood, a program's first call can get 429.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A folder whose name is not text is no version's, so it is evicted like any other stray. The message of a disk error escapes such bytes.
 
-**Test.** `test_a_folder_whose_name_is_not_text_stops_no_agent` in `tests/system/agent/test_real_store.py`, and `test_a_failure_at_a_name_that_is_not_text_can_be_reported` in `tests/contract/agent/test_disk_corners.py`.
+**Test.** `test_a_folder_whose_name_is_not_text_stops_no_agent` in `tests/system/agent/test_real_store.py`, and `test_a_failure_at_a_name_that_is_not_text_can_be_reported` in `tests/contract/agent/test_unusual_disks.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** A founder of a catalog of up to 512 MiB asks for whole replies. The first read then came after 21 s, and the founder took 9 s. That is one run each.
 
-**Test.** `tests/contract/catalog/test_founders_history.py`. It looks at the request, since a time would depend on the host.
+**Test.** `tests/contract/catalog/test_sizes.py`. It looks at the request, since a time would depend on the host.
 
 **Cost.** The founder's controller holds up to 1,000 revisions in memory at once. A larger catalog with a flood in its last two minutes is still slow.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Only its first part is.
 
-**Test.** `test_a_halt_keeps_no_passing_trouble_after_a_leader_that_drops_new_fields` in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** `test_a_halt_keeps_no_passing_trouble_after_a_leader_that_drops_new_fields` in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is checked at each pass. A trial that can no longer be afforded ends in a rollback, like one that could not be held.
 
-**Test.** `test_a_long_trial_does_not_hold_up_a_higher_count` in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** `test_a_long_trial_does_not_hold_up_a_higher_count` in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** The machine may have been at fault. A shorter trial still held a higher count up, until the good release was made to [take over](two_machines_kill_ready_servers.md).
 

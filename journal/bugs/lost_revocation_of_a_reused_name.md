@@ -8,7 +8,7 @@
 
 **Fix.** Enrolling the present key again can name an earlier one, which is added to the revoked.
 
-**Test.** `test_a_lost_revocation_is_repeated_although_the_next_key_has_the_name` in `tests/unit/policy/scheduler/test_repeated_revocation.py`.
+**Test.** `test_a_lost_revocation_is_repeated_although_the_next_key_has_the_name` in `tests/unit/policy/scheduler/test_revocations.py`.
 
 **Cost.** A new optional field of a command. To a leader of 0.5.0 the command changes nothing.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Stops for room do too, judged by the number that will then serve.
 
-**Test.** `test_a_roll_that_may_dip_keeps_the_rest_spread` in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** `test_a_roll_that_may_dip_keeps_the_rest_spread` in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** That part of a wave waits until the crowded machine has the new version.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is reported as `unknown_version`, with the advice to restore.
 
-**Test.** `tests/unit/policy/scheduler/test_missing_version.py`.
+**Test.** `tests/unit/policy/scheduler/test_needed_versions.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The records stay. The scheduler does not count the silence of a machine that has no key, and begins to count when it enrols.
 
-**Test.** `test_a_machine_that_must_enrol_again_keeps_its_replicas_however_long_that_takes` in `tests/unit/policy/scheduler/test_taking_over.py`, and `tests/system/catalog/test_restoring.py`.
+**Test.** `test_a_machine_that_must_enrol_again_keeps_its_replicas_however_long_that_takes` in `tests/unit/policy/scheduler/test_restored_deployments.py`, and `tests/system/catalog/test_restoring.py`.
 
 **Cost.** None.
 

@@ -21,6 +21,6 @@ Only the last could work, and it is a redesign of the scheduler that would put e
 
 **Tried.** It was run with two real controllers of 0.3.0 and an upgraded leader. With that leader killed and a staged commit left unfinished, no write succeeded for 30 s. One did 2.3 s after its restart. The commit had to be staged by a script. Neither four stops of 2,000 starts at once nor a deployment of 5,000 replicas, all with 2 kB of labels, was seen to stage one. The options above were judged by reading. A controller of 0.5.0 can finish such a commit, so an upgrade from that release is not affected.
 
-**Test.** An expected failure in `tests/unit/controller/test_known_limits.py`.
+**Test.** An expected failure in `tests/unit/controller/test_history.py`.
 
 **Scripts.** None.

@@ -12,7 +12,7 @@ descriptor closed, so the read failed and the connection with it.
 
 **Tried and dropped.** The first suspect was that a finished receiver leaves the fan-out before its copy is listed. The logged plans showed no such gap.
 
-**Test.** `tests/contract/transfer/test_handover.py`. With `python -m bench.kubernetes_pods ramp --machines 44`, two runs before the fix lost 20 and 13 connections, and the
+**Test.** `tests/contract/transfer/test_relay.py`. With `python -m bench.kubernetes_pods ramp --machines 44`, two runs before the fix lost 20 and 13 connections, and the
 fan-out took 1.07 copies. One run after it lost none and took 1.00. The ramp on 330 nodes was not run again.
 
 All three runs print one copy more. The origin sent that at its own full rate, four times a machine's link, when the last machines evicted what had filled their disks.

@@ -8,6 +8,6 @@
 
 **Fix.** The bytes are copied to a new name, synced, and renamed over the link. A failure or a kill leaves the link in place. Once the other link is evicted, no copy is needed.
 
-**Test.** `test_a_linked_file_keeps_its_bytes_if_there_is_no_room_to_copy_it` in `tests/contract/agent/test_disk_corners.py`.
+**Test.** `test_a_linked_file_keeps_its_bytes_if_there_is_no_room_to_copy_it` in `tests/contract/agent/test_unusual_disks.py`.
 
 **Cost.** A repair waits for such a file to reach the disk before it goes on. That was not measured.

@@ -8,7 +8,7 @@
 
 **Fix.** Those commands name the credential too, and the leader ignores them if the machine has another.
 
-**Test.** `tests/unit/policy/scheduler/test_repeated_revocation.py`.
+**Test.** `tests/unit/policy/scheduler/test_revocations.py`.
 
 **Cost.** Two commands have a new optional field, which a leader of 0.5.0 ignores.
 

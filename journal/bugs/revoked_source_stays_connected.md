@@ -8,7 +8,7 @@
 
 **Fix.** It also closes those on which this machine reads.
 
-**Test.** `tests/contract/transfer/test_revoked_source.py`.
+**Test.** `tests/contract/transfer/test_faults.py`.
 
 **Cost.** Such a fetch moves to its next source.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A stopped replica's room is due to its deployment for one more pass. Free room stays claimed through a pause while another deployment waits that could use it, and is noted in the record as `room_due`. The simulation is now clean on those 2,000 seeds.
 
-**Test.** The two tests of a roll's pause, and those four seeds, in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** The two tests of a roll's pause, and those four seeds, in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Tried and dropped.** Keeping the room while any deployment waited, pause or not. That closed machines for a whole roll on a fleet with room to spare.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Those on a machine or rack with over half of the count go first, unless a new replica needs the room of several on one machine.
 
-**Test.** The tests of spread in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** The tests of spread in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The roll claims that room, and keeps the claim while it has no other.
 
-**Test.** `tests/unit/policy/scheduler/test_room_beside_a_drain.py`.
+**Test.** `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** That machine takes nobody else's starts for one drain.
 

@@ -8,7 +8,7 @@
 
 **Fix.** All three end with a checksum (`common/checked_json.py`), and one that fails it counts as missing. They are still JSON that 0.5.0 reads. A list without a checksum gets one when it is first read.
 
-**Test.** `tests/unit/etcd/test_rot_beside_the_catalog.py`.
+**Test.** `tests/unit/etcd/test_files_beside_credentials.py`.
 
 **Cost.** Rot in a file that 0.5.0 wrote cannot be noticed.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Such machines are let in by steps, those with the fewest failures first.
 
-**Test.** `tests/unit/policy/scheduler/test_suspect_machines.py`.
+**Test.** `tests/unit/policy/scheduler/test_blame.py`.
 
 **Cost.** A deployment that lacks room asks the planner once more for each distinct count of failures, of at most 32 machines.
 

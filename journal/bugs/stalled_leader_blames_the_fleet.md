@@ -8,7 +8,7 @@
 
 **Fix.** One turn of the clock counts for 0.5 s at most. The machines then show as late before any is silent, and the counting slows down.
 
-**Test.** `test_long_waits_for_a_core_silence_nobody` in `tests/unit/controller/test_starved_listening.py`.
+**Test.** `test_long_waits_for_a_core_silence_nobody` in `tests/unit/controller/test_heartbeats.py`.
 
 **Cost.** A controller that gets its core less often than every 0.9 s needs more than 4 s to notice a silent machine.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Silence is timed by a clock of its own, which counts 55% of those waits while at most three machines are late. If more are, the controller may be the one that is behind, and the old pace holds.
 
-**Test.** `tests/unit/controller/test_starved_listening.py`.
+**Test.** `tests/unit/controller/test_heartbeats.py`.
 
 **Cost.** Machines that are starved on the same host are more often called silent for a moment.
 

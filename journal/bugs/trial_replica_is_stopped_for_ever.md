@@ -8,7 +8,7 @@
 
 **Fix.** It is not among the serving replicas until the trial has ended.
 
-**Test.** `test_the_replica_of_a_trial_is_not_relied_on` in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** `test_the_replica_of_a_trial_is_not_relied_on` in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** None.
 

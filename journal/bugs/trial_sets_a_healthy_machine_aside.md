@@ -8,7 +8,7 @@
 
 **Fix.** The machine is set aside only at its third failure in a row, if at most one other has failed and no server that runs there got ready since the deployment was last set. A replica that has moved gives no verdict, and the planner does not move it for a better copy. The last is a guard: no test made the planner do so.
 
-**Test.** The two tests of setting aside, and that of a trial's replica, in `tests/unit/policy/scheduler/test_blame_and_room.py`.
+**Test.** The two tests of setting aside, and that of a trial's replica, in `tests/unit/policy/scheduler/test_room_of_rolls.py`.
 
 **Cost.** Three broken machines are set aside later, by the general rule.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A restore succeeds only if its controller began the open generation from its backup. The other gets a 409.
 
-**Test.** `tests/contract/catalog/test_rival_restores.py`.
+**Test.** `tests/contract/catalog/test_operations.py`.
 
 **Cost.** None. An `accept-loss` beside a restore still reports success once the catalog opens, whichever of the two opened it.
 

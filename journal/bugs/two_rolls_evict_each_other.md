@@ -8,7 +8,7 @@
 
 **Fix.** It spares the copies that rolls have asked for on that machine. The same case now evicts nothing, and both rolls finish once they may stop a replica.
 
-**Test.** `test_two_rolls_leave_each_others_copies_alone` in `tests/unit/policy/planner/test_rival_requests.py`.
+**Test.** `test_two_rolls_leave_each_others_copies_alone` in `tests/unit/policy/planner/test_kept_copies.py`.
 
 **Cost.** The second roll's replica fetches its version only when it starts.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A request spares the copies that rolls have asked for, and those of later requests that are not met. It tries other machines where that leaves no room. Kept copies and rescues still go first, and are protected once they are there.
 
-**Test.** `tests/unit/policy/planner/test_rival_requests.py`.
+**Test.** `tests/unit/policy/planner/test_kept_copies.py`.
 
 **Cost.** An earlier request can stay short until a later one is met or lapses.
 

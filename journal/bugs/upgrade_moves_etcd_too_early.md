@@ -8,7 +8,7 @@
 
 **Fix.** The first to leave 3.4 must hear every controller. Replicas announce the series that they use, so that one with an empty disk, or one that is late, follows the rest without that.
 
-**Test.** `test_the_first_to_leave_the_old_series_hears_all_five` in `tests/contract/catalog/test_other_hosts.py`.
+**Test.** `test_the_first_to_leave_the_old_series_hears_all_five` in `tests/contract/catalog/test_programs.py`.
 
 **Cost.** A new optional field in the replicas' news. A cluster stays on 3.4 while one of its controllers is down.
 

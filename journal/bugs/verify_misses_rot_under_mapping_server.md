@@ -8,6 +8,6 @@
 
 **Fix.** After such a read the agent looks whether any page stayed. If so, `verify` reports that it could not read the disk, and the copy does not count as scrubbed.
 
-**Test.** The first two tests of `tests/contract/agent/test_disk_corners.py`.
+**Test.** The first two tests of `tests/contract/agent/test_unusual_disks.py`.
 
 **Cost.** Such rot is still not found while the server runs. The read behind a launch accepts the cached pages, since it could otherwise never end.

@@ -2,11 +2,14 @@
 
 import asyncio
 import os
+import socket
 from pathlib import Path
 
 import psutil
+import pytest
 
 from tests.support.catalog.replicas import PATIENCE_S, Replicas
+from weightline.etcd.supervisor import keepalive
 from weightline.etcd.supervisor.keepalive import IDLE_S
 
 KEEPALIVE_TIMER = "02"
@@ -30,3 +33,13 @@ async def test_no_connection_of_a_replica_waits_long_for_its_probe(replicas: Rep
                 in_a_row = in_a_row + 1 if longest_wait_for_a_probe_s(pid) <= IDLE_S else 0
             except FileNotFoundError:  # A connection has just closed.
                 continue
+
+
+def test_the_keepalive_is_set_on_a_python_without_pidfd_open(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delattr(os, "pidfd_open", raising=False)
+    with socket.socket() as line:
+        try:
+            keepalive._is_set(os.getpid(), line.fileno())
+        except PermissionError:
+            pytest.skip("this host forbids pidfd_getfd")
+        assert line.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == keepalive.IDLE_S

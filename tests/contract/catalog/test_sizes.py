@@ -10,11 +10,12 @@ from msgspec import msgpack
 
 from tests.support.catalog.replicas import Replicas, note, retried, running_replicas, until
 from weightline.catalog import operations
-from weightline.etcd import codec, staging
+from weightline.etcd import codec, history_check, staging
 from weightline.etcd.backup import check_backup
 from weightline.etcd.client import Etcd, UnavailableError, add_put
 from weightline.etcd.supervisor import wal
 from weightline.etcd.supervisor.upkeep import Limits
+from weightline.etcd.watch import watch
 from weightline.records.catalog import Fence
 from weightline.records.demand import Demand
 from weightline.records.manifests import Manifest
@@ -187,3 +188,24 @@ async def test_small_records_that_follow_a_large_kind_are_read_in_large_pages(re
     ]
     assert sum(counts) == 20_000
     assert sum(map(bool, counts)) <= 3
+
+
+@pytest.mark.parametrize("fits_in_memory", [True, False])
+async def test_it_spares_etcd_the_cutting_into_fragments(tmp_path, monkeypatch, fits_in_memory):
+    """That takes a time which grows with the square of the records in a fragment."""
+    fragmented = set()
+
+    def spy(etcd, after, patience_s, fragment=True):
+        fragmented.add(fragment)
+        return watch(etcd, after, patience_s, fragment)
+
+    async with running_replicas(tmp_path, 1) as replicas:
+        await replicas.write(note("w"))
+        await replicas.kill("c0")
+        replicas.forbid_resuming()
+        monkeypatch.setattr(history_check, "watch", spy)
+        if not fits_in_memory:
+            monkeypatch.setattr(history_check, "_UNFRAGMENTED_BYTES", 0)
+        replicas.start("c0")
+        assert await replicas.notes("c0") == {"w"}
+    assert fragmented == {not fits_in_memory}

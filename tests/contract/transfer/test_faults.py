@@ -229,3 +229,12 @@ async def test_something_else_on_a_peers_port_harms_neither_side(rig: Rig, model
         stray.sendall(b"GET / HTTP/1.0\r\n\r\n")
         web_server = Peer("web", "r0", rig.origin.url.partition("//")[2])
         await machine.get(model, FetchPlan((Route((web_server, holder.peer), 600.0),)))
+
+
+async def test_revoking_the_source_ends_a_transfer_under_way(rig: Rig, model: Model) -> None:
+    holder, machine = await holder_of(rig, model, link_bytes_per_s=200_000), await rig.machine()
+    fetch = machine.fetch(model, via(holder))
+    await until(lambda: fetch.work().done_bytes > CHUNK)
+    machine.transfers.set_revoked([credential_of(holder)])
+    await until(lambda: fetch.work().reason or fetch.work().done_bytes == model.manifest.bytes)
+    assert fetch.work().done_bytes < model.manifest.bytes

@@ -1,18 +1,24 @@
 """A change that arrives after its caller has given it up does nothing, whoever has written since."""
 
+import json
 import time
+from contextlib import closing
+from http.client import HTTPConnection
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
+from urllib.parse import urlsplit
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.clusters.api import Http
-from tests.support.clusters.local import publish
+from tests.support.clusters.local import eventually, publish
 from weightline.cli.machines import forget
 from weightline.client import Client, Code, WeightlineError
 from weightline.client.controllers import Controllers
 from weightline.controller.api import fleet
+from weightline.controller.api.server import ANSWER_WITHIN_S
+from weightline.lab.blueprint import Kind
 from weightline.records.commands import SetDuty
 from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.keys import refusal_for_time, timed
@@ -98,3 +104,37 @@ def test_a_keys_record_keeps_only_what_the_reply_shows():
     )
     learnt = replace(shown, failed_on={"m0": 1}, stuck=("s",), why_halted=shown.reason, last_good=shown.spec)
     assert learnt.as_shown == shown
+
+
+def test_a_late_call_is_refused_and_a_controller_without_the_catalog_names_the_way_on(up):
+    cluster = up(machines=1)
+    publish(cluster, "m:1")
+    headers = {"Authorization": f"Bearer {json.loads(cluster.layout.cluster_file.read_text())['token']}"}
+    address = urlsplit(cluster.nodes(Kind.CONTROLLER)[0].url).netloc
+
+    cluster.fault("pause", "c0")
+    with closing(HTTPConnection(address)) as connection, closing(HTTPConnection(address)) as slow:
+        connection.request("POST", "/v1/starts", json.dumps({"version": "m:1"}), headers)
+        time.sleep(1.5)
+        # Its body never comes. It is read with time left, and its deadline must count what it has waited.
+        slow.request("POST", "/v1/starts", None, headers | {"Content-Length": "10"})
+        sent_at = time.monotonic()
+        time.sleep(ANSWER_WITHIN_S - 1.3)
+        cluster.fault("resume", "c0")
+        assert connection.getresponse().status == 429
+        assert slow.getresponse().status >= 400 and time.monotonic() - sent_at < 10
+    with cluster.client() as client:
+        assert list(client.starts()) == []
+
+    def cause() -> str | None:
+        with closing(HTTPConnection(address)) as connection:
+            connection.request("GET", "/v1/starts", None, headers)
+            return json.load(connection.getresponse()).get("reason", {}).get("cause")
+
+    # A folder in the place of the replica's list of revoked certificates keeps its etcd from starting.
+    cluster.fault("kill", "c0")
+    (revoked,) = cluster.layout.disk("c0").glob("catalog/revoked.crl")
+    revoked.unlink()
+    revoked.mkdir()
+    cluster.fault("restart", "c0")
+    eventually(lambda: cause() == "ask_another")

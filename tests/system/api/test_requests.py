@@ -177,3 +177,15 @@ def test_an_empty_list_says_which_filter_names_nothing(http, path, notice):
 @pytest.mark.parametrize("path", ["starts?version=m:1&machine=m0&state=lost", "machines?rack=r0&state=dead"])
 def test_a_list_that_is_merely_empty_has_no_notice(http, path):
     assert http("GET", f"/v1/{path}").body == {"items": [], "next": None}
+
+
+def test_a_modest_program_with_the_same_address_and_token_passes(up):
+    http = Http(up(machines=0, controllers=1))
+    assert http("GET", "/v1/cluster", User_Agent="modest").status == 200
+    with ExitStack() as streams:
+
+        def status_for(program: str) -> int:
+            return streams.enter_context(http.open("GET", "/v1/events", User_Agent=program)).status
+
+        flood = [status_for(f"flood {number}") for number in range(MAX_IN_PROGRESS[Lane.STREAM] + 1)]
+        assert (flood[-1], status_for("modest")) == (429, 200)

@@ -1,11 +1,16 @@
-"""An agent tells how recent its orders are by pairing each echo with the oldest heartbeat that had none."""
+"""What an agent makes of the echoes of its heartbeats, and a starved controller of missing ones."""
 
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pytest
+
+from weightline.controller.clock import TICK_S, Clock
 from weightline.controller.sessions import agents
+from weightline.controller.sessions.agents import AgentSessions
 from weightline.net.channel import frame
 from weightline.protocol.messages import Heartbeat
+from weightline.records.reports import Presence
 
 
 def test_heartbeats_that_an_unfit_controller_has_let_pass_are_echoed_as_stale_before_the_next():
@@ -21,3 +26,49 @@ def test_heartbeats_that_an_unfit_controller_has_let_pass_are_echoed_as_stale_be
     for _ in range(2):
         sessions._receive(session, Heartbeat())
     assert sent[1:] == [frame(Heartbeat(stale=True))] * 2 + [frame(Heartbeat())] * 2
+
+
+@pytest.mark.parametrize("turn_s", [TICK_S, 0.4])
+@pytest.mark.parametrize(
+    ("unheard", "denied_share", "silent"),
+    [(1, 0.98, 1), (3, 0.98, 3), (4, 0.98, 0), (10, 0.98, 0), (1, 0.0, 0)],
+    ids=[
+        "one is gone",
+        "three are gone",
+        "it may be behind with four",
+        "it is behind with all",
+        "it was paused",
+    ],
+)
+def test_it_notices_a_silent_machine_in_time_but_blames_none_for_itself(
+    unheard, denied_share, silent, turn_s
+):
+    host = SimpleNamespace(now=0.0, time=lambda: host.now, monotonic=lambda: host.now)
+    clock, relay = Clock(lambda: denied_share * host.now, host), Mock()
+    sessions = AgentSessions(clock, Mock(members=()), Mock(), relay, Mock())
+    clock.hears_fleet = lambda: sessions.few_are_late(0)
+    machines = [f"m{number}" for number in range(10)]
+    while host.now < 4:
+        for name in machines[unheard if host.now else 0 :]:
+            sessions._mark_heard(name)
+        host.now += turn_s if denied_share else 60
+        clock.tick()
+        sessions.tick()
+    assert sum(call.args[1] is Presence.SILENT for call in relay.pass_presence.call_args_list) == silent
+
+
+@pytest.mark.parametrize("machines", [2, 10])
+@pytest.mark.parametrize("waits_s", [[6.0], [60.0, 60.0], [3.0, 3.0, 3.0]])
+def test_long_waits_for_a_core_silence_nobody(machines, waits_s):
+    """Its proxies wait too, so the heartbeats that were sent meanwhile may come only some turns later."""
+    host = SimpleNamespace(now=0.0, time=lambda: host.now, monotonic=lambda: host.now)
+    clock, relay = Clock(lambda: host.now, host), Mock()
+    sessions = AgentSessions(clock, Mock(members=()), Mock(), relay, Mock())
+    clock.hears_fleet = lambda: sessions.few_are_late(0)
+    for number in range(machines):
+        sessions._mark_heard(f"m{number}")
+    for wait_s in waits_s:
+        host.now += wait_s
+        clock.tick()
+        sessions.tick()
+    assert {call.args[1] for call in relay.pass_presence.call_args_list} == {Presence.HEARD}

@@ -1,4 +1,4 @@
-"""When keys are forgotten, across terms of leadership."""
+"""When keys and ended starts are forgotten, across terms of leadership."""
 
 from tests.support.catalog.history import Store
 from weightline.controller.leader import history as module
@@ -61,3 +61,14 @@ async def test_a_flood_of_refused_starts_pushes_out_no_other():
         names = (f"{batch}-{i}" for i in range(1_000))
         await store.write(history, [EndedStart(n, Start(n, spec, State.REFUSED, 0.0)) for n in names])
     assert "ran" in store.tables[EndedStart] and "0-0" not in store.tables[EndedStart]
+
+
+async def test_ended_starts_beyond_their_share_of_the_quota_go_oldest_first():
+    store = Store()
+    store.tables[EndedStart] = {}
+    history, spec = await store.new_term(uptime_s=0), StartSpec("m:1", labels={"k": "x" * 2_000})
+    for batch in range(3):
+        await store.commit(history, after_s=2)
+        names = (f"{batch}-{number}" for number in range(500))
+        await store.write(history, [EndedStart(n, Start(n, spec, State.STOPPED, 0.0)) for n in names])
+    assert [name in store.tables[EndedStart] for name in ("0-0", "2-499")] == [False, True]

@@ -7,10 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.catalog.model import Model
-from weightline.etcd.gossip import Ballot, LogPosition, Membership, ReplicaPhase, StoppedMember
+from tests.support.catalog.resumption import disk
+from weightline.etcd.gossip import EMPTY, Ballot, LogPosition, Membership, ReplicaPhase, StoppedMember
 from weightline.etcd.supervisor import wal
 from weightline.etcd.supervisor.disk import Label, QuorumNote, ReplicaDisk
 from weightline.etcd.supervisor.rejoin import Action, Bootstrap, Promise, Rejoin, Resume, Survey
+from weightline.etcd.supervisor.resumption import choose_resumers
 
 MEMBERSHIP = Model(0, 3).membership
 NAMES = ("c0", "c1", "c2")
@@ -171,3 +173,8 @@ def test_entries_that_a_later_leader_overwrote_are_not_handed_on(tmp_path: Path)
     wal.append_entries(log_of(tmp_path / "b", (2, 1), (3, 2), committed=1), last[1:])
     extended = wal.read_tail(tmp_path / "b")
     assert extended and (extended.term, extended.index, extended.committed) == (3, 4, 1)
+
+
+def test_no_quorum_resumes_if_an_old_or_empty_disk_would_have_to_vote():
+    heard = {"c0": disk(900), "c1": replace(disk(900), position=EMPTY, member=None), "c2": disk(12)}
+    assert not choose_resumers(heard, 3, 0)

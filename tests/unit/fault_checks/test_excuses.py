@@ -3,8 +3,11 @@
 import pytest
 
 from tests.support.faults.checks import judge
+from tests.support.faults.checks.bystanders import false_silence, starts_held_up
+from tests.support.faults.checks.history import History
 from tests.support.faults.made_up import (
     BAD_READ,
+    BODY,
     DROPPED,
     EXPIRED,
     FAILED,
@@ -17,12 +20,14 @@ from tests.support.faults.made_up import (
     fault,
     launch,
     loss,
+    reported,
     server,
     sound,
     start,
 )
 from tests.support.faults.record import Entry
 
+REASON = {"code": "disk_error", "cause": "copy_damaged", "message": "its copy of v:1 was found damaged"}
 *ASKED, LAUNCH, READ, RUNNING, _, _, _, END = sound()
 LATE_LOSS = [
     *(LAUNCH, READ, server(194, "read", files={"a": "1" * 16}), launch(250, start="t")),
@@ -98,3 +103,36 @@ def test_a_loss_that_a_restore_undid_is_judged_by_its_own_time(cause: list[Entry
     record = sorted([*ASKED, *LATE_LOSS, *restored, *cause, END], key=lambda entry: entry["at"])
     reported = {violation.check for violation in judge(record).violations}
     assert ("ended_without_cause" not in reported) == excused
+
+
+@pytest.mark.parametrize(
+    ("deployment", "at", "machine", "copy", "excused"),
+    [
+        ("d", 135, "m0", "v:1", True),
+        (None, 135, "m0", "v:1", False),
+        ("d", 135, "m1", "v:1", False),
+        ("d", 135, "m0", "v:2", False),
+        ("d", 20, "m0", "v:1", False),
+    ],
+)
+def test_a_stop_for_damage_needs_that_damage(deployment, at, machine, copy, excused):
+    end = event(139, start("failed", reason=REASON, deployment=deployment))
+    found = reported([damage(at, "flip", machine) | {"copies": [copy]}, end])
+    assert ("ended_without_cause" not in found) == excused
+
+
+@pytest.mark.parametrize(("refused_s", "violations"), [(8, 0), (15, 1)])
+def test_starts_may_not_wait_long_for_an_agent_on_a_hung_disk(refused_s: int, violations: int) -> None:
+    fault = {"kind": "fault", "action": "crash", "nodes": ["m0"], "began": 99, "at": 130}
+    refused = [call(100 + second, "POST /v1/starts", body=BODY, status=503) for second in range(refused_s)]
+    history = History([*refused, fault | {"hung_from": 100, "hung_until": 125}])
+    assert len(list(starts_held_up(history))) == violations
+
+
+@pytest.mark.parametrize(("paused", "violations"), [("m0", 0), ("m1", 1)])
+def test_a_severed_link_makes_no_machine_silent(paused: str, violations: int) -> None:
+    sever = {"kind": "fault", "action": "sever", "nodes": ["c0", "c1"], "began": 99, "at": 140}
+    pause = {"kind": "fault", "action": "pause", "nodes": [paused], "began": 110, "at": 125}
+    shown = call(120, LIVE, start("running", reason={"code": "machine_silent"}))
+    history = History([shown, pause, sever | {"in_effect": 100, "deposing": 129}])
+    assert len(list(false_silence(history))) == violations

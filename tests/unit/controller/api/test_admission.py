@@ -6,7 +6,13 @@ from contextlib import ExitStack
 
 import pytest
 
-from weightline.controller.api.admission import REFUSALS_A_TURN, Caller, ConcurrencyLimiter, RejectionPacer
+from weightline.controller.api.admission import (
+    REFUSALS_A_TURN,
+    Caller,
+    ConcurrencyLimiter,
+    Programs,
+    RejectionPacer,
+)
 
 
 def flood(places: ConcurrencyLimiter, calls: ExitStack, callers: list[Caller]) -> list[tuple[Caller, int]]:
@@ -76,3 +82,14 @@ def test_a_team_gets_one_share_however_many_addresses_and_tokens_it_has():
         admitted = Counter(caller.source for caller, _ in flood(places, calls, callers))
         assert admitted == {"many": 40, "one": 40}
         assert flood(places, calls, [modest := Caller.of("modest", 0, "")]) == [(modest, 0)]
+
+
+def test_a_token_of_its_own_lets_a_program_pass_a_flood_that_poses_as_many():
+    limiter, programs = ConcurrencyLimiter(100), Programs()
+    callers = [Caller(("host", "token"), f"flood {number}") for number in range(100)]
+    with ExitStack() as calls:
+        for caller in [programs.identify(caller) for caller in callers * 2][len(callers) :]:
+            if limiter.has_room_for(caller):
+                calls.enter_context(limiter.held_by(caller))
+        assert not limiter.has_room_for(callers[-1])
+        assert limiter.has_room_for(programs.identify(Caller(("host", "other token"), "modest")))

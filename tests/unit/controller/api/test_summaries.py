@@ -1,4 +1,4 @@
-"""What the console's calls work out from past starts."""
+"""What the console's calls work out from starts and deployments."""
 
 import asyncio
 import random
@@ -6,11 +6,13 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from tests.support.policy.deployments import change, chat, deployed, end_servers, rolled, run_until
 from weightline.controller.api import waits
 from weightline.controller.api.bursts import Bursts
 from weightline.controller.api.index import StartIndex
 from weightline.controller.api.paging import Pacer
 from weightline.controller.api.shared_results import SharedResults
+from weightline.controller.api.snapshot import outgoing_versions
 from weightline.records.starts import CopySource, Owner, Start, StartSpec, State, start_id
 
 NOW = 1_800_000_000.0
@@ -114,3 +116,18 @@ async def test_waits_and_lists_agree_with_a_plain_count():
     assert listed[::-1] == sorted(
         start.name for start in starts if start.owner and start.owner.name == "Chat-3"
     )
+
+
+def test_the_good_release_is_not_called_outgoing_during_a_halt():
+    fleet, _ = rolled(5, 2, gpus=1)
+    end_servers(fleet, {}, of_release_s=5)
+    run_until(fleet, lambda: chat(fleet).halted and fleet.running("a:1"))
+    assert "a:1" not in outgoing_versions(chat(fleet), fleet.running())
+
+
+def test_nor_beside_a_canary():
+    fleet = deployed(5, 3)
+    change(fleet, version="a:2", canary=1)
+    assert outgoing_versions(chat(fleet), fleet.running()) == {}
+    change(fleet, canary=None)
+    assert outgoing_versions(chat(fleet), fleet.running()) == {"a:1": 3}

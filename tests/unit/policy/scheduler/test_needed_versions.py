@@ -1,11 +1,13 @@
-"""A deployment keeps the versions that it needs against `retire` and `purge`, at any count."""
+"""A deployment keeps the versions that it needs, and bears the lack of one."""
 
 import pytest
 
 from tests.support.policy.scheduling import Fleet
+from weightline.records.catalog import Deletion
 from weightline.records.commands import DeleteDeployment, PurgeVersion, RetireVersion
 from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec
+from weightline.records.versions import Version
 
 OLD = StartSpec("a:1", with_versions={"adapter": "b:1"})
 NEW = StartSpec("a:2", with_versions={"adapter": "b:2"})
@@ -44,3 +46,17 @@ def test_a_version_that_was_retired_by_force_is_purged_only_once_no_deployment_n
     assert fleet.submit(PurgeVersion(version)).refusal.cause == "version_in_use"
     fleet.submit(DeleteDeployment("chat"))
     assert fleet.submit(PurgeVersion(version)).refusal is None
+
+
+def test_it_is_not_called_retired_and_no_roll_is_advised():
+    fleet = Fleet(2)
+    fleet.publish("a:1")
+    fleet.scale("a:1", 1)
+    fleet.run(2)
+    fleet.catalog.apply(Deletion(Version, "a:1"))
+    fleet.fail_over()
+    fleet.run(2)
+    reason = fleet.catalog.deployments["chat"].reason
+    assert reason.code is Code.UNKNOWN_VERSION
+    assert "restore" in reason.message and "roll" not in reason.message
+    assert len(fleet.running()) == 1

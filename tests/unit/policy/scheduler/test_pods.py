@@ -266,3 +266,15 @@ def test_the_gpus_of_a_pod_that_kubernetes_has_removed_are_free_for_steering() -
     assert start.machine == "k0"
     fleet.run(10)
     assert fleet.latest(gone).state is State.RUNNING
+
+
+def test_a_group_neither_gives_nor_takes_a_plain_machines_label():
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    fleet.spec = replace(fleet.spec, labels={"isolated": ""})
+    fleet.join("labelled")
+    fleet.submit(commands.DescribeNodes({}, (PodGroup("isolated", ("m0", "labelled", "late"), ""),)))
+    fleet.spec = replace(fleet.spec, labels={})
+    fleet.join("late")
+    starts = fleet.submit(commands.CreateStarts("key", StartSpec("m:1", labels={"isolated": ""}), 3)).starts
+    assert [start.machine for start in starts] == ["labelled", None, None]

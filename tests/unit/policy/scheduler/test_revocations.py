@@ -3,10 +3,12 @@
 import pytest
 
 from tests.support.policy.queueing import QueueFleet
-from weightline.etcd.lasting import Lasting
+from tests.support.policy.scheduling import Fleet
+from weightline.controller.recovery import _commands_for
+from weightline.etcd.lasting import Enrolled, Lasting
 from weightline.etcd.reconciling import reconcile
 from weightline.policy.state import CatalogState
-from weightline.records.commands import HearRulings, MakeToken, RevokeToken
+from weightline.records.commands import HearRulings, MakeToken, RegisterAgent, RevokeToken
 from weightline.records.teams import NamedToken
 
 
@@ -50,3 +52,30 @@ def test_it_ends_a_token_that_only_a_backup_has():
     for change in list(reconcile(backup, Lasting("c", revoked_tokens=site.catalog.tokens), None, site.now)):
         backup.apply(change)
     assert len(backup.tokens) == 2 and not valid(backup)
+
+
+def test_a_late_repeat_spares_the_key_that_has_the_name_since():
+    fleet = Fleet(1)
+    facts = Lasting(revoked=frozenset({("m0", "key-m0")}), enrolled={"new": Enrolled("m0", False)})
+    late = list(_commands_for(facts, fleet.catalog, 1))
+    for command in _commands_for(facts, fleet.catalog, 1):
+        assert fleet.submit(command).refusal is None
+    assert fleet.submit(RegisterAgent("m0", "new", "second", 0, 0, fleet.spec)).refusal is None
+    for command in late:
+        assert fleet.submit(command).refusal is None
+    enrolment = fleet.catalog.enrolments["m0"]
+    assert (enrolment.credential, enrolment.revoked) == ("new", ("key-m0",))
+    assert not fleet.catalog.machines["m0"].dead
+
+
+def test_a_lost_revocation_is_repeated_although_the_next_key_has_the_name():
+    fleet = Fleet(1)
+    fleet.publish("a:1")
+    fleet.start("a:1")
+    fleet.run(2)
+    facts = Lasting(revoked=frozenset({("m0", "earlier")}))
+    for command in _commands_for(facts, fleet.catalog, 1):
+        assert fleet.submit(command).refusal is None
+    enrolment = fleet.catalog.enrolments["m0"]
+    assert (enrolment.credential, enrolment.revoked) == ("key-m0", ("earlier",))
+    assert len(fleet.running()) == 1 and not list(_commands_for(facts, fleet.catalog, 1))

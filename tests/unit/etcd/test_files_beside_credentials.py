@@ -1,11 +1,13 @@
 """The files that a controller keeps beside its credentials."""
 
+import threading
 from pathlib import Path
 from types import SimpleNamespace
 
 from msgspec import json
 
 from tests.support.catalog.model import Model
+from weightline.common import files
 from weightline.etcd import lasting
 from weightline.etcd.gossip import Membership
 from weightline.etcd.lasting import Lasting
@@ -43,3 +45,13 @@ def test_a_list_without_a_checksum_gets_one_and_stays_plain_json(tmp_path: Path)
     assert lasting.recall(config) == FACTS == json.decode(path.read_bytes(), type=Lasting)
     path.write_bytes(path.read_bytes().replace(b"v2", b"v3"))
     assert lasting.recall(config) == Lasting()
+
+
+def test_a_stalled_disk_holds_up_no_caller_and_the_newest_list_wins(tmp_path, monkeypatch):
+    config, thawed = SimpleNamespace(etcd_credentials=tmp_path, members=()), threading.Event()
+    monkeypatch.setattr(files, "sync", lambda _: thawed.wait(60))
+    writes = [remembered.remember(config, Membership(version, ())) for version in (1, 2, 3)]
+    assert not any(write.done() for write in writes)
+    thawed.set()
+    writes[-1].result()
+    assert remembered.recall(config).version == 3

@@ -1,11 +1,11 @@
-"""Who is blamed for failures, where a rollback goes, and what a roll keeps: its room and its spread."""
+"""What a roll does with its room, and how it keeps its replicas spread."""
 
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
-from tests.support.policy.deployments import change, chat, crash, deployed, rival, run_until, versions
+from tests.support.policy.deployments import change, chat, crash, deployed, rival
 from tests.support.policy.scheduling import Fleet, manifest
 from tests.support.simulation.contests import simulate_contest
 from tests.support.simulation.rollouts import simulate_rollouts
@@ -13,76 +13,6 @@ from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty
 from weightline.records.starts import StartSpec, State
-
-
-@pytest.mark.parametrize("lasts_s", [0, 8, 100])
-@pytest.mark.parametrize("at_fault", ["machine", "release"])
-def test_a_halt_on_the_only_machine_lasts_as_long_as_ready_servers_end(at_fault, lasts_s):
-    fleet = deployed(1, 1, gpus=2)
-    change(fleet, version="a:2")
-    fleet.run(20)
-    fleet.breaks = lambda start: (
-        start.state is State.RUNNING
-        and fleet.age_s(start) > lasts_s
-        and (at_fault == "machine" or start.spec.version == "a:2")
-    )
-    fleet.run(40 + 5 * lasts_s)
-    assert chat(fleet).halted
-    fleet.breaks = lambda _: False
-    run_until(fleet, lambda: versions(fleet) == ["a:2"] and not chat(fleet).halted, 130 + 2 * lasts_s)
-
-
-def test_a_release_that_fails_on_many_machines_is_rolled_back():
-    fleet = deployed(12, 6, max_surge=6)
-    fleet.breaks = lambda start: start.spec.version == "a:2"
-    change(fleet, version="a:2")
-    fleet.run(5)
-    assert (chat(fleet).halted, len(fleet.running("a:1"))) == (True, 6)
-
-
-@pytest.mark.parametrize("free", [2, 3])
-def test_a_machine_is_not_set_aside_for_two_failures(free):
-    fleet = deployed(3 + free, 3, max_surge=free)
-    old = set(fleet.catalog.starts)
-    fleet.breaks = lambda start: start.name not in old
-    change(fleet, version="a:2")
-
-    def check():
-        failures = Counter(start.machine for start in fleet.ended.values())
-        assert all(failures[m.name] >= 3 for m in fleet.catalog.machines.values() if m.set_aside_until)
-
-    fleet.run(60, check)
-
-
-def test_a_machine_where_other_servers_start_is_not_set_aside():
-    fleet = deployed(0, 0)
-    fleet.join("m0")
-    change(fleet, replicas=1)
-    fleet.run(5)
-    fleet.spec = replace(fleet.spec, gpus=8)
-    fleet.join("m1")
-    old = set(fleet.catalog.starts)
-    fleet.breaks = lambda start: start.deployment == "chat" and start.name not in old
-    change(fleet, version="a:2")
-    for _ in range(20):
-        others = fleet.start("other:1")
-        fleet.run(1)
-        fleet.submit(commands.StopStarts(tuple(start.name for start in others)))
-        assert not fleet.catalog.machines["m1"].set_aside_until
-
-
-def test_a_release_that_had_yet_to_show_that_it_is_bad_is_not_the_last_resort():
-    fleet = deployed(4, 2)
-    change(fleet, version="a:2")
-    fleet.run(30)
-    fleet.breaks = lambda start: start.spec.version == "a:3"
-    change(fleet, version="a:3")
-    fleet.run(30)
-    assert (chat(fleet).halted, len(fleet.running("a:2"))) == (True, 2)
-    fleet.breaks = lambda start: start.spec.version != "a:1" and start.state is State.RUNNING
-    fleet.run(60)
-    assert (chat(fleet).halted, len(fleet.running("a:1"))) == (True, 2)
-    assert all(version in chat(fleet).reason.message for version in ("a:1", "a:2", "a:3"))
 
 
 def test_a_roll_keeps_its_room_across_a_failover_in_its_pause():
@@ -172,25 +102,6 @@ def test_a_deployment_that_waits_for_other_machines_makes_no_roll_close_one(fail
         assert sum(chat(fleet).room_due.values()) <= fails
 
 
-@pytest.mark.parametrize("at_fault", ["gpu", "release"])
-@pytest.mark.parametrize(("replicas", "machines"), [(1, 1), (4, 3)])
-def test_a_replica_that_ends_at_once_is_not_relied_on(replicas, machines, at_fault):
-    fleet = deployed(1 if replicas == 1 else 2, replicas, gpus=2, max_surge=1)
-    if machines == 3:
-        fleet.join("m2")
-    old = {start.name for start in fleet.running()}
-    fleet.breaks = lambda start: (
-        start.name not in old
-        and fleet.age_s(start) > 1
-        and (at_fault == "gpu" or start.spec.version == "a:2")
-    )
-    change(fleet, version="a:2")
-    for _ in range(480):
-        assert old <= {start.name for start in fleet.running()}
-        fleet.run(0.25)
-    assert chat(fleet).halted
-
-
 @pytest.mark.parametrize("surge", [0, 1])
 def test_a_roll_that_may_dip_keeps_the_rest_spread(surge):
     fleet = deployed(2, 4, gpus=8, max_surge=surge, max_unavailable=2)
@@ -202,15 +113,22 @@ def test_a_roll_that_may_dip_keeps_the_rest_spread(surge):
     assert len(fleet.running("a:2")) == 4
 
 
-def test_a_fleet_that_kills_ready_servers_for_a_while_rolls_no_release_back_for_good():
-    fleet = deployed(2, 2, gpus=2)
-    change(fleet, version="a:2")
-    fleet.run(30)
-    fleet.breaks = lambda start: start.state is State.RUNNING and fleet.age_s(start) > 5
-    fleet.run(60)
-    fleet.breaks = lambda _: False
-    fleet.run(120)
-    assert (chat(fleet).halted, versions(fleet)) == (False, 2 * ["a:2"])
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_no_start_takes_the_only_free_machine_while_the_old_replica_drains(fails_over):
+    fleet = deployed(2, 2, gpus=2, max_surge=0, max_unavailable=1)
+    rival(fleet, 2)
+    fleet.run(5)
+    fleet.join("free")
+    change(fleet, version="a:2", gpus=2)
+    fleet.run(1)
+    assert len(fleet.running("a:1")) == 1
+    if fails_over:
+        fleet.fail_over()
+        fleet.run(1)
+    assert fleet.start("other:1")[0].state is State.REFUSED
+    fleet.run(15)
+    assert (len(fleet.running("a:1")), len(fleet.running("a:2"))) == (1, 1)
+    assert not chat(fleet).room_due
 
 
 def test_a_drain_is_timed_from_its_own_commit_and_not_the_one_before():

@@ -1,26 +1,14 @@
-"""Running etcd on hosts that differ from the usual one."""
+"""Where etcd is looked for, and when a replica may move to a new series of it."""
 
-import os
-import socket
 from pathlib import Path
 
 import pytest
 
 from weightline.etcd.gossip import Membership, ReplicaNews, ReplicaPhase
-from weightline.etcd.supervisor import debian, keepalive
+from weightline.etcd.supervisor import debian
 from weightline.etcd.supervisor.programs import may_use_new_series
 
 OLD, NEW = (3, 4), (3, 5)
-
-
-def test_the_keepalive_is_set_on_a_python_without_pidfd_open(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.delattr(os, "pidfd_open", raising=False)
-    with socket.socket() as line:
-        try:
-            keepalive._is_set(os.getpid(), line.fileno())
-        except PermissionError:
-            pytest.skip("this host forbids pidfd_getfd")
-        assert line.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == keepalive.IDLE_S
 
 
 @pytest.mark.parametrize(
