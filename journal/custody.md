@@ -133,6 +133,13 @@ Three things went wrong first.
 - With `retain`, the purge came in mid-read. The machine took the deleted files for lost, kept the copy for 30 s, and waited 10 s to evict a newer release. A purge now calls the question off, and a release that a rule will purge is not read ahead.
 - The others' patience with the reader assumed 100 MB/s, so on a slower link each read for itself. Ahead of need it is now ten times as long.
 
+We then tried to lose a last copy through the shared read (`test_shared_proofs.py`). An old read, an unfinished one, other files under the name, a deletion and an outage all keep the copy. Two ways did lose it, both before a controller has marked the rot at the origin:
+
+- A machine found rot while it had no controller, and later took another's older read as proof. It now takes no other machine's read for files that it has found lost.
+- A slow read, which had passed the block before it rotted, ended after another had found the rot, and counted for all again. A read that was under way at a failure now counts only for its reader.
+
+Rot that nobody has seen, within the time for which a read counts, still loses the copy, as it does after a machine's own read.
+
 Where one or two holders mean to keep the version, the other custodians still wait for a disk's read when the room is needed. Reading the origin ahead there too was left out, since its traffic was not measured.
 
 That is the likely cause of the standard burst's tail on 44 machines. With seed 7 on four cores, its p99 was 1.58 and 1.40 floors, and 1.39 without these changes, where the simulator says 1.12 for both.

@@ -49,6 +49,8 @@ class SharedProof:
             self.on_waiting(turn.progress)
 
     async def _read(self, name: str) -> Turn:
+        now = asyncio.get_running_loop().time
+        began_at = now()
         reading, outcome = asyncio.create_task(self.lost_among(True)), Turn()
         try:
             while not (await asyncio.wait([reading], timeout=RENEW_S))[0]:
@@ -57,5 +59,7 @@ class SharedProof:
             return outcome
         finally:
             reading.cancel()
-            self.tell(Attempt(name, counts_s=outcome.counts_s, failed=outcome.counts_s is None))
+            self.tell(
+                Attempt(name, now() - began_at, counts_s=outcome.counts_s, failed=outcome.counts_s is None)
+            )
             await asyncio.wait([reading])

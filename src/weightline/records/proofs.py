@@ -11,7 +11,7 @@ class Attempt(Data):
     files: str
     """A hash of their SHA-256s."""
     waited_s: float = 0.0
-    """Since it first asked. A read that has ended meanwhile counts for it."""
+    """Since it first asked: a read that has ended meanwhile counts for it. Or how long its read took."""
     patience_s: float = math.inf
     """It would rather read too than wait for a turn that has lasted so long. Only one waiter gets to."""
     progress: int = 0

@@ -39,6 +39,8 @@ class Confirmations:
         self._ids = itertools.count()
         self._asked: dict[int, asyncio.Future[_Answer]] = {}
         self._looking: dict[str, asyncio.Task[LookedElsewhere]] = {}
+        self._found_lost: set[str] = set()
+        """SHA-256s for which no other machine's read counts, since it may be older than the damage."""
 
     def hear(self, answer: _Answer) -> None:
         """A Vouched that comes first means that the controller cannot tell."""
@@ -102,6 +104,7 @@ class Confirmations:
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
         version, files, before = order.version, needed.files, self._origin.proof_bytes
+        hashes = {file.sha256 for file in files}
         counts_s = partial(self._origin.proof_counts_s, files)
 
         async def lost_among(read: bool) -> tuple[str, ...]:
@@ -110,7 +113,11 @@ class Confirmations:
                 # A quick look finds most losses, and an origin that is away, before a read that may be long.
                 lost = await self._lost_among(order, files, before, read=False)
                 self._report(version, files, before)
-            return lost or await self._lost_among(order, files, before, read)
+            lost = lost or await self._lost_among(order, files, before, read)
+            self._found_lost.update(lost)
+            if read and not lost:
+                self._found_lost -= hashes
+            return lost
 
         async def take_turn(attempt: Attempt) -> Turn:
             answer = await self._ask(Proving(next(self._ids), version, attempt))
@@ -127,7 +134,7 @@ class Confirmations:
             answer = await self._await_other_sites(Proving(0, version))
             if not (proof := answer.turn).lost and proof.counts_s is None:
                 return LookedElsewhere(version, problem=answer.problem or _NO_CONTROLLER)
-        elif needed.proved_by == "agent" or counts_s():
+        elif needed.proved_by == "agent" or counts_s() or hashes & self._found_lost:
             proof = Turn(lost=await lost_among(True), counts_s=counts_s())
         else:
             proof = await SharedProof(

@@ -42,6 +42,8 @@ class _Read:
     heard_at: float = -math.inf
     ended_at: float = -math.inf
     counts_until: float = -math.inf
+    trusted_from: float = -math.inf
+    """When a read last failed. One that was under way by then may have missed the damage."""
 
 
 class Turns:
@@ -55,9 +57,11 @@ class Turns:
         self._tidy(now)
         read = self._reads.setdefault(attempt.files, _Read())
         if attempt.counts_s is not None:
-            self._reads[attempt.files] = _Read(ended_at=now, counts_until=now + attempt.counts_s)
+            read.reader, read.heard_at = "", -math.inf
+            if now - attempt.waited_s > read.trusted_from:
+                read.ended_at, read.counts_until = now, now + attempt.counts_s
         elif attempt.failed:
-            del self._reads[attempt.files]
+            self._reads[attempt.files] = _Read(trusted_from=now)
         elif now < read.counts_until or read.ended_at >= now - attempt.waited_s:
             return Turn(counts_s=max(0.0, read.counts_until - now))
         elif read.reader != reader and now < min(read.heard_at + TURN_S, read.began_at + attempt.patience_s):
@@ -71,4 +75,6 @@ class Turns:
         if now >= self._tidy_at:
             self._tidy_at = now + FORGET_S
             reads = self._reads.items()
-            self._reads = {k: r for k, r in reads if now < max(r.heard_at, r.counts_until) + FORGET_S}
+            self._reads = {
+                k: r for k, r in reads if now < max(r.heard_at, r.counts_until, r.trusted_from) + FORGET_S
+            }
