@@ -59,7 +59,9 @@ The first and third failed 6 of 16 seeds between them, and the second 3 of 100.
 So a summary has parts, each of which replaces the last, and a token bucket for each link decides when changed parts go. Shards take turns with the small parts, which would otherwise wait minutes behind a first exchange.
 In `tests/unit/sites/test_summaries.py`, with every part changing each second, a site sends 0.85 Mbit/s with headers and beats. A new link begins from nothing, so such a site's versions take up to five minutes to be whole there.
 Standbys hold the last summaries, so a change of leader loses none. A part used to be sent only when it changed. After a power cut, a test once saw a wrong count of machines for 90 s.
-We did not trace it. A standby that still takes itself for the leader drops what it is told, which would explain it. Parts are now repeated every 30 beats.
+Repeating the parts every 30 beats bounded that before we knew the cause. With the repeats off, 9 of 30 simulated runs of power cuts and short pauses left a controller wrong, and always in the same way.
+The fence still named it, so it took itself for the leader and dropped all that its successor sent at the start of the term. A deposed leader's summaries were also believed by the third controller.
+Now a standby believes only the leader that its mirror names, and asks that one for everything at each change of term.
 
 ## What it costs
 

@@ -31,6 +31,7 @@ from tests.support.simulation.retention import simulate_retention
 from tests.support.simulation.rollouts import simulate_rollouts
 from tests.support.simulation.small_rolls import simulate_small_roll
 from tests.support.simulation.storms import simulate_storms
+from tests.support.simulation.summaries import simulate_summaries
 from tests.support.simulation.teams import simulate_teams
 from tests.support.simulation.world import simulate
 
@@ -55,6 +56,7 @@ def main() -> None:
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
         ("--set-back", simulate_set_back, "simulate an origin that is restored while sites are apart"),
+        ("--summaries", simulate_summaries, "simulate what sites hear of each other as leaders change"),
         ("--retention", simulate_retention, "simulate a stream of releases under a rule of retain"),
         ("--teams", simulate_teams, "simulate sites that make teams, and make and revoke tokens"),
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),

@@ -15,6 +15,7 @@ from weightline.sites.messages import (
     AboutSites,
     Beat,
     BetweenSites,
+    Following,
     Members,
     Question,
     Reach,
@@ -121,7 +122,9 @@ class Sites:
     def from_controller(self, controller: str, message: AboutSites) -> None:
         if isinstance(message, Question | Reply):
             self._calls.from_controller(controller, message)
-        elif self.home.leads:
+        elif isinstance(message, Following):
+            self.summaries.introduce(controller)
+        elif controller != self.home.leader:
             return
         elif isinstance(message, Summary):
             self.summaries.heard(message, pass_on=False)
@@ -133,7 +136,13 @@ class Sites:
         if self.home.leads:
             self.summaries.introduce(controller)
         elif controller == self.home.leader:
-            self._calls.resend()
+            self._follow()
+
+    def _follow(self) -> None:
+        home = self.home
+        self._calls.resend()
+        if home.me and home.leader and not home.leads:
+            home.send(home.leader, Following())
 
     def _summarise_anew(self) -> None:
         self.summaries.begin_term()
@@ -141,7 +150,7 @@ class Sites:
 
     def _begin_term(self) -> None:
         self._tick()
-        self._calls.resend()
+        self._follow()
 
     def _tick(self) -> None:
         home = self.home

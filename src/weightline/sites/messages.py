@@ -100,6 +100,10 @@ class Reach(Data, tag="site-reach"):
     in_step: frozenset[str] = frozenset()
 
 
+class Following(Data, tag="site-following"):
+    """From a standby that has learnt who leads, and has ignored that one's summaries until now."""
+
+
 BetweenSites = (
     Join
     | Verdict
@@ -115,5 +119,5 @@ BetweenSites = (
     | Reply
     | Summary
 )
-AboutSites = Question | Reply | Summary | Reach
+AboutSites = Question | Reply | Summary | Reach | Following
 DECODER: "msgpack.Decoder[BetweenSites]" = msgpack.Decoder(BetweenSites)
