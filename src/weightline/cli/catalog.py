@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 ALL_LOST = (
     "If every controller's folder is lost and you have no copies, make a new cluster with the same origin "
     "(`weightline init --dir NEW ...`), run `weightline catalog restore FILE --take-over` on that, and "
-    "enrol each machine again; servers keep running. docs/runbooks/disaster-recovery.md has the steps"
+    "enrol each machine again; servers keep running. docs/runbooks/take-over.md has the steps"
 )
 
 catalog = App(name="catalog", help="Back up and restore the catalog, and look after its replicas.")

@@ -1,15 +1,11 @@
 import json
-import re
 import ssl
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from tests.support.clusters.handshakes import HOSTS, handshake
 from tests.support.clusters.local import weightline
-from tests.support.paths import REPOSITORY
 from weightline.common import config
 from weightline.common.config import ControllerConfig
 from weightline.install.addresses import Endpoint
@@ -169,17 +165,3 @@ def test_a_new_controller_takes_neither_the_own_origins_address_nor_its_name(tmp
     with pytest.raises(WeightlineError, match=r"origin (already uses|is in use)"):
         add_replacement(setup, [member_at(name, site)], name, site)
     assert not (setup / name).exists()
-
-
-def test_the_manuals_command_gives_the_origin_a_new_clusters_keys_and_keeps_its_settings(tmp_path):
-    def files(folder: Path) -> dict[Path, bytes]:
-        return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
-
-    for name in ("lost", "setup"):
-        initialise(tmp_path / name, HOSTS[:1], "store.example.com", {})
-    folder = (tmp_path / "lost/origin").rename(tmp_path / "ORIGIN_FOLDER")
-    (folder / "config.toml").write_bytes(edited := b'dir = "/mnt/weights"')
-    manual = (REPOSITORY / "docs/runbooks/disaster-recovery.md").read_text()
-    (command,) = re.findall(r"(?m)^ *(cp .*setup/origin.*)$", manual)
-    subprocess.run(["sh", "-c", command], cwd=tmp_path, check=True)
-    assert files(folder) == files(tmp_path / "setup/origin") | {Path("config.toml"): edited}

@@ -77,6 +77,5 @@ async def test_only_whole_lines_of_the_origins_file_are_tokens(tmp_path, encodin
 def test_the_manual_rotates_every_token_file_of_a_controller(tmp_path):
     weightline("init", "--dir", tmp_path / "s", "--controller", "127.0.0.1", "--origin", "127.0.0.2")
     files = [path.name for path in (tmp_path / "s/c0").iterdir() if "token" in path.name]
-    manual = (REPOSITORY / "docs/runbooks/operating.md").read_text()
-    section = manual.partition("### Replacing the authorities")[2].partition("\n## ")[0]
+    section = (REPOSITORY / "docs/runbooks/replace-authorities.md").read_text()
     assert len(files) >= 3 and [name for name in files if f"`{name}`" not in section] == []

@@ -1,4 +1,4 @@
-"""A cluster made by the commands of docs/runbooks/operating.md, with a loopback address for each host."""
+"""A cluster made by the commands of docs/runbooks/install.md, with a loopback address for each host."""
 
 import json
 import os
@@ -44,6 +44,8 @@ class RealCluster:
         self._hosts: dict[str, str] = {}
         self._orphans: list[psutil.Process] = []
         self.controllers = [f"c{index}" for index in range(controllers)]
+        if not controllers:
+            return  # The caller runs `init` itself.
         # Except on loopback, a node listens on all of its host's addresses.
         ports = [f":{7401 + 100 * index}" * bool(network) for index in range(controllers)]
         hosts = [
@@ -194,7 +196,8 @@ def real_cluster(
     root.chmod(0o755)
     cluster = RealCluster(root, controllers, release, init=init, network=network)
     try:
-        cluster.start_control_plane()
+        if controllers:
+            cluster.start_control_plane()
         yield cluster
     finally:
         cluster.close()
