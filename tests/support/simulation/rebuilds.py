@@ -145,6 +145,21 @@ class World(Releases):
             assert not whole, f"{whole} fetched a release whole beside its base"
             assert self.from_origin[f"to-a{RELEASES - 1}"] == 1, "the origin sent a delta again"
 
+    def roll_with_late_answers(self) -> None:
+        """The origin is slow to confirm the other victims, while the base could go at once on one machine."""
+        self.cache("hot:0", *self.nodes)
+        self.run(10)
+        name = next(name for name in self.nodes if name not in self.custodians("hot:0"))
+        answer, self.answer = self.answer, lambda _: False
+        for cold in COLD[:2]:
+            self.cache(cold.version, name)
+        start = self.start("hot:1", name)
+        self.run(self.rng.uniform(0.5, 9))
+        self.answer = answer
+        self.run(5)
+        assert self.latest(start).state is State.RUNNING, self.latest(start)
+        assert not self.downloaded(name) & weights_of(1), "a base went before a victim whose check was late"
+
 
 def simulate_rebuilds(seed: int, in_parts: bool = False) -> Counter[str]:
     world = World(seed, in_parts)
@@ -153,6 +168,8 @@ def simulate_rebuilds(seed: int, in_parts: bool = False) -> Counter[str]:
             world.step()
         world.counts["rebuilt"] = sum(len(node.agent.rebuilt) for node in world.nodes.values())
         world.converge()
+        if world.cap_mb in (520, 650) and not in_parts:
+            World(seed, in_parts, machines=4).roll_with_late_answers()
     except Exception as error:
         error.add_note(
             f"python -m tests.simulation --rebuilds{' --parts' * in_parts} --first {seed} --seeds 1"

@@ -210,12 +210,7 @@ def test_an_estimate_counts_the_machines_with_the_base_as_nearly_warm():
     assert (near.replicas, far.replicas) == (8, 24) and near.pinned_in_s < far.pinned_in_s / 3
 
 
-BASE_GOES_FIRST = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a base goes before a victim whose read of the origin is late"
-)
-
-
-@pytest.mark.parametrize("read_s", [0.5, pytest.param(3, marks=BASE_GOES_FIRST)])
+@pytest.mark.parametrize("read_s", [0.5, 3, 9])
 def test_the_base_is_spared_while_the_origin_is_read_for_another_victim(read_s):
     cluster = with_base_on("m0", "m1", "m2", "m3", cap_bytes=550 * MB)
     cluster.run(10)
@@ -228,3 +223,17 @@ def test_the_base_is_spared_while_the_origin_is_read_for_another_victim(read_s):
     cluster.run(5)
     assert cluster.latest(start).state is State.RUNNING
     assert not cluster.downloaded(name) & weights_of(1)
+
+
+@pytest.mark.parametrize(("origin", "within_s"), [("refuses", 3), ("hangs", 13)])
+def test_the_base_gives_way_if_the_other_victim_cannot_be_confirmed(origin, within_s):
+    cluster = with_base_on("m0", "m1", "m2", "m3", cap_bytes=550 * MB)
+    cluster.run(10)
+    name = next(name for name in cluster.nodes if name not in cluster.custodians("hot:0"))
+    cluster.cache("hot:1", cluster.custodians("hot:0")[0])
+    cluster.cache("cold:1", name)
+    cluster.origin_is_away = True
+    if origin == "hangs":
+        cluster.answer = lambda _: False
+    run_on(cluster, "hot:1", name, within_s=within_s)
+    assert cluster.nodes[name].held == {"cold:1", "hot:1"}

@@ -17,6 +17,8 @@ LAUNCH_ROOM = Room(128 * 1024, 8)
 """What the file system should have free for a server's log."""
 CRAMPED_S = 30.0
 """If no room can be made for a launch, launches go ahead without it for this long."""
+WHOLE_FETCH = (10.0, 1e9)
+"""A base outwaits another victim's check for so long, plus the time that fetching it takes at this rate."""
 SPENT_DELTAS_KEPT = 32
 """Of releases that are not on this machine. Neighbours that are behind may still ask for them."""
 
@@ -205,10 +207,12 @@ class Evictor:
     ) -> Iterator[Copy]:
         """Nothing is sorted until the first is needed.
 
-        What rebuilds read goes last, but before any copy whose confirmation is late.
+        What rebuilds read goes last, but before any copy whose confirmation is not worth waiting for.
         """
         victims = self._last_copies.order(self._candidates(needs, urgent), now)
         if (spared := needs.spared) or needs.sources:
-            late = set(self._last_copies.late(now))
+            least_s, bytes_per_s = WHOLE_FETCH
+            sizes = (c.manifest.bytes for c in victims if c.version in spared or c.version in needs.sources)
+            late = set(self._last_copies.hopeless(least_s + max(sizes, default=0) / bytes_per_s, now))
             victims.sort(key=lambda c: (c.version in late, c.version in spared, c.version in needs.sources))
         yield from (copy for copy in victims if copy.version not in immune)

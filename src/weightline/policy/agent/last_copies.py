@@ -200,6 +200,15 @@ class LastCopies:
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
 
+    def hopeless(self, patience_s: float, now: float) -> list[str]:
+        """The versions whose question has failed, or has been out for that long."""
+        return [
+            version
+            for version, check in self._checks.items()
+            if check.is_late(now)
+            and (isinstance(check.news, LookedElsewhere) or now >= check.asked_at + patience_s)
+        ]
+
     def asked_at(self, versions: Iterable[str]) -> float:
         """When the latest question about any of them was put."""
         return max((self._checks[v].asked_at for v in versions if v in self._checks), default=-inf)
