@@ -55,6 +55,12 @@ simulation of that case, with repeated power cuts, lost the release in 4 of 40 s
 ends while the copy is away, so it could be dropped as idle. The agent now keeps that record, and counts the release as kept from its own `kept.json`. One more seed in 150 lost it
 to a power cut in the rename of the backing, so its files are now linked and synced before it goes.
 
+## A release that seemed to be written twice
+
+After a damaged base, `written_bytes` rose by twice the next release's size in 2 runs of 21. The first guess was that deltas took over a whole fetch that had just ended, but a
+fetch that begins again keeps its staged chunks. The count did not know that: it took every chunk that a fetch had found right for one that it had written. So the repair of the base, if it got as far as
+hashing before its purge ended it, counted as a whole copy. Delaying that end gave the same 201.8% at the first try. A fetch now reports what it found, and the same run passes.
+
 ## What it gains
 
 `python -m bench.drive_wear` has the method, and [the manual](../docs/reference/performance.md#the-agent-and-its-servers) the share that is written.

@@ -50,6 +50,8 @@ class ArrivingCopy:
         self.checked_bytes: int | None = None
         """While bytes left by an earlier attempt are being hashed, how many are done."""
         self.version = manifest.version
+        self.found: list[int] = []
+        """The bytes of each file that were right already."""
         self._manifest = manifest
         self._served = served
         self._write_back = write_back
@@ -88,6 +90,7 @@ class ArrivingCopy:
         """Takes a chunk list that has passed its hash."""
         right = file.learn(chunk_list)
         self._served.announce(file.entry.digest, [CHUNK_LIST, *right])
+        self.found.append(sum(map(file.piece_bytes, right)))
         self.hold(file, right)
         file.leftovers = None
 

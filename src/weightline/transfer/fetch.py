@@ -139,6 +139,10 @@ class Fetch:
             ),
         )
 
+    @property
+    def found_bytes(self) -> int:
+        return sum(self._copy.found)
+
     def backlog(self) -> tuple[int, float]:
         """The bytes that have arrived but are not on the disk yet, and the disk's rate, or 0 if unknown."""
         arrived = self._wanted_bytes - sum(self._copy.stripes.lacking_bytes)

@@ -1,13 +1,11 @@
 """Releases that live in memory alone, on a real cluster with every fault of theirs."""
 
-import re
 from pathlib import Path
 from tempfile import gettempdir
 
-import pytest
-
 from tests.support.clusters.local import PATIENCE_S, eventually, sha256_of_files
 from tests.support.faults.in_memory import MEMORY_BYTES, SIZE, run
+from tests.support.faults.local import flip_byte
 from tests.support.publish.deltas import nudged
 from weightline.client import State
 from weightline.lab.cluster import LocalCluster
@@ -15,17 +13,9 @@ from weightline.lab.scratch import scratch_folder
 from weightline.lab.weights import weights
 from weightline.policy.agent import layout
 
-WRITTEN_TWICE = re.compile(
-    r"delta deleted and power cut: 20\d\.\d% was written of .*'hot:8', machine='m0'.*in_memory=False"
-)
-"""A known issue, which shows in about one run of ten. m0 is the machine whose base was damaged."""
-
 
 def test_no_fault_gives_a_server_wrong_bytes_or_makes_a_later_release_reach_the_disk():
-    violations = run(seed=1)
-    if len(violations) == 1 and WRITTEN_TWICE.match(violations[0]):
-        pytest.xfail("the release after a damaged base is sometimes written twice")
-    assert not violations
+    assert not run(seed=1)
 
 
 def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_power_cut_without_the_origin(tmp_path):
@@ -61,4 +51,11 @@ def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_power_cut_wit
             lab.fault("power", "m0")
             eventually(lambda: copies() == {"hot:1": False})
             assert sha256_of_files(serve("hot:1")) == sha256_of_files(tmp_path / "hot:1")
+
+            # Neither that return nor a repair writes, or counts, the bytes that were right already.
+            flip_byte(lab.layout.disk("m0") / layout.copy_path("hot:1") / "a.bin", SIZE // 5, quietly=True)
+            lab.fault("restart", "origin")
+            client.verify(["m0"])
+            assert sha256_of_files(serve("hot:1")) == sha256_of_files(tmp_path / "hot:1")
+            assert 0 < client.get_machine("m0").written_bytes < SIZE / 10
         lab.down()

@@ -60,6 +60,10 @@ class Fetches:
     def needs_source(self) -> bool:
         return any(fetch.needs_source for fetch in self._by_tree.values())
 
+    @property
+    def found_bytes(self) -> int:
+        return sum(fetch.found_bytes for fetch in self._by_tree.values())
+
     def backlog(self) -> tuple[int, float]:
         backlogs = [fetch.backlog() for fetch in self._by_tree.values()]
         return sum(size for size, _ in backlogs), max(rate for _, rate in backlogs)

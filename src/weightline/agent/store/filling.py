@@ -71,6 +71,7 @@ class Filling:
         }
         self._total_bytes = order.manifest.bytes
         self._done_bytes = self._total_bytes - sum(file.bytes for file in order.files)
+        self._copied_bytes = 0
         self._leases: dict[str, Lease] = {}
         self._fetch: Fetches | None = None
         self._thread: asyncio.Future[Any] | None = None
@@ -81,6 +82,11 @@ class Filling:
             return self._fetch.work()
         done = min(self._done_bytes, self._total_bytes)
         return CopyWork(self.order.manifest.version, Phase.FETCHING, done, self._total_bytes)
+
+    @property
+    def found_bytes(self) -> int:
+        """What was right in the files before it began, and so is not written."""
+        return max(0, self._fetch.found_bytes - self._copied_bytes) if self._fetch else 0
 
     def steer(self, steering: SteerFetch) -> None:
         self._steering = steering
@@ -96,7 +102,9 @@ class Filling:
     async def run(self) -> Fetched:
         """Raises WeightlineError or OSError."""
         log.info("fetching %d of the files of %s", len(self._paths), self.order.manifest.version)
+        done_before = self._done_bytes
         await self._in_thread(self._prepare)
+        self._copied_bytes = self._done_bytes - done_before
         self.admit_intruders()
         fetch = self._begin_transfer()
         if self._mapped:

@@ -98,6 +98,7 @@ class Storage:
             self._transfers.wire_bytes,
             self._disk.delays.disk_is_idle,
             self._memory_is_short,
+            found_bytes={job: self._fillings[job].found_bytes for job in jobs if job in self._fillings},
         )
 
     def enqueue(self, action: actions.StoreAction) -> None:

@@ -122,6 +122,8 @@ class Copy:
     """What its fetch is filling."""
     steering: tuple[FetchPlan | None, bool] = (None, False)
     progress: CopyWork | None = None
+    found_bytes: int = 0
+    """As in `Tick`."""
     advanced_at: float = inf
     fault: str = ""
     compared: Manifest | None = None

@@ -146,6 +146,8 @@ class Tick(Data):
     memory_is_short: bool = False
     """The machine needs the pages that are locked."""
     flows: tuple[Flow, ...] = ()
+    found_bytes: dict[int, int] = {}
+    """By job: how much of each fetch's progress was in its files already."""
 
 
 class DiskScanned(Data):

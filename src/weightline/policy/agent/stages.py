@@ -212,6 +212,7 @@ class Stages:
         for job, copy in self._copies.items():
             if copy.stage is Stage.FETCHING:
                 copy.progress = tick.fetches.get(job, copy.progress)
+                copy.found_bytes = tick.found_bytes.get(job, copy.found_bytes)
             elif (done := tick.done_bytes.get(job)) and now - copy.checked_at >= 1:
                 # A flush that ends within a second is not worth showing as a phase.
                 work = CopyWork(copy.version, Phase.VERIFYING, done, copy.manifest.bytes)
@@ -222,7 +223,8 @@ class Stages:
         flushing = copy.stage is Stage.FLUSHING and copy.staged
         if flushing or copy.stage is Stage.FETCHING:
             self._actions_due.add(EndJob(copy.job))
-            self.written_bytes += 0 if copy.in_memory else _bytes_filled(copy)
+            self.written_bytes += 0 if copy.in_memory else max(0, _bytes_filled(copy) - copy.found_bytes)
+            copy.found_bytes = 0
             self.unmap(file for file in (copy.files[entry.path] for entry in copy.targets) if not file.whole)
             self._copies.pop(copy.job, None)
             copy.stage, copy.job, copy.targets, copy.progress = Stage.RESERVED, 0, (), None
