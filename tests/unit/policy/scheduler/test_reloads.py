@@ -238,3 +238,12 @@ def test_it_belongs_to_its_release_and_is_refused_where_it_could_only_restart():
     change(fleet, version="a:3")
     finish(fleet)
     assert offered(fleet) == ["a:3"] * 2 and not set(before) & set(ids(fleet))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each release calls off the turn of the last")
+def test_releases_that_come_faster_than_a_drain_reach_some_replica():
+    fleet, _ = serving(3, 3, drain_s=5)
+    for tag in range(2, 20):
+        change(fleet, version=f"a:{tag}", reload=True)
+        fleet.run(3)
+    assert fleet.hooks_run
