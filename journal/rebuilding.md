@@ -77,3 +77,8 @@ Each row is five releases of 60 MB with 1% changed, 8 s apart, onto full disks t
 | Two new starts in each of two sites | 347; 16 | 230; 141 | 2.8; 4.0 |
 
 Nearly all of the origin's bytes are custody's reads of old releases. In the last row real agents give up a base when another victim's read is late, and take the release from a neighbour. The simulator seldom does.
+
+## When a base gives way to a slow check
+
+A base used to go before any victim whose check at the origin was 2 s late, and the release was then fetched whole. Never giving it up would make a start wait for an origin that hangs.
+It now waits for 10 s plus its own size at 1 GB/s, about what the whole fetch would cost, and goes at once if the check fails.
