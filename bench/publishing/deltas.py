@@ -24,10 +24,10 @@ from pathlib import Path
 import numpy as np
 
 from bench.memory import touch_free_memory
+from tests.support.transfer.delta_codec import DeltaCodec
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.scratch import scratch_folder
 from weightline.lab.weights import trained, weights, with_changes
-from weightline.transfer.delta import DeltaCodec
 from weightline.transfer.native import Instructions, fastest, library, pointer
 
 CHUNK = 2 << 20

@@ -20,6 +20,7 @@ from statistics import median
 from blake3 import blake3
 
 from bench.publishing.deltas import CHUNK, SETTLING_S, write_release
+from tests.support.transfer.delta_codec import DeltaCodec
 from weightline.client import Client, State
 from weightline.lab.bench.runtimes import RELOADING_RUNTIME, write_digests, write_runtimes
 from weightline.lab.bench.server import digest_of
@@ -29,7 +30,6 @@ from weightline.lab.scratch import scratch_folder
 from weightline.lab.weights import trained
 from weightline.lab.workloads.fleet import Fleet, Site
 from weightline.records.units import parse_bytes, parse_rate
-from weightline.transfer.delta import DeltaCodec
 from weightline.transfer.native import fastest
 
 FILES = 4

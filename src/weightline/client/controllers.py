@@ -23,7 +23,7 @@ from weightline.net import lookup
 from weightline.net.pki.identity import KEY_EXCHANGE
 from weightline.records.anywhere import RECALLING_SHARES, SITE_UNREACHABLE
 from weightline.records.keys import OUT_OF_TIME
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import PASSING, Code, WeightlineError
 from weightline.records.views import Failure
 
 HEDGE_S = 0.7
@@ -41,8 +41,6 @@ LAST_CHANCE_S = 1.5
 MAX_LOOKUP_S = 30.0
 """A call's time limit is extended by its name look-ups, up to this much."""
 
-_PASSING = (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
-"""The same controller may answer a later try."""
 _LOCAL = (
     Code.BAD_CONFIG,
     Code.INTERNAL,
@@ -270,7 +268,7 @@ class _Race:
             # The caller allows no second copy, and this one may have done part of its work.
             return True
         # A key whose time is over fares no better at another controller.
-        return error.reason.code not in _PASSING + _LOCAL or error.reason.cause == OUT_OF_TIME
+        return error.reason.code not in PASSING + _LOCAL or error.reason.cause == OUT_OF_TIME
 
     def _won(self, winner: Attempt) -> None:
         winner.controller.note_answer(winner.delay_s)

@@ -6,7 +6,7 @@ from operator import attrgetter
 
 from weightline.client.tracker import PATIENCE_S
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import PASSING, Code, WeightlineError
 from weightline.records.views import DeploymentView
 
 POLL_S = 0.25
@@ -50,6 +50,6 @@ def wait_until_settled(
                 has_failed = (failed_at(asked.name) or 0.0) > (past_failure_at or 0.0)
             latest, read_at = now, time.monotonic()
         except WeightlineError as error:
-            passing = error.reason.code in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
+            passing = error.reason.code in PASSING
             if not passing or time.monotonic() - read_at >= PATIENCE_S:
                 raise

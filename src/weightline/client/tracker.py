@@ -10,7 +10,7 @@ from typing import Self
 
 from weightline.client.events import EventStream
 from weightline.client.forking import await_before_fork
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import PASSING, Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
 from weightline.records.views import StartView
 
@@ -223,7 +223,7 @@ class Tracker:
             try:
                 work()
             except WeightlineError as error:
-                if error.reason.code not in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED, Code.EVENTS_EXPIRED):
+                if error.reason.code not in (*PASSING, Code.EVENTS_EXPIRED):
                     return self._fail(error)
                 self._closed.wait(random.uniform(0, RETRY_S))
             except Exception as error:

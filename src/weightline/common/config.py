@@ -140,6 +140,11 @@ class ControllerConfig(Config, kw_only=True):
             refuse_plain_http("listen_api", f"http://{self.listen_api}")
 
     @property
+    def own_etcd(self) -> str:
+        """Where the controller reaches its etcd member."""
+        return self.listen_etcd_client or self.member.etcd_client
+
+    @property
     def member(self) -> MemberConfig:
         return next(member for member in self.members if member.name == self.name)
 

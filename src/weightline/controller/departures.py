@@ -286,7 +286,7 @@ class Departures:
         """With a machine for each version. A dead machine's copies have been given up."""
         state, held = self._catalog.state, dict[str, str]()
         for name in sorted(leaving):
-            if name in state.machines and not state.machines[name].dead:
+            if state.is_alive(name):
                 inventory, report = state.inventories.get(name), self._reports.get(name)
                 held |= dict.fromkeys((*inventory.versions, *inventory.remains) if inventory else (), name)
                 held |= dict.fromkeys((report and report.remains) or (), name)

@@ -49,7 +49,7 @@ class Etcd:
     """Reads and writes through the local etcd member."""
 
     def __init__(self, config: ControllerConfig) -> None:
-        host, port = split_address(config.listen_etcd_client or config.member.etcd_client)
+        host, port = split_address(config.own_etcd)
         files = Credentials(config.etcd_credentials)
         self._channel = grpc.aio.secure_channel(
             join_address(_LOOPBACK.get(host, host), port),

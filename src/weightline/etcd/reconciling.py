@@ -111,7 +111,7 @@ def _enrolments(
     enrolments, forgotten = [], set()
     for name in sorted({*state.enrolments, *revoked, *enrolled, *released, *lost}):
         each = state.enrolments.get(name) or Enrolment(name, None)
-        alive = name in state.machines and not state.machines[name].dead
+        alive = state.is_alive(name)
         # Release 0.6.0 kept the lost key of a machine that was declared dead before it had enrolled again.
         given_up = (
             [each.released_key]

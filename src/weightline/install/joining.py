@@ -23,14 +23,13 @@ from weightline.protocol.enrolment import (
     pinned_fingerprint,
 )
 from weightline.records.base import Data
-from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reasons import PASSING, Code, Reason, WeightlineError
 
 log = logging.getLogger(__name__)
 
 JOIN_PATIENCE_S = 60.0
 _CALL_TIMEOUT_S = 15.0
 _MAX_REPLY_BYTES = 1024 * 1024
-_PASSING = (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
 
 
 class _Refusal(Data):
@@ -54,7 +53,7 @@ def join(name: str, credentials: Credentials, urls: Sequence[str], token: str) -
                 return msgspec.json.decode(reply, type=Admission), address
             except WeightlineError as error:
                 # One controller's certificate or tokens may be wrong while the others' are right.
-                if error.reason.code not in _PASSING:
+                if error.reason.code not in PASSING:
                     refusals.append(error)
                 if len(refusals) == len(urls):
                     raise

@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 from msgspec import json
 
+from weightline.common.chunks import HASH_BYTES
 from weightline.records.manifests import FileEntry, Manifest
 
 BLOCK_BYTES = 4096
 SMALL_FILE_BYTES = 64 * 1024
 """A file up to this size is never shared between copies, and needs no stored chunk list."""
-_HASH_BYTES = 32
 _RECORD_HEADER_BYTES = 9
 _FOLDER_ENTRY_BYTES = 12
 
@@ -84,7 +84,7 @@ def file_room(file: FileEntry) -> Room:
 
 def stored_list_bytes(file: FileEntry) -> int:
     """The size of the file's chunk list on the disk, or 0 if none is stored."""
-    return -(-file.bytes // file.chunk_bytes) * _HASH_BYTES if file.bytes > SMALL_FILE_BYTES else 0
+    return -(-file.bytes // file.chunk_bytes) * HASH_BYTES if file.bytes > SMALL_FILE_BYTES else 0
 
 
 def overhead(manifest: Manifest) -> Room:

@@ -11,7 +11,7 @@ from weightline.records.machines import Inventory, Machine
 from weightline.records.names import delta_name, is_delta, version_of
 from weightline.records.orders import Orders
 from weightline.records.parts import copy_names, parts_of
-from weightline.records.reports import Phase, Report
+from weightline.records.reports import UP, Phase, Report
 from weightline.records.starts import State
 from weightline.records.versions import Version
 
@@ -142,7 +142,7 @@ def adoption_for(report: Report, orders: Orders) -> AdoptServers | None:
     # An agent that is ahead of these orders, from another controller, may be running a start made since.
     if (report.generation, report.revision) != (orders.generation, orders.revision):
         return None
-    running = [held for held in report.holdings if held.phase in (Phase.STARTING, Phase.READY)]
+    running = [held for held in report.holdings if held.phase in UP]
     if not running:
         return None
     known = {start.name for start in orders.starts}.union(orders.machine.lost)

@@ -214,6 +214,9 @@ class CatalogState:
         names = copy_names(self.versions[version]) if version in self.versions else [version]
         return {machine: None for name in names for machine in self.holders.get(name, ())}
 
+    def is_alive(self, machine: str) -> bool:
+        return machine in self.machines and not self.machines[machine].dead
+
     def live_start(self, id: str) -> Start | None:
         """Whether it is here or at another site."""
         remote = self.remote_starts.get(id)

@@ -29,7 +29,7 @@ from weightline.protocol.messages import (
 )
 from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
-from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reasons import PASSING, Code, Reason, WeightlineError
 from weightline.records.reports import Report
 
 log = logging.getLogger(__name__)
@@ -316,7 +316,7 @@ class ControllerConnection:
             self._name_refused_at = self._name_refused_at or now
             if now - self._name_refused_at < NAME_WAIT_S:
                 return self._rng.uniform(0.1, 0.3)
-        if reason and reason.code not in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED):
+        if reason and reason.code not in PASSING:
             raise WeightlineError.of(reason)
         return self._backoff(self._failures) if self._failures else 0.0
 

@@ -6,8 +6,6 @@ from weightline.records.base import Data, OpenEnum
 class Purpose(OpenEnum):
     KEEP = "keep"
     """An operator asked for it with `warm --keep`, or it is among the last of what the origin has lost."""
-    CUSTODY = "custody"
-    """The fleet relies on this copy, so that others may go without a question. It is stored in `Custody`."""
 
 
 class Lease(Data, tag="lease"):

@@ -120,6 +120,10 @@ class Machine(Data, tag="machine"):
     reprieves: dict[str, Reprieve] = {}
     """Those of `lost` whose servers are not to be stopped yet. It needs format 3."""
 
+    @property
+    def stays(self) -> bool:
+        return not self.dead and self.duty is not Duty.DRAINING
+
 
 class Inventory(Data, tag="inventory"):
     """A machine's whole, verified copies. A hint until a pin is granted."""

@@ -84,6 +84,10 @@ class Code(OpenEnum):
     """The deployment's new release keeps failing, so its roll has halted."""
 
 
+PASSING = (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
+"""The refusals of a cluster that may well take the same call in a moment."""
+
+
 class Reason(Data):
     """Why something was refused, has failed or is waiting."""
 

@@ -25,7 +25,9 @@ class Phase(StrEnum):
     """This machine cannot serve the attempt, which was never pinned or has been unpinned."""
 
 
-ALIVE = frozenset({Phase.STARTING, Phase.READY, Phase.STOPPING})
+UP = frozenset({Phase.STARTING, Phase.READY})
+"""Launched, and not yet on its way out."""
+ALIVE = UP | {Phase.STOPPING}
 
 
 class Meeting(Data):

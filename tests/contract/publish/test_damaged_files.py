@@ -105,7 +105,7 @@ async def test_damage_is_refused_whatever_the_flag(tmp_path, files, cause):
 
 async def test_a_pickle_is_never_run(tmp_path):
     call = b"\x80\x02cos\nmkdir\n(V" + str(tmp_path / "ran").encode() + b"\ntR."
-    await check(tmp_path / "m", {"m.pt": archives.TORCH_MAGIC + call * 4})
+    await check(tmp_path / "m", {"m.pt": archives.TORCH_MAGICS[0] + call * 4})
     assert not (tmp_path / "ran").exists()
 
 

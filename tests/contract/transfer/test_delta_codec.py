@@ -11,11 +11,11 @@ import pytest
 
 from tests.support.origin.stand_in import noise
 from tests.support.publish.deltas import delta_file, nudged
+from tests.support.transfer.delta_codec import DeltaCodec
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.lab.weights import trained, weights, with_changes
 from weightline.records.manifests import FileEntry
 from weightline.transfer import native
-from weightline.transfer.delta import DeltaCodec
 from weightline.transfer.delta_batch import BatchMaker, Excerpt, FailedTrial
 from weightline.transfer.delta_files import ZEROS, DeltaIndex, Span
 from weightline.transfer.native import Instructions

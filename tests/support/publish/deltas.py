@@ -6,8 +6,8 @@ from zlib import crc32
 
 import numpy as np
 
+from tests.support.transfer.delta_codec import DeltaCodec
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
-from weightline.transfer.delta import DeltaCodec
 from weightline.transfer.delta_files import ZEROS, Counterpart, Span, head_of
 
 

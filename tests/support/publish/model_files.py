@@ -83,7 +83,7 @@ def legacy_torch() -> bytes:
         b"\x80\x02ccollections\nOrderedDict\n)RU\x01wctorch._utils\n_rebuild_tensor_v2\n(" + storage + b"tRs."
     )
     before, after = pickle.dumps(1001, 2) + pickle.dumps({}, 2), pickle.dumps(["0"], 2)
-    return archives.TORCH_MAGIC + before + weights + after + struct.pack("<Q", 10_000) + noise(20_000)
+    return archives.TORCH_MAGICS[0] + before + weights + after + struct.pack("<Q", 10_000) + noise(20_000)
 
 
 def hdf5() -> bytes:

@@ -8,11 +8,11 @@ import pytest
 from tests.support.clusters.local import weightline
 from tests.support.clusters.workloads import MB, event, lone_fleet, model, start, two_sites, write_workload
 from tests.support.origin.stand_in import noise
+from tests.support.transfer.delta_codec import DeltaCodec
 from weightline.lab.simulator.deltas import delta_share
 from weightline.lab.weights import with_changes
 from weightline.lab.workloads.bases import bases_of
 from weightline.lab.workloads.model import Model
-from weightline.transfer.delta import DeltaCodec
 
 
 def chain(size: int, releases: int) -> list[dict]:

@@ -17,6 +17,7 @@ from tests.support.clusters.local import weightline
 from tests.support.origin.stand_in import noise, read_all, save, write_folder
 from tests.support.publish.deltas import nudged
 from tests.support.publish.model_files import zipped
+from tests.support.transfer.delta_codec import DeltaCodec
 from weightline.client import ClusterFile
 from weightline.common.config import OriginAccess
 from weightline.lab.weights import weights, with_changes
@@ -27,13 +28,12 @@ from weightline.origin.store import Origin
 from weightline.publish.deltas import coding
 from weightline.publish.deltas.making import Deltas
 from weightline.publish.deltas.options import BaseOption
-from weightline.publish.formats.archives import TORCH_MAGIC
+from weightline.publish.formats.archives import TORCH_MAGICS
 from weightline.publish.formats.tensors import tensors_in
 from weightline.publish.upload import upload
 from weightline.records.parts import part_manifests
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import VersionView
-from weightline.transfer.delta import DeltaCodec
 from weightline.transfer.delta_batch import BatchMaker, FailedTrial
 from weightline.transfer.delta_files import DeltaIndex
 
@@ -147,7 +147,7 @@ def torch_zip(tensors: Files, note: str = "") -> bytes:
 
 
 def legacy_torch(tensors: Files, note: str = "") -> bytes:
-    head = TORCH_MAGIC + pickle.dumps(1001, 2) + pickle.dumps({"note": note}, 2) + state_dict(tensors)
+    head = TORCH_MAGICS[0] + pickle.dumps(1001, 2) + pickle.dumps({"note": note}, 2) + state_dict(tensors)
     head += pickle.dumps(list(map(str, range(len(tensors)))), 2)
     return head + b"".join(struct.pack("<Q", len(data) // 2) + data for data in tensors.values())
 

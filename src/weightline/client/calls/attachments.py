@@ -8,7 +8,7 @@ from weightline.client.rolls import POLL_S
 from weightline.client.tracker import PATIENCE_S
 from weightline.records.attachment_views import AttachmentBody, AttachmentView
 from weightline.records.attachments import START_ENDED, UNKNOWN_ATTACHMENT
-from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reasons import PASSING, Code, Reason, WeightlineError
 from weightline.records.starts import is_start_id
 from weightline.records.views import AttachmentState, Page
 
@@ -67,7 +67,7 @@ class AttachmentCalls(Caller):
             except WeightlineError as error:
                 if attachment.version is None and _says_gone(error.reason):
                     return AttachmentView(latest.name, None, None, AttachmentState.DETACHED, 0, 0, None)
-                passing = error.reason.code in (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
+                passing = error.reason.code in PASSING
                 if not passing or time.monotonic() - read_at >= PATIENCE_S:
                     raise
 

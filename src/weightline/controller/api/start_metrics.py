@@ -4,13 +4,13 @@ from collections.abc import Iterable
 
 from prometheus_client import REGISTRY, Counter
 
+from weightline.controller.api import index
 from weightline.controller.api.histograms import Waits
 from weightline.controller.api.usage_metrics import UsageMetrics
 from weightline.policy.state import Transition
 from weightline.records.reasons import Code
-from weightline.records.starts import PREEMPTED, CopySource, Start, State
+from weightline.records.starts import PREEMPTED, CopySource, Start
 
-_UNSERVED = (State.REFUSED, State.FAILED, State.LOST)
 _PHASES = ("fetching", "verifying", "pinning", "starting")
 
 
@@ -35,7 +35,7 @@ PREEMPTIONS = Counter("weightline_starts_preempted", "Replicas that were stopped
 RELOADS = Counter("weightline_starts_reloaded", "Replicas that took another release in place.")
 
 # Prometheus sees no increase in a series that begins above zero, so it would miss the first burst.
-for _state in _UNSERVED:
+for _state in index.UNSERVED:
     for _code in Code:
         UNSERVED.labels(_state, _code)
 
@@ -57,7 +57,7 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start], usage: Usag
         elif type(new) is Start and new.reloaded and type(old) is Start and not new.member:
             RELOADS.inc(new.reloaded != old.reloaded)
     for start in ended:
-        if start.state in _UNSERVED and start.reason and not (start.member or start.shown):
+        if start.state in index.UNSERVED and start.reason and not (start.member or start.shown):
             UNSERVED.labels(start.state, start.reason.code).inc()
         elif start.reason and start.reason.cause == PREEMPTED and not start.member:
             PREEMPTIONS.inc()

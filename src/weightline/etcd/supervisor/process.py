@@ -37,7 +37,7 @@ def listen_urls(config: ControllerConfig) -> tuple[str, str]:
     It tries both, so that a taken port is not mistaken for a damaged disk.
     """
     return (
-        _listen_url(config.listen_etcd_client or config.member.etcd_client),
+        _listen_url(config.own_etcd),
         _listen_url(config.listen_etcd_peer or config.member.etcd_peer),
     )
 

@@ -35,7 +35,7 @@ from weightline.lab.workloads.model import (
 )
 from weightline.lab.workloads.summary import floor_s
 from weightline.records.attachments import START_ENDED
-from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reasons import PASSING, Code, Reason, WeightlineError
 from weightline.records.starts import ENDED_STATES, PREEMPTED, State
 from weightline.records.views import StartView
 
@@ -49,7 +49,7 @@ _LOSS_SHOWS_WITHIN_S = 10.0
 """After a machine has been started again."""
 _WATCHED_FOR_S = ANSWER_WITHIN_S + 3
 """How long the run goes on for a start that needs only an answer, so that a silent one is noticed."""
-_PASSING = (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED, Code.ORIGIN_UNAVAILABLE)
+_RETRIED = (*PASSING, Code.ORIGIN_UNAVAILABLE)
 
 
 class DoFault(Protocol):
@@ -526,7 +526,7 @@ class Player:
             try:
                 return call()
             except WeightlineError as error:
-                if error.reason.code not in _PASSING or self.now_s() > deadline_s or self._over.wait(0.2):
+                if error.reason.code not in _RETRIED or self.now_s() > deadline_s or self._over.wait(0.2):
                     raise
 
 

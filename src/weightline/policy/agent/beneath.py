@@ -20,12 +20,11 @@ from weightline.policy.agent.restarts import AWAY_AFTER_S
 from weightline.policy.agent.store import Store
 from weightline.policy.agent.verifier import Confirmation, Verifier
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import ALIVE, Phase
+from weightline.records.reports import ALIVE, UP, Phase
 
 READ_FIRST_S = 0.05
 """A copy that the disk can read in this time is read before its pin, where a repair still saves the start."""
 GIVE_UP_READING_FIRST_S = 1.0
-_SERVING = (Phase.STARTING, Phase.READY)
 _READY = Reason(
     Code.STALLED, "its server is ready, and its machine is still checking the copy on its disk", "verifying"
 )
@@ -81,7 +80,7 @@ class Beneath:
             if hold.restart and hold.due and not hold.page_lock:
                 self._lock(hold, self.unread(hold))
             # A server may be held as it stops, and only the read lets it finish.
-            if hold.phase not in (_SERVING if hold.start.owner else ALIVE):
+            if hold.phase not in (UP if hold.start.owner else ALIVE):
                 hold.unconfirmed = []
             elif hold.unconfirmed:
                 self._follow(hold, now)

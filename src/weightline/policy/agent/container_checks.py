@@ -12,7 +12,7 @@ from weightline.policy.agent.events import Inspected, InspectionFailed
 from weightline.policy.agent.pins import Hold, Pin
 from weightline.policy.agent.verifier import is_as_read
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Phase
+from weightline.records.reports import UP
 
 LONGEST_CREDIT_S = 300.0
 """A check counts for as long again as it took, up to the kubelet's longest pause before another try.
@@ -69,7 +69,7 @@ class ContainerChecks:
     def advance(self, blind: bool, listed: Listed, now: float) -> None:
         self._unread.clear()
         for target, hold in list(self._asked.items()):
-            if hold is None or hold.phase not in (Phase.STARTING, Phase.READY):
+            if hold is None or hold.phase not in UP:
                 self._answer(target, _UNPINNED)
             elif hold.damage or blind:
                 self._answer(target, hold.damage or _BLIND)

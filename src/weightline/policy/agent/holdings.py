@@ -41,7 +41,7 @@ from weightline.records.machines import copy_folder
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import ALIVE, CopyWork, Holding, Phase
+from weightline.records.reports import ALIVE, UP, CopyWork, Holding, Phase
 from weightline.records.starts import Start, State
 
 PINNING = ALIVE | {Phase.PINNED}
@@ -228,7 +228,7 @@ class Holdings:
         """Stops a server, or sees to it that it is never launched."""
         if hold.phase in UNLAUNCHED:
             self._end(hold, Phase.REJECTED, reason)
-        elif hold.phase in (Phase.STARTING, Phase.READY):
+        elif hold.phase in UP:
             self._stop(hold, reason)
         elif hold.phase is Phase.EXITED and not hold.launched:
             hold.reason = reason  # An earlier agent has done so.

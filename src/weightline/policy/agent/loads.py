@@ -27,7 +27,7 @@ from weightline.records.loads import (
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import ALIVE, Phase
+from weightline.records.reports import ALIVE, UP, Phase
 from weightline.records.starts import Start, StartSpec
 
 _STEPS = list(Step)
@@ -242,7 +242,7 @@ def _may_load(hold: LoadHold) -> bool:
     if hold.goal is not Goal.LOADED or hold.is_begun or hold.phase is not Phase.STARTING:
         return False
     # An attachment that is on its way out is no obstacle, since the keeper takes requests in order.
-    in_the_way = (Phase.STARTING,) if hold.key[0] == MAIN else (Phase.STARTING, Phase.READY)
+    in_the_way = (Phase.STARTING,) if hold.key[0] == MAIN else UP
     namesakes = (other for key, other in server.loads.items() if key[0] == hold.key[0])
     return (
         server.phase is Phase.READY

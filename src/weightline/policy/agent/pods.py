@@ -18,7 +18,7 @@ from weightline.policy.agent.pins import Hold
 from weightline.records.orders import Orders
 from weightline.records.pods import AWAITS_REPAIR, COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import ALIVE, Phase
+from weightline.records.reports import ALIVE, UP, Phase
 from weightline.records.starts import Owner, StartSpec, State, start_id
 
 CLAIM_AGAIN_S = 1.0
@@ -42,7 +42,6 @@ _DAMAGE = Reason(
     COPY_DAMAGED,
 )
 _UNSTOPPABLE = Reason(Code.CONFLICT, "its Pod still has the copy mounted; delete the Pod to end it")
-_IN_USE = (Phase.STARTING, Phase.READY)
 
 
 @dataclass(slots=True)
@@ -334,7 +333,7 @@ class Pods:
         A mount does not say whose it is, so of the Pods that share a copy, only the last to end waits for its
         mounts to go.
         """
-        in_use = {v for hold in self._holds.values() if hold.phase in _IN_USE for v in hold.pin.versions}
+        in_use = {v for hold in self._holds.values() if hold.phase in UP for v in hold.pin.versions}
         return self.mounted.keys() - in_use
 
     def _pod_of(self, hold: Hold) -> Pod | None:

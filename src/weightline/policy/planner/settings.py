@@ -30,3 +30,7 @@ class PlannerSettings(Data):
     warming_share: float = WARMING_SHARE
     """The share of machines that may be fetching in the background, outside bursts."""
     without: frozenset[Feature] = frozenset()
+
+    @property
+    def standing_share(self) -> float:
+        return 0.0 if Feature.STANDING in self.without else self.warming_share

@@ -4,11 +4,9 @@ from collections.abc import Collection
 
 from weightline.policy.state import CatalogState
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import PIN_RUNTIMES, StartSpec
+from weightline.records.starts import CACHE, PIN_RUNTIMES, StartSpec
 
 _TAKE_ANY_NAME = (*PIN_RUNTIMES, "checksum")
-_CACHE = "cache"
-"""It fills `{cache_dir}`."""
 
 
 def refuse_unused(state: CatalogState, spec: StartSpec, given_before: Collection[str] = ()) -> None:
@@ -17,7 +15,7 @@ def refuse_unused(state: CatalogState, spec: StartSpec, given_before: Collection
     A runtime that takes none may be given any but `cache`: the version is pinned, as was asked.
     """
     unused, takes = _unused(state, spec, set(spec.with_versions).difference(given_before))
-    if refused := unused if takes else unused & {_CACHE}:
+    if refused := unused if takes else unused & {CACHE}:
         advice = f"it takes {', '.join(sorted(takes))}" if takes else "it takes no further version"
         message = f"{_lacks(min(refused))}, so no server would load that version; {advice}"
         raise WeightlineError(Code.UNKNOWN_PARAM, message, "unused_version")
@@ -45,9 +43,9 @@ def _unused(state: CatalogState, spec: StartSpec, names: set[str]) -> tuple[set[
             takes.update(machine.spec.runtime_versions.get(runtime or "", ()))
             names = set() if runtime in _TAKE_ANY_NAME else names - takes
             if runtime not in machine.spec.cacheless_runtimes:
-                names.discard(_CACHE)
+                names.discard(CACHE)
     return names if is_defined else set(), takes
 
 
 def _lacks(name: str) -> str:
-    return "the runtime has no " + ("{cache_dir}" if name == _CACHE else f"{{with.{name}}}")
+    return "the runtime has no " + ("{cache_dir}" if name == CACHE else f"{{with.{name}}}")

@@ -20,7 +20,6 @@ from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.telemetry import holding_of
-from weightline.records.deadlines import DRAIN_DEADLINE
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
 from weightline.records.starts import DAEMON_NOT_STOPPED, LEFTOVER_CAUSES, UNKILLABLE, Member, Start, State
@@ -90,8 +89,7 @@ class Groups:
         for member in members:
             held = self._holding(member)
             if reason := _why_ending(member, held) if held else self._silence(replica, member):
-                fate = State.STOPPED if reason.cause == DRAIN_DEADLINE else State.FAILED
-                roster.doom(self._cache, member, fate, reason)
+                roster.doom(self._cache, member, roster.fate_of(reason), reason)
                 return
             if held and held.phase is _AWAITED.get(state):
                 arrived.append((member, held))

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.desired import adopt_replica, was_deleted
 from weightline.policy.scheduler.faulty import SERVER_FAULTS, FaultyMachines
@@ -13,7 +14,6 @@ from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import farthest_source, note_delay
 from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
-from weightline.records.deadlines import DRAIN_DEADLINE
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
@@ -206,7 +206,7 @@ class Lifecycle:
             reason = holding.reason or Reason(Code.SERVER_EXITED, f"the server on {machine.name} exited")
             if start.state is State.PLACED and reason.code in SERVER_FAULTS and not start.owner:
                 self._faulty.failed(start, machine.name)
-            cache.end(start, State.STOPPED if reason.cause == DRAIN_DEADLINE else State.FAILED, reason)
+            cache.end(start, roster.fate_of(reason), reason)
         elif holding.reason and start.state is State.PLACED and start.placed_at:
             note_delay(cache, start, holding.reason, start.placed_at)
 

@@ -122,7 +122,7 @@ def check_idle(state: CatalogState, names: Iterable[str]) -> None:
 
 def stays(state: CatalogState, name: str) -> bool:
     machine = state.machines.get(name)
-    return machine is not None and not machine.dead and machine.duty is not Duty.DRAINING
+    return machine is not None and machine.stays
 
 
 def last_copy_refusal(machine: str, version: Version) -> WeightlineError:
@@ -149,7 +149,7 @@ def _check_no_last_copy(state: CatalogState, command: ForgetMachines) -> None:
     if command.relying_on and (back := [name for name in command.machines if stays(state, name)]):
         raise WeightlineError(Code.CONFLICT, f"{back[0]} was put back to work while it was being forgotten")
     for name in command.machines:
-        alive = name in state.machines and not state.machines[name].dead
+        alive = state.is_alive(name)
         for held in state.inventories[name].versions if alive and name in state.inventories else ():
             version = state.holdable(held)
             if (

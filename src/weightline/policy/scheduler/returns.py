@@ -17,12 +17,11 @@ from weightline.policy.scheduler.starts import Starts
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Reprieve
 from weightline.records.names import version_of
-from weightline.records.reports import Holding, Phase
+from weightline.records.reports import UP, Holding, Phase
 from weightline.records.starts import Member, StartSpec, State, member_id
 
 AWAIT_MEMBERS_S = 8.0
 """How long a group's server waits for the group's other machines to come back too."""
-_SERVING = (Phase.STARTING, Phase.READY)
 
 
 class Returns:
@@ -99,7 +98,7 @@ class Returns:
         ids, replica = _servers_of(held.member) if held.member else {machine: held.start_id}, {}
         for name, server in ids.items() if self._is_of_use(held) else ():
             found = (self._lost_servers(name) or {}).get(server)
-            if found is None or found.phase not in _SERVING:
+            if found is None or found.phase not in UP:
                 return {}
             if self._machines[name].reprieves.get(server) is not Reprieve.ADOPT:
                 return {}

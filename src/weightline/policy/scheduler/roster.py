@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.wait_record import MAX_DELAYS
+from weightline.records.deadlines import DRAIN_DEADLINE
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import ENDED_STATES, CopySource, Group, Seat, Start, State
 
@@ -38,6 +39,11 @@ def note_end(cache: SchedulerCache, ended: Start) -> None:
         group = replace(group, fate=ended.state, culprit=ended.member.rank)
         replica = replace(replica, reason=ended.reason and ended.of_rank(ended.reason))
     cache.write(replace(replica, group=group))
+
+
+def fate_of(reason: Reason) -> State:
+    """How a start ends whose server has ended unasked."""
+    return State.STOPPED if reason.cause == DRAIN_DEADLINE else State.FAILED
 
 
 def doom(cache: SchedulerCache, member: Start, fate: State, reason: Reason) -> None:

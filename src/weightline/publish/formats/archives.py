@@ -16,7 +16,6 @@ from weightline.records.names import shown
 
 ZIP_MAGIC = b"PK\x03\x04"
 TORCH_MAGICS = tuple(pickle.dumps(0x1950A86A20F9469CFC6C, protocol) for protocol in range(2, 6))
-TORCH_MAGIC = TORCH_MAGICS[0]
 LEGACY_PICKLES = 5
 HDF5_MAGIC = b"\x89HDF\r\n\x1a\n"
 

@@ -24,7 +24,7 @@ class BackgroundWarmer:
         self._warmer = warmer
         self._index, self._values, self._fleet = warmer.index, warmer.values, warmer.index.fleet
         self._loads = Feature.REREAD not in settings.without
-        self._share = 0.0 if Feature.STANDING in settings.without else settings.warming_share
+        self._share = settings.standing_share
         self._unmet: dict[VersionState, None] = {}
         """Versions that are worth a fetch but found no machine. They take turns to try again."""
         self._passed_at = -math.inf

@@ -5,7 +5,7 @@ from itertools import islice
 
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
-from weightline.policy.planner.settings import Feature, PlannerSettings
+from weightline.policy.planner.settings import PlannerSettings
 
 MOST_COPIES = 4
 BUDGET_SHARE = 0.5
@@ -20,7 +20,7 @@ class Newcomers:
 
     def __init__(self, warmer: Warmer, settings: PlannerSettings) -> None:
         self._warmer, self._index, self._histories = warmer, warmer.index, warmer.values.histories
-        self._share = 0.0 if Feature.STANDING in settings.without else settings.warming_share
+        self._share = settings.standing_share
         self._joined_at: dict[MachineEntry, float] = {}
         self._passed_at = 0.0
 

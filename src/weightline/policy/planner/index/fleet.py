@@ -9,7 +9,7 @@ from typing import Literal
 from weightline.policy.planner.index.entities import UNREGISTERED, MachineEntry, VersionState
 from weightline.policy.planner.index.gpus import free_gpus, largest_free_block
 from weightline.policy.planner.index.masks import Mask, assign, members, without
-from weightline.records.machines import Duty, Machine, MachineSpec
+from weightline.records.machines import Machine, MachineSpec
 from weightline.records.starts import StartSpec
 
 Trait = tuple[str | int | None, ...]
@@ -116,7 +116,7 @@ class Fleet:
 
     def describe(self, host: MachineEntry, machine: Machine | None) -> None:
         old, host.record = host.record, machine
-        staying = machine is not None and not machine.dead and machine.duty is not Duty.DRAINING
+        staying = machine is not None and machine.stays
         self.staying = assign(self.staying, host.bit, staying)
         for sign, described in ((-1, old), (1, machine)):
             if described and not described.dead:

@@ -14,7 +14,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.machines import is_only_enrolled
 from weightline.records.deployments import Deployment
-from weightline.records.reports import Holding, Phase
+from weightline.records.reports import UP, Holding, Phase
 from weightline.records.starts import Start, State
 
 
@@ -54,5 +54,5 @@ def check_guesses(context: Context, deployment: Deployment) -> Deployment:
 
 def _is_unrecorded(cache: SchedulerCache, held: Holding) -> bool:
     if (start := cache.state.starts.get(held.start_id)) is None:
-        return held.phase in (Phase.STARTING, Phase.READY)
+        return held.phase in UP
     return held.phase is Phase.READY and start.state is State.PLACED

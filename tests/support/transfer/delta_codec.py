@@ -1,4 +1,4 @@
-"""The codec for a chunk's differences from an earlier version. delta.c has the format."""
+"""The delta codec of transfer/delta.c, one chunk at a time. The product calls it in batches."""
 
 from weightline.common.chunks import Buffer
 from weightline.transfer.native import Instructions, Room, fastest, library, pointer
