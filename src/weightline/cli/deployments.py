@@ -14,6 +14,7 @@ from weightline.cli.options import (
     LabelOption,
     ParamOption,
     WithOption,
+    parse_duration,
     parse_pairs,
     split_commas,
 )
@@ -21,7 +22,6 @@ from weightline.cli.output import format_counts, format_seconds, print_json, pri
 from weightline.cli.starts import print_starts
 from weightline.client import Client
 from weightline.records.starts import ENDED_STATES
-from weightline.records.units import parse_seconds
 from weightline.records.views import DeploymentView, Page, ReleaseView
 
 
@@ -30,7 +30,7 @@ def scale(
     /,
     *,
     version: str | None = None,
-    replicas: int | None = None,
+    replicas: Annotated[int | None, Parameter(name=["--replicas", "-n"])] = None,
     gpus: int | None = None,
     machines: int | None = None,
     same: Literal["rack", "none"] | None = None,
@@ -92,7 +92,7 @@ def scale(
         "max_surge": max_surge,
         "max_unavailable": max_unavailable,
         "drain_s": drain_seconds,
-        "min_ready_s": None if min_ready is None else parse_seconds(min_ready),
+        "min_ready_s": None if min_ready is None else parse_duration("--min-ready", min_ready),
         "canary": canary,
         "reload": reload or None,
         "priority": priority,

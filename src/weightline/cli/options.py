@@ -65,11 +65,15 @@ def own_file(destination: Destination | None) -> str | None:
     return destination.cluster if destination else None
 
 
-def parse_within(text: str) -> float:
+def parse_duration(option: str, text: str) -> float:
     try:
-        seconds = parse_seconds(text)
+        return parse_seconds(text)
     except WeightlineError as error:
-        raise WeightlineError(Code.BAD_REQUEST, f"--within {error}") from None
+        raise WeightlineError(Code.BAD_REQUEST, f"{option} {error}") from None
+
+
+def parse_within(text: str) -> float:
+    seconds = parse_duration("--within", text)
     if seconds > MAX_WITHIN_S:
         raise WeightlineError(Code.BAD_REQUEST, f"--within can be at most {MAX_WITHIN_S / 86_400:.0f}d")
     return seconds

@@ -67,7 +67,7 @@ def publish(
     base_dir
         A folder with the base's files, which are otherwise read from the origin.
     in_memory
-        Machines that rebuild it from a delta need not write it to their disks.
+        With --base: machines that rebuild it from the delta need not write it to their disks.
     only_in
         Only this site or region may hold the version, for good. May be repeated.
     allow_guest

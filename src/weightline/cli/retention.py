@@ -2,13 +2,12 @@
 
 import sys
 
-from weightline.cli.options import ClusterOption, Flag, JsonOption
+from weightline.cli.options import ClusterOption, Flag, JsonOption, parse_duration
 from weightline.cli.output import format_seconds, print_json, print_table, printable
 from weightline.client import Client
 from weightline.records.names import check_model
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionView
-from weightline.records.units import parse_seconds
 from weightline.records.views import Page
 
 
@@ -40,13 +39,15 @@ def retain(
     if (is_setting and (off or last is None)) or (name is None and (is_setting or off)):
         message = "give NAME --last N to set a rule, or NAME --off to withdraw it"
         raise WeightlineError(Code.BAD_REQUEST, message)
-    used_within_s = None if used_within is None else parse_seconds(used_within)
+    used_within_s = None if used_within is None else parse_duration("--used-within", used_within)
     client = Client.from_file(cluster)
     if name and off:
         rule = client.delete_retention(name)
         return print_json(rule) if json else print(f"All tags of {name} are kept from now on.")
     if name and last is not None:
         rule = client.retain(name, last, used_within_s=used_within_s, dry_run=dry_run)
+        if not any(each.version.startswith(f"{name}:") for each in client.versions(files=False)):
+            print(f"Note: no version is called {name} yet.", file=sys.stderr)
         return print_json(rule) if json else _show([rule])
     rules = [rule for rule in client.retention() if name in (None, rule.name)]
     return print_json(Page(rules)) if json else _show(rules)

@@ -312,6 +312,8 @@ def select(blueprint: Blueprint, targets: Sequence[str]) -> list[Node]:
         return [nodes[name] for name in dict.fromkeys(names)]
     groups = filter(None, (_names(blueprint.of(role)) for role in (Kind.AGENT, Kind.CONTROLLER, Kind.ORIGIN)))
     known = ", ".join(f"{group[0]} to {group[-1]}" if group[1:] else group[0] for group in groups)
+    if any(node.site for node in nodes.values()):
+        known += f", and {_SITE}NAME stands for a whole site"
     unknown = next((f"there is no node {name!r}" for name in names if name not in nodes), "name a node")
     raise WeightlineError(Code.NOT_FOUND, f"{unknown}; this cluster has {known}")
 

@@ -138,6 +138,8 @@ def _ranks_in(path: str, patterns: list[str]) -> set[int]:
 
 
 def _read_table(given: PartsTable) -> dict[int, list[str]]:
+    if not isinstance(given, Mapping) and _PLACEHOLDER.search(os.fspath(given)):
+        raise _refusal("--parts takes a JSON file; give a pattern as --part")
     stated = given if isinstance(given, Mapping) else read_json(os.fspath(given), _Table, "table of parts")
     table: dict[int, list[str]] = {}
     for key, words in stated.items():

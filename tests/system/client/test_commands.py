@@ -203,3 +203,20 @@ def test_drain_names_a_pin_and_waits_for_its_owner(cluster, run, read):
         finally:
             drain.kill()
             run("uncordon", pin["machine"])
+
+
+@pytest.mark.parametrize(
+    ("line", "said"),
+    [
+        ("scale absent -n 0 --version m:9", "unknown version m:9"),
+        ("scale absent --min-ready 5minutes", "--min-ready '5minutes' is not a duration"),
+        ("scale absent --min-ready 3d", "`min_ready_s` must be at most 86400 "),
+        ("retain m --last 0", "`last` must be at least 1"),
+        ("retain misspelt --last 1 --dry-run", "no version is called misspelt"),
+        ("publish m:3 FOLDER --base 1", "such as m:1"),
+        ("publish m:3 FOLDER --parts w-{rank}.bin", "give a pattern as --part"),
+    ],
+)
+def test_an_ordinary_slip_is_explained(cluster, tmp_path, line, said):
+    (tmp_path / "w-0.bin").write_bytes(b"weights")
+    assert said in weightline(*line.replace("FOLDER", str(tmp_path)).split(), cluster=cluster).stderr

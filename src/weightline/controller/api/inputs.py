@@ -17,6 +17,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 B = TypeVar("B", bound=msgspec.Struct)
 
+_BOUNDS = {">=": "at least", ">": "above", "<=": "at most", "<": "below"}
 MAX_KEY_LENGTH = 256
 SITE, ALL_SITES = "site", "all"
 _EITHER_HEADER = 32 + zlib.MAX_WBITS
@@ -106,4 +107,6 @@ def _invalid(part: str, error: msgspec.ValidationError, kind: type[msgspec.Struc
         return WeightlineError(
             Code.BAD_REQUEST, f"the {part} has the unknown field {shown(unknown[1])}; {fix}"
         )
+    if bound := re.fullmatch(r"Expected `\w+` ([<>]=?) (\S+?)(?:\.0)? - at (`.*`)", message):
+        return WeightlineError(Code.BAD_REQUEST, f"{bound[3]} must be {_BOUNDS[bound[1]]} {bound[2]}")
     return WeightlineError(Code.BAD_REQUEST, f"bad {part}: {message}")

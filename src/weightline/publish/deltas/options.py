@@ -33,6 +33,9 @@ def choose_base(
         if folder is not None:
             raise WeightlineError(Code.BAD_REQUEST, "--base-dir needs --base, which names the version in it")
         return None
+    if base and ":" not in base and "/" not in base:
+        message = f"--base takes a whole NAME:TAG, such as {version.partition(':')[0]}:{base}"
+        raise WeightlineError(Code.BAD_REQUEST, message)
     check_version(base)
     if base == version:
         raise WeightlineError(
