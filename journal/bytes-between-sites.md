@@ -50,6 +50,9 @@ Changes that share a row were not timed apart.
   Another holder's site still took 0.02 to 0.03 in both runs. We have not found why.
 - A peer that waited for a chunk list named its first stripe's path, so machines saw loops that were none, and left their sources. It showed only once the first bytes took seconds to come.
 - Rates cannot always be learnt in one burst. In the fluid model, a site of 8.8 MB/s that got only slow feeders stayed at 3.1. So a leader remembers its site's best rate, and `wan_bytes_per_s` can give it.
+- We tried to learn that rate from `starved`, by crediting a site with its best feed's rate over the share of the time in which the feeder had something to send. In the fluid model the worst of 8 sites then took at most 1.5 floors
+  instead of 3.0 over 100 seeds, and the worst of 30 took 1.4 instead of 3.4 over 10. Live, on `sites-burst` with 24 machines and no rates, it lost all three pairs of runs on a busy host: 3.6, 2.6 and 2.4 floors against 3.3, 2.1 and 2.3,
+  with 1.2 to 1.6 copies from the origin against 1.2. Real feeds report a share near 0 or near 1, and a site whose link was nearly full showed 0.6 to 0.96 too. So it was dropped. A short trial of one stripe from the origin is untried.
   The lab sets that key, so **no live figure here is without it.**
 
 ## Beside the rivals

@@ -60,6 +60,25 @@ At a busy origin we considered creating deployments' starts one after another. T
 A fixed number of readers is wrong where each connection is capped, so the number grows while the origin has room. It never shrank at first, and one slow beginning then ended all ordering.
 Trying fewer again cost 13 to 17% where the origin was not the limit, so that is done only if its rate is configured.
 
+## Order among sites
+
+Nothing waited in a fleet, since a site that pauses a fetch would hold up those that it feeds, and two could each wait for what the other has paused.
+
+| Option | Verdict |
+|---|---|
+| One order for the fleet, from the summaries | Not built. Summaries lag by as long as a trial takes. And among 100 sites something is always cold, so a stale measure of the origin could hold low priorities back for good |
+| Each site orders what enters it, and leaves the trees of what waits | Shipped. The planner mends those as if the site had gone, so no site waits for another's turn. Sites that need different versions still share the origin evenly |
+
+Three sites of two machines each began three cold deployments of 28 MB at once, with an origin and links of 4 MB/s. The figures span the sites, and two runs with the change or one without.
+
+| Priorities | Before | Now |
+|---|---|---|
+| Alike in all sites, highest first | All after 27 to 29 s | 14 to 17 s, 22 to 27 s, and 29 s |
+| Reversed in one site | All after 23 to 26 s | Each site's highest after 20 to 32 s, and the last after 31 to 36 s |
+
+So orders that differ cost about a third, since the trees keep breaking up. That is why, in a fleet, a version waits only for a higher priority, and not for an equal that is smaller.
+With no rates given, a trial was made only for over 30 s of reading. It is now made from 5 s on if the priorities differ, which delays the lower ones by a trial where the origin had room.
+
 ## Endpoints when the catalog opens
 
 A replica is listed while no trouble is committed for it, and a closed catalog commits none. So after a power cut, dead replicas were confirmed for the 4 s that machines have to reconnect, and once for 29 s with starved controllers.

@@ -17,7 +17,7 @@ HANDOVER_S = 0.75
 WORTH_S = 5.0
 """No version waits if all will have arrived within this time."""
 WORTH_A_TRIAL_S = 30.0
-"""The same if no link's rate is configured, since it takes a trial to find how many keep the origin busy."""
+"""The same among equals if no link's rate is configured, since only a trial shows what fills the origin."""
 
 
 class Cold(NamedTuple):
@@ -56,7 +56,8 @@ class OriginTurns:
         is_steady = self._reading <= self._due_s.keys() and now_s - self._changed_s >= SETTLE_S
         if self._reading and is_steady:
             self._measure([each for each in cold if each.version in self._reading], now_s)
-        worth_bytes = self._capacity * (WORTH_S if self._link else WORTH_A_TRIAL_S)
+        is_ranked = len({each.priority for each in cold}) > 1
+        worth_bytes = self._capacity * (WORTH_S if self._link or is_ranked else WORTH_A_TRIAL_S)
         if self._links is None and 0 < worth_bytes < sum(each.lacking_bytes for each in cold):
             self._links = self._fewest_links
         order, left = sorted(cold, key=self._rank), self._links or math.inf

@@ -11,28 +11,42 @@ from weightline.policy.planner.index.entities import VersionState
 from weightline.policy.planner.settings import PlannerSettings
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.spares import Spares
+from weightline.policy.sites.entrances import Entrances
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Guidance
 from weightline.records.names import version_of
+from weightline.records.plans import site_of
+from weightline.records.sites import ORIGIN
 
 
 class ColdVersions:
-    """It lasts for one term. Nothing waits in a fleet of sites, where other sites may be fed from here."""
+    """It lasts for one term. To a site, the other sites are part of the origin."""
 
     def __init__(
-        self, cache: SchedulerCache, planner: Planner, spares: Spares, settings: PlannerSettings
+        self,
+        cache: SchedulerCache,
+        planner: Planner,
+        spares: Spares,
+        entrances: Entrances,
+        settings: PlannerSettings,
     ) -> None:
         self._cache, self._planner, self._spares = cache, planner, spares
+        self._entrances = entrances
         self._turns = OriginTurns(settings.link_bytes_per_s, settings.origin_bytes_per_s)
         self._behind: dict[str, str] = {}
 
     def review(self) -> list[str]:
         """Returns the machines whose guidance has changed."""
         copies: defaultdict[str, list[VersionState]] = defaultdict(list)
-        for copy in self._planner.unheld() if len(self._cache.state.sites) < 2 else ():
+        for copy in self._planner.unheld():
             copies[version_of(copy.name)].append(copy)
         cold = list(self._cold(copies)) if len(copies) > 1 else []
+        if cold and len(self._cache.state.sites) > 1:
+            # Each site would put equals in an order of its own, and so break up the trees among them.
+            first = max(each.priority for each in cold)
+            cold = [each._replace(may_wait=each.may_wait and each.priority < first) for each in cold]
         before, self._behind = self._behind, self._turns.review(cold, self._cache.working_s)
+        self._entrances.put_off(self._behind)
         return self._planner.receivers_of({name for name, _ in before.items() ^ self._behind.items()})
 
     def marked(self, guidance: dict[str, Guidance]) -> dict[str, Guidance]:
@@ -50,7 +64,8 @@ class ColdVersions:
             priorities = [each for copy in copies for each in self._spares.priorities.get(copy.name, ())]
             priorities += (start.spec.priority for start in starts)
             works = [[w for h in copy.fetches if (w := work_on(h.report, copy.name))] for copy in copies]
-            is_read = any(w.detail and "origin" in w.detail.sources for each in works for w in each)
+            sources = (source for each in works for w in each if w.detail for source in w.detail.sources)
+            is_read = any(source == ORIGIN or site_of(source) for source in sources)
             delta = copies[0].record and copies[0].record.delta
             is_rebuilt = delta and self._cache.state.holding_any(delta.base)
             if priorities and (is_read or self._turns.knows(version)) and not is_rebuilt:

@@ -133,7 +133,7 @@ class Scheduler:
         )
         self.anywhere = Anywhere(cache, self.planner, self._starts, self._create)
         self._guide: Guiding | None = None
-        self._cold = ColdVersions(cache, self.planner, self._spares, settings.planner)
+        self._cold = ColdVersions(cache, self.planner, self._spares, self._entrances, settings.planner)
         self._inventories: dict[str, Inventory] = {}
         self._heard: set[str] = set()
         self._due: dict[str, None] = {}
@@ -165,7 +165,7 @@ class Scheduler:
         cache.now, cache.epoch = now, epoch
         fanout = Fanout(settings.planner.link_bytes_per_s, settings.rack_bytes_per_s)
         self._guide = guide or Guide(cache, self.planner, self.liveness, fanout, self._rng, self._entrances)
-        self._cold = ColdVersions(cache, self.planner, self._spares, settings.planner)
+        self._cold = ColdVersions(cache, self.planner, self._spares, self._entrances, settings.planner)
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_s = cache.working_s + SAVE_DEMAND_S
         self.planner.lead(now)

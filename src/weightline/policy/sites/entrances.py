@@ -6,7 +6,7 @@ is replaced by the site's `Feed` for the stripe, so one copy enters, over as man
 
 import math
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import cycle, islice
 from typing import Protocol
@@ -20,6 +20,7 @@ from weightline.policy.sites.leaves import outlet_for
 from weightline.policy.sites.places import may_hold
 from weightline.policy.sites.trees import SiteTrees, stripes_among_sites
 from weightline.records.crossings import Feed, Need, Offer, Outlet
+from weightline.records.names import version_of
 from weightline.records.plans import TINY_BYTES, Crossing, FetchPlan, Peer, Route, StripeState, site_of
 from weightline.records.sites import Site
 from weightline.records.versions import Version
@@ -89,6 +90,7 @@ class Entrances:
         self._entrances: dict[str, _Entrance] = {}
         self._finished: dict[str, tuple[Need, float]] = {}
         self._changed: dict[str, None] = {}
+        self._put_off: set[str] = set()
 
     @property
     def own(self) -> Site:
@@ -96,11 +98,20 @@ class Entrances:
 
     def begin_term(self) -> None:
         self.gateways, self._entrances, self._finished, self._changed = {}, {}, {}, {}
+        self._put_off = set()
+
+    def put_off(self, versions: Iterable[str]) -> None:
+        """The site leaves the trees of versions that wait their turn, so that it holds up no other site."""
+        before, self._put_off = self._put_off, set(versions)
+        if before - self._put_off:
+            self.on_need()
 
     def needs(self) -> dict[str, Need]:
         """A tiny version would be here before its plan."""
         finished = {name: need for name, (need, _) in self._finished.items()}
-        needs = finished | {name: entrance.need for name, entrance in self._entrances.items()}
+        needs = finished | {
+            name: each.need for name, each in self._entrances.items() if version_of(name) not in self._put_off
+        }
         return {name: need for name, need in needs.items() if need.total_bytes > TINY_BYTES}
 
     def offer(self) -> Offer:

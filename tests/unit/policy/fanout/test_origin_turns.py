@@ -44,7 +44,24 @@ def test_a_version_that_a_caller_waits_for_never_stands_still():
     assert arrivals(OriginTurns(LINK, LINK), wanted, origin=LINK)["plain"] == 20
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="under 30 s of reading is not worth a trial")
 def test_the_highest_priority_goes_first_in_a_short_recovery_with_no_rates_given():
     arrived = arrivals(OriginTurns(None, None), [cold("high", 1, 20), cold("low", 0, 10)], origin=LINK)
+    assert arrived["high"] < arrived["low"]
+
+
+class TwoSites:
+    """Each needs one of the versions."""
+
+    def __init__(self) -> None:
+        self._sites = {name: OriginTurns(LINK, LINK) for name in ("high", "low")}
+
+    def review(self, wanted: list[Cold], now_s: float) -> dict[str, str]:
+        return dict(
+            pair for each in wanted for pair in self._sites[each.version].review([each], now_s).items()
+        )
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a site orders only what it needs itself")
+def test_the_highest_priority_goes_first_even_if_another_site_needs_it():
+    arrived = arrivals(TwoSites(), [cold("high", 1, 40), cold("low", 0, 30)], origin=LINK)
     assert arrived["high"] < arrived["low"]

@@ -110,7 +110,7 @@ def test_other_starts_keep_off_a_spare_while_they_have_a_choice():
     assert [start.machine == spare for start in fleet.start("other:1", 7)] == [False] * 6 + [True]
 
 
-def turns_after_a_wipe(sites: int) -> dict[str, str]:
+def turns_after_a_wipe(sites: int, source: str) -> dict[str, str]:
     """What each version waits for, once all machines but that of `high` are back with empty disks."""
     fleet = serving(3, high=(1, 1, 1), low=(1, 1, 1))
     fleet.submit(commands.MergeSites(tuple(Site(f"s{n}", "us", own=not n) for n in range(sites))))
@@ -122,7 +122,7 @@ def turns_after_a_wipe(sites: int) -> dict[str, str]:
         fleet.reboot(name, wiped=True)
     fleet.stuck = set(fleet.catalog.machines)
     fleet.work = lambda name: tuple(
-        CopyWork(version, Phase.FETCHING, 0, FETCH_S * 10**6, detail=FetchDetail(("origin",)))
+        CopyWork(version, Phase.FETCHING, 0, FETCH_S * 10**6, detail=FetchDetail((source,)))
         for machine, version in fleet.fetches()
         if machine == name
     )
@@ -130,15 +130,6 @@ def turns_after_a_wipe(sites: int) -> dict[str, str]:
     return {tree: plan.behind for each in fleet.guidance.values() for tree, plan in each.plans.items()}
 
 
-@pytest.mark.parametrize(
-    "sites",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="the origin is shared evenly"),
-        ),
-    ],
-)
-def test_after_a_wipe_the_highest_priority_reads_the_origin_first_even_if_its_machine_is_late(sites):
-    assert turns_after_a_wipe(sites) == {"high:1": "", "low:1": "high:1"}
+@pytest.mark.parametrize(("sites", "source"), [(1, "origin"), (2, "origin"), (2, "s1/gateway")])
+def test_after_a_wipe_the_highest_priority_reads_the_origin_first_even_if_its_machine_is_late(sites, source):
+    assert turns_after_a_wipe(sites, source) == {"high:1": "", "low:1": "high:1"}

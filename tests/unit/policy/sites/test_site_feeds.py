@@ -64,6 +64,16 @@ def test_a_site_dials_only_those_from_which_the_version_may_pass(own: str, sourc
     assert [peer.name for peer in entrances.routed(VERSION.name, FetchPlan()).route(0).peers] == sources
 
 
+def test_a_site_is_in_no_tree_of_a_version_that_waits_its_turn() -> None:
+    entrances = Entrances()
+    entrances.neighbours = Neighbours("paris")
+    entrances.observe(VERSION, [None], False, Counter(), 0.0)
+    entrances.put_off([VERSION.name])
+    assert not entrances.needs()
+    entrances.put_off([])
+    assert list(entrances.needs()) == [VERSION.name]
+
+
 def test_a_lone_cluster_has_no_entrance() -> None:
     assert not Entrances().concerns(VERSION.name, is_held=False)
 
