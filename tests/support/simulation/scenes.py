@@ -11,6 +11,7 @@ from functools import cache, partial
 from tests.support.simulation.network import NetworkLoop
 from tests.support.simulation.nodes import DEAD_AFTER_S, GPUS, MEMBERS, Controller, Machine
 from tests.support.simulation.world import MACHINES, MANIFESTS, World
+from weightline.controller.api import endpoints
 from weightline.controller.api.context import Api
 from weightline.controller.api.endpoints import EndpointsQuery, list_endpoints
 from weightline.controller.api.render import Renderer
@@ -18,6 +19,7 @@ from weightline.controller.core import Core
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Report
 from weightline.records.starts import StartSpec, State
 from weightline.records.views import MachineState
 
@@ -249,6 +251,38 @@ async def neither_a_failover_nor_a_restart_of_all_controllers_shortens_the_endpo
     after_restart = await _offered(stage, 6)
     assert len(in_failover) > 400 and after_restart, "routers were kept waiting"
     assert all(each == replicas for each in in_failover + after_restart), "a live replica was left out"
+
+
+@scene
+async def a_stream_confirms_a_replica_whose_machine_reports_late_after_a_restart(stage: Stage) -> None:
+    await _deploy(stage)
+    replica = next(iter(stage.state.starts_of_deployment["chat"].values()))
+    link = next(each.link for each in stage.machines if each.name == replica.machine)
+    withheld, send, told = [], link.send, bytearray()
+    link.send = lambda message: withheld.append(message) if isinstance(message, Report) else send(message)
+
+    async def listen(api: Api, _request, _viewer, position, read, first: bytes) -> None:
+        told.extend(first)
+        while True:
+            events, reached = read(position)
+            told.extend(b"".join(events) * (reached != position))
+            position = await asyncio.sleep(0.01, reached)
+
+    async def follow(core: Core) -> None:
+        await endpoints.stream_endpoints(_api_of(core), endpoints.StreamQuery(), None)
+
+    for controller in stage.controllers:
+        stage.network.kill(controller.process, with_goodbye=True)
+        controller.boot()
+    await asyncio.sleep(3)
+    endpoints.stream = listen
+    controller.process.spawn(follow(controller.core))
+    await stage._until("the list comes", lambda: bool(told))
+    assert told.index(replica.name.encode()) > told.index(b'"unconfirmed"')
+    for report in withheld:
+        send(report)
+    confirmation = b'event: serving\ndata: {"id":"%s"' % replica.name.encode()
+    await stage._until("it is confirmed", lambda: confirmation in told)
 
 
 async def _play(stage: Stage, name: str) -> None:
