@@ -21,6 +21,15 @@ PRIVATE = "WEIGHTLINE_FAULTS_HAVE_OWN_MOUNTS"
 Judge = Callable[[list[Entry]], tuple[list[tuple[str, str]], dict[str, object]]]
 
 
+def enter_namespaces(package: str, *more: str) -> None:
+    """Runs the package again under `unshare`, with these further options, unless that has been done."""
+    if PRIVATE not in os.environ:
+        # With process ids of its own, nothing outlives the run. The shell is there to reap orphans.
+        private = ["--map-root-user", "--pid", "--kill-child", "--mount-proc", *more]
+        command = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-m", package, *sys.argv[1:]]
+        os.execvpe("unshare", ["unshare", *private, *command], os.environ | {PRIVATE: "1"})
+
+
 def run_suite(
     package: str,
     seed: int,
@@ -33,11 +42,7 @@ def run_suite(
     judge: Judge,
 ) -> int:
     """`runtimes` is given the record's folder, and `make_load` the cluster before a load's own arguments."""
-    if PRIVATE not in os.environ:
-        # With process ids of its own, nothing outlives the run. The shell is there to reap orphans.
-        private = ["--map-root-user", "--pid", "--kill-child", "--mount-proc"]
-        command = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-m", package, *sys.argv[1:]]
-        os.execvpe("unshare", ["unshare", *private, *command], os.environ | {PRIVATE: "1"})
+    enter_namespaces(package)
     folder = dir.resolve() if dir else Path(tempfile.mkdtemp(prefix=f"weightline-{package.split('.')[-1]}-"))
     (record := folder / "record").mkdir(parents=True)
     steady_clock(record)

@@ -76,6 +76,9 @@ class Local:
             f"--link {self.link} --origin-rate 20MB/s --dead-after {DEAD_AFTER_S}"
         )
         await must(*WEIGHTLINE, "up", "--dir", self.home, "--runtimes", runtimes, *options.split())
+        await self._move_to_own_disks()
+
+    async def _move_to_own_disks(self, env: dict[str, str] | None = None) -> None:
         await self.down()
         nodes = json.loads(self.cluster_file.read_text())["nodes"]
         self.disks = {node["name"]: Path(node["dir"]) for node in nodes}
@@ -86,7 +89,7 @@ class Local:
             self.wipe(node)
             await must("mount", "-t", "tmpfs", "-o", f"size={ROOMY}", "none", disk)
             await self.roll_back(node)
-        await must(*WEIGHTLINE, "up", "--dir", self.home)
+        await must(*WEIGHTLINE, "up", "--dir", self.home, env=env)
 
     async def _build_clock_library(self) -> None:
         await must("cc", "-shared", "-fPIC", "-o", self.clock_library, Path(__file__).with_name("clock.c"))

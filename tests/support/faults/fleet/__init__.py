@@ -1,0 +1,1 @@
+"""The fault suite for all features together, in a fleet of sites."""
