@@ -89,6 +89,30 @@ def test_routers_get_the_drain_before_a_server_unloads_it() -> None:
     assert not fleet.loaded(id) and fleet.view("sql").state == "detached"
 
 
+def test_the_replicas_of_a_deleted_deployment_keep_it_through_their_drain() -> None:
+    fleet = serving(1, drain_s=5)
+    fleet.attach("sql", "a:1")
+    fleet.run(2)
+    (id,) = fleet.routed("sql")
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.run(4.5)
+    assert fleet.loaded(id) == {"sql": "a:1"}
+    fleet.run(2)
+    assert not (fleet.catalog.starts or fleet.catalog.bindings)
+
+
+def test_a_replica_that_has_just_left_the_endpoints_drains_before_a_name_changes() -> None:
+    fleet = serving(2, drain_s=5)
+    fleet.attach("sql", "a:1")
+    fleet.run(3)
+    fleet.attach("sql", "a:2")
+    fleet.run(4)
+    (last,) = fleet.routed("sql")
+    fleet.unhealthy.add(last)
+    fleet.run(4.5)
+    assert list(fleet.routed("sql").values()) == ["a:2"] and fleet.loaded(last) == {"sql": "a:1"}
+
+
 def test_another_version_under_the_same_name_takes_a_quarter_at_a_time() -> None:
     fleet, least = serving(8, drain_s=1), []
     fleet.attach("sql", "a:1")

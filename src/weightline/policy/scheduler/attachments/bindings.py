@@ -81,10 +81,13 @@ class Bindings:
 
     def release(self, binding: Binding, drains: bool = True) -> None:
         """Takes it away. Routers get as long to notice as they do when its replica stops."""
-        deployment = self._state.deployments.get(self._state.starts[binding.start].deployment or "")
+        replica = self._state.starts[binding.start]
+        deployment = self._state.deployments.get(replica.deployment or "")
         drain_s = deployment.limits.drain_s if deployment and drains else 0.0
         if binding.stage is Stage.FAILED:
             self.delete(binding)
+        elif binding.stage is Stage.ATTACHED and replica.state is State.STOPPING and not deployment:
+            return  # The requests that it is draining may need it, and it goes with the server.
         elif binding.stage is Stage.ATTACHED and drain_s:
             self._write(replace(binding, stage=Stage.DRAINING, pause_s=drain_s))
         elif binding.stage is Stage.ATTACHED and not self.group_hooks.admit(binding):

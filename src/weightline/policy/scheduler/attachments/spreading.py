@@ -133,6 +133,9 @@ class Spreading:
         swaps = max(1, len(serving) // SWAPPED_SHARE) - (len(serving) - having) - refusals
         for replica in sorted(chosen, key=lambda each: each.name in outdated) if outdated else chosen:
             binding, old = current[replica.name], outdated.get(replica.name)
+            others = having - bool(old and replica.is_serving)
+            # With nobody to take its requests, a drain would only make the gap longer.
+            drains = others > 0 or not replica.is_serving
             if binding.stage is Stage.STAGING:
                 # The one that goes first must not hold the others up with its fetch.
                 needs_copy = old or replica.group or (len(chosen) > 1 and not self._wish.proven)
@@ -142,20 +145,19 @@ class Spreading:
                     continue
                 if self._wish.company and not self._bindings.trials.admit(self._wish, replica.name):
                     continue
-                if replica.group and not self._may_load_in_group(binding, having):
-                    swaps, having = swaps - bool(old), having - bool(old)
+                if replica.group and not self._may_load_in_group(binding, drains):
+                    swaps, having = swaps - bool(old), others
                     continue
                 binding = replace(binding, company=self._wish.company)
                 current[replica.name], is_tried = self._bindings.move(binding, Stage.LOADING), True
             if old:
-                swaps, having = swaps - 1, having - 1
-                # With nobody to take its requests, a drain would only make the gap longer.
-                self._bindings.release(outdated.pop(replica.name), drains=having > 0)
+                swaps, having = swaps - 1, others
+                self._bindings.release(outdated.pop(replica.name), drains)
 
-    def _may_load_in_group(self, binding: Binding, having: int) -> bool:
+    def _may_load_in_group(self, binding: Binding, drains: bool) -> bool:
         """A group runs one hook at a time, so the name's earlier version must have gone first."""
         if old := self._outdated.pop(binding.start, None):
-            self._bindings.release(old, drains=having > 1)
+            self._bindings.release(old, drains)
         return self._bindings.group_hooks.admit(binding)
 
     def _trim(self, chosen: set[str]) -> None:
