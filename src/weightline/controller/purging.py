@@ -83,7 +83,7 @@ async def withdraw(
             require_retired(_saved(core, name))
             if not (name in state.rulings and state.rulings[name].binding):
                 await retire(core, name, force=False)
-            consenting = await core.consents.to_purge(name)
+            consenting = await core.consents.to_purge(name, by_rule=unattended)
     await core.submit(PurgeVersion(name, everywhere, force and everywhere, unattended), key)
     if not _saved(core, name).purged:
         raise WeightlineError(Code.CONFLICT, f"{name} was published again meanwhile")

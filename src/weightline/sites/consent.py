@@ -65,18 +65,19 @@ class Consents:
     ) -> AsyncIterator[Callable[[], Awaitable[None]]]:
         """Inside it, call what it gives and commit the ruling. It ends once all trusted sites obey."""
         motion, assents = self._home.rng.randbytes(12).hex(), dict[str, Assent]()
+        guests = self._guests_of(version) if rule else []
 
         async def collect() -> None:
             if rule or not self._ruling(version).binding:
                 asked = Motion(consent=GiveConsent(version, motion, rule=rule))
-                _require_all(await self._put(asked, assents), f"{version} was not retired")
+                _require_all(await self._put(asked, assents, guests), f"{version} was not retired")
 
         try:
             yield collect
         except (WeightlineError, asyncio.CancelledError) as error:
             # Not all have answered, so each is told. A refusal waits for those that have.
             others = [name for name in nearest_trusted(self._sites) if name not in assents]
-            releases = [self._release(motion, sites) for sites in (assents, others)]
+            releases = [self._release(motion, sites) for sites in (assents, others + guests)]
             if isinstance(error, WeightlineError):
                 await asyncio.shield(releases[0])
             raise
@@ -87,11 +88,12 @@ class Consents:
             )
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "site_unreachable")
 
-    async def to_purge(self, version: str) -> set[str]:
+    async def to_purge(self, version: str, by_rule: bool = False) -> set[str]:
         """For a version with a binding ruling. Returns the ids of the clusters that have consented."""
         assents: dict[str, Assent] = {}
         asked = Motion(HearRulings((self._ruling(version),)), GiveConsent(version, "", purge=True))
-        _require_all(await self._put(asked, assents), f"{version} was not purged")
+        guests = self._guests_of(version) if by_rule else []
+        _require_all(await self._put(asked, assents, guests), f"{version} was not purged")
         return {cluster for assent in assents.values() for cluster in assent.clusters}
 
     async def announce(self, version: str, motion: str = "") -> tuple[str, ...]:
@@ -114,9 +116,20 @@ class Consents:
     def _ruling(self, version: str) -> Ruling:
         return self._home.catalog.state.rulings.get(version) or Ruling(version)
 
-    async def _put(self, motion: Motion, assents: dict[str, Assent]) -> dict[str, WeightlineError]:
-        """To every trusted site, also one that joins meanwhile. Fills `assents`, and gives the failures."""
-        failures: dict[str, WeightlineError] = {}
+    def _guests_of(self, version: str) -> list[str]:
+        """Those that may be using it. A rule never forces, so it needs their consent too."""
+        known = self._home.catalog.state.versions.get(version)
+        admitted = known.terms.guests if known and not known.purged else ()
+        return [name for name, site in self._sites.others().items() if site.guest and name in admitted]
+
+    async def _put(
+        self, motion: Motion, assents: dict[str, Assent], guests: Iterable[str] = ()
+    ) -> dict[str, WeightlineError]:
+        """To every trusted site, also one that joins meanwhile. Fills `assents`, and gives the failures.
+
+        Of the guests' answers, only a refusal counts.
+        """
+        _, failures = await ask_each(self._sites, guests, MOVE, motion, ANSWER_S)
         while unasked := [name for name in nearest_trusted(self._sites) if name not in assents | failures]:
             answers, more = await ask_each(self._sites, unasked, MOVE, motion, ANSWER_S)
             assents |= answers

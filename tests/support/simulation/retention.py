@@ -48,6 +48,8 @@ class Stream(SharedNames):
             self._check_catalogs()
         self.counts["purged by a rule"] += len(self.saved) - len(self._unpurged())
         await self._withdraw_unheard()
+        await self._withdraw_from_a_guest()
+        await self._set_on_both_sides_of_a_cut()
 
     async def _withdraw_unheard(self) -> None:
         """One site acts on a rule that another has just withdrawn. The version is retired already."""
@@ -60,6 +62,28 @@ class Stream(SharedNames):
             a.call(lambda api: api.core.retainer._withdraw(name, Retention("other", 1.0, 1))), "late"
         )
         assert not a.state.versions[name].purged, "a rule takes too much once it has been withdrawn"
+
+    async def _withdraw_from_a_guest(self) -> None:
+        """A guest comes to need a tag after the rule has looked, and before it acts."""
+        a, guest, name = self.fleet.sites["a"], self.fleet.sites[GUEST], "late:1"
+        body = VersionBody((self._upload("weights", b"late"),), warm=0, allow_guest=(GUEST,))
+        await self._insist(lambda _: a.call(lambda api: versions.save_version(api, name, body, None)))
+        await self._insist(lambda _: a.command(commands.SetRetention("late", 1)))
+        command = commands.SetDeployment("late", StartSpec(name, 0), 0, RollLimits())
+        await self._insist(lambda _: guest.command(command))
+        await self._try(
+            a.call(lambda api: api.core.retainer._withdraw(name, a.state.retention["late"])), "late"
+        )
+        assert not a.state.versions[name].retired, "a rule takes too much from a guest"
+
+    async def _set_on_both_sides_of_a_cut(self) -> None:
+        """The later setting counts, whichever site's clock is ahead."""
+        self.fleet.cut("c", origin=False)
+        await asyncio.sleep(15)
+        then, first = sorted(map(self.fleet.sites.get, "ac"), key=lambda site: site.leader.core.now())
+        await first.call(lambda api: retention.set_retention(api, "raced", RetentionBody(1), None))
+        await then.call(lambda api: retention.delete_retention(api, "raced", None))
+        assert then.state.retention["raced"] > first.state.retention["raced"], "a withdrawn rule stands"
 
     async def _insist(self, step) -> None:
         before = self.counts["done"]

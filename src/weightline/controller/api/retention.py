@@ -14,6 +14,7 @@ from weightline.records.retention import Retention, RetentionBody, RetentionView
 from weightline.records.views import Page
 
 _RULE = "/v1/retention/{name:.+}"
+_CLOCKS_APART_S = 4.0
 
 routes = Routes()
 
@@ -76,8 +77,9 @@ async def _check(api: Api, name: str) -> None:
 async def _set(api: Api, command: SetRetention, key: str | None) -> None:
     await api.core.submit(command, key)
     await api.core.recovery.secure()
-    if rule := api.state.retention.get(command.name):
-        await api.core.names.announce(rule)
+    if (rule := api.state.retention.get(command.name)) and await api.core.names.announce(rule):
+        # A site that has not heard of it must give any later setting a later time.
+        await asyncio.sleep(_CLOCKS_APART_S - max(0.0, api.core.now() - rule.set_at))
 
 
 def _no_rule(name: str) -> WeightlineError:
