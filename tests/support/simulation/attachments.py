@@ -64,7 +64,12 @@ class AttachmentReferee(Referee):
             assert self._all_said(binding, Step.GONE), f"{binding.name} lost its lease too soon"
 
     def _all_said(self, binding: Binding, step: Step) -> bool:
-        return all((id, binding.key(rank), step) in self._said for rank, id in enumerate(binding.servers))
+        """The report from which a lost server is adopted has its earlier id."""
+        earlier = {id: server for server, id in self.adopted.items()}
+        return all(
+            any((each, binding.key(rank), step) in self._said for each in (id, earlier.get(id)))
+            for rank, id in enumerate(binding.servers)
+        )
 
 
 class AttachmentWorld(World):
