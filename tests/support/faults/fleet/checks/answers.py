@@ -14,8 +14,8 @@ def _calls(record: FleetRecord) -> list[Entry]:
     return record.of["call"] + [
         {
             "kind": "call",
-            "method": "POST",
-            "path": "/v1/starts",
+            "method": "",
+            "path": "a flood",
             "who": "noisy",
             "via": flood["flooded"],
             **call,

@@ -34,7 +34,7 @@ def teams_mixed(record: FleetRecord) -> Iterator[Violation]:
 
 
 def over_quota(record: FleetRecord) -> Iterator[Violation]:
-    """A roll may exceed a quota, but no plain start is booked beyond it. In a guest each giver counts apart."""
+    """A roll may exceed a quota, but no plain start may. In a guest each giver counts apart."""
     founded_at = min((note["at"] for note in record.of["founded"]), default=math.inf)
     for site in record.sites.values():
         for call in site.here.answers(LIVE):
