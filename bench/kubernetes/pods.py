@@ -17,7 +17,7 @@ import sys
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import nullcontext, suppress
 from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
@@ -85,16 +85,16 @@ class Player:
         self._checkers = ThreadPoolExecutor(4)
         self._calls = asyncio.Semaphore(16)
 
-    async def play(self, cluster: LocalCluster, kubelets: Kubelets, meters: Meters) -> None:
+    async def fill_disks(self, cluster: LocalCluster) -> None:
+        """Call it before the kubelets run. It forks the agents, which abort if gRPC has begun here."""
         workload = self._workload
-        self._kubelets, kubelets.on_mounted = kubelets, self._on_mounted
-        with ExitStack() as preparing:
-            if workload.preload:
-                preparing.enter_context(preloading(cluster, workload, self._sources))
+        with preloading(cluster, workload, self._sources) if workload.preload else nullcontext():
             for model in workload.published_at_outset():
                 await self._publish(model.version)
-            # In a thread, since the kubelets run on this loop.
-            await asyncio.to_thread(preparing.close)
+
+    async def play(self, kubelets: Kubelets, meters: Meters) -> None:
+        workload = self._workload
+        self._kubelets, kubelets.on_mounted = kubelets, self._on_mounted
         schedule = workload.schedule()
         if preparation := [event for event in schedule if event.at_s < workload.prepared_by_s]:
             await self._prepare(preparation)
@@ -227,9 +227,10 @@ async def measure(
     with cluster.client() as client, running_gates(cluster_file, plane):
         meters = Meters(client, ClusterFile.load(cluster_file))
         player = Player(workload, client, plane, cluster.layout.root, gated)
+        await player.fill_disks(cluster)
         async with running_kubelets(cluster, plane, nodes) as kubelets:
             say("the drivers are up")
-            await player.play(cluster, kubelets, meters)
+            await player.play(kubelets, meters)
         moved = sum("where Kubernetes put" in client.explain(s.id).decisions[-1] for s in _sample(client))
     waits, floor = sorted(player.waits), floor_s(workload)
     mean = fmean(waits)
