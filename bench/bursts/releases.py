@@ -46,7 +46,9 @@ LocalCluster(folder).up(**options)
 FAULT = "from weightline.lab.cluster import LocalCluster; LocalCluster(given[0]).fault(*given[1:])"
 PUBLISH = """
 from weightline.client import Client
-Client.from_file(given[0]).publish(given[1], given[2], gpus=given[3], warm=given[4])
+cluster_file, name, source, options = given
+options.update(parts={int(k): v for k, v in options["parts"].items()}) if "parts" in options else None
+Client.from_file(cluster_file).publish(name, source, **options)
 """
 SLOW_DISK = """
 import sys
@@ -93,7 +95,10 @@ class Checkout(Release):
     def publish(
         self, client: Client, cluster_file: Path, name: str, source: Path, model: Model, **_: object
     ) -> None:
-        self.run(PUBLISH, cluster_file, name, source, model.gpus, model.warm)
+        options: dict[str, object] = {"gpus": model.gpus, "warm": model.warm}
+        if model.parts:
+            options |= {"machines": model.machines, "parts": dict(enumerate(model.parts))}
+        self.run(PUBLISH, cluster_file, name, source, options)
 
     def fill_disks(self, disks: Mapping[Path, list[Original]]) -> None:
         super().fill_disks(disks)
