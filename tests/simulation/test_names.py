@@ -72,7 +72,7 @@ def test_a_name_that_got_two_contents_is_reported_and_started_nowhere_once_the_c
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing in reach shows that time was set back")
 def test_a_name_keeps_its_bytes_if_the_origin_is_set_back_during_a_cut():
-    strictly = "from tests.simulation import names; names.SetBack.may_differ = False\n"
+    strictly = "from tests.support.simulation import names; names.SetBack.may_differ = False\n"
     assert "a name has two contents" not in run("--set-back", "--seeds", 1, before=strictly)[1]
 
 

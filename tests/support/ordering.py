@@ -10,7 +10,7 @@ LONGEST = [
     TESTS / name
     for name in (
         "system/faults/test_storms.py",
-        "simulation/test_simulation.py",
+        "simulation/test_cluster.py",
         "system/agent/test_as_ordinary_user.py",
         "system/kubernetes/test_real_kubelet.py",
         "system/faults/test_sites.py",

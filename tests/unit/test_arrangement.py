@@ -12,9 +12,12 @@ def test_every_test_is_of_one_of_the_four_kinds():
 
 
 def test_only_support_is_imported_from():
-    outside_support = re.compile(r"^ *(?:from|import) (?:tests\b(?!\.support\b)|\.).*", re.MULTILINE)
+    """Programs in strings count too. One of them runs the simulation's command."""
+    forbidden = re.compile(
+        r"\b(?:from|import) tests(?:\.(?!support\b|simulation\.__main__)\w| import).*"
+    )
     files = [*TESTS.rglob("*.py"), *REPOSITORY.glob("bench/**/*.py")]
-    assert [(file, line) for file in files for line in outside_support.findall(file.read_text())] == []
+    assert [(file, line) for file in files for line in forbidden.findall(file.read_text())] == []
 
 
 def test_the_files_that_begin_first_exist():
