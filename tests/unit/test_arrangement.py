@@ -13,9 +13,7 @@ def test_every_test_is_of_one_of_the_four_kinds():
 
 def test_only_support_is_imported_from():
     """Programs in strings count too. One of them runs the simulation's command."""
-    forbidden = re.compile(
-        r"\b(?:from|import) tests(?:\.(?!support\b|simulation\.__main__)\w| import).*"
-    )
+    forbidden = re.compile(r"\b(?:from|import) tests(?:\.(?!support\b|simulation\.__main__)\w| import).*")
     files = [*TESTS.rglob("*.py"), *REPOSITORY.glob("bench/**/*.py")]
     assert [(file, line) for file in files for line in forbidden.findall(file.read_text())] == []
 

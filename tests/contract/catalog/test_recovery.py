@@ -11,16 +11,11 @@ import pytest
 from aetcd import rpc
 from msgspec.structs import replace
 
-from tests.support.catalog.replicas import Replicas, note, running_replicas, until
+from tests.support.catalog.replicas import Replicas, copy_of, note, running_replicas, until
 from weightline.etcd.gossip import ReplicaPhase
 from weightline.etcd.supervisor import roster, wal
 from weightline.etcd.supervisor.replica import Replica
 from weightline.records.reasons import WeightlineError
-
-
-def copy_of(replicas: Replicas, name: str) -> Path:
-    (copy,) = (replicas.folder / name / "catalog").glob("copy-*")
-    return copy
 
 
 async def assert_stays_closed(replicas: Replicas, waiting_for: tuple[str, ...]) -> None:

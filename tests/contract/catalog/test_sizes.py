@@ -8,7 +8,7 @@ import pytest
 from aetcd import rpc
 from msgspec import msgpack
 
-from tests.support.catalog.replicas import Replicas, note, retried, running_replicas, until
+from tests.support.catalog.replicas import Replicas, copy_of, note, retried, running_replicas, until
 from weightline.catalog import operations
 from weightline.etcd import codec, history_check, staging
 from weightline.etcd.backup import check_backup
@@ -25,11 +25,6 @@ from weightline.records.versions import Version
 
 def heavy(count: int, size: int = 100_000, prefix: str = "") -> list[Demand]:
     return [Demand(f"{prefix}{i}", 0.0, {"x" * size: 0.0}) for i in range(count)]
-
-
-def copy_of(replicas: Replicas, name: str) -> Path:
-    (copy,) = (replicas.folder / name / "catalog").glob("copy-*")
-    return copy
 
 
 async def restart_all(replicas: Replicas) -> None:

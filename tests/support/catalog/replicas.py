@@ -235,3 +235,8 @@ async def is_compacted(replicas: Replicas, name: str, revision: int) -> bool:
 async def replicas_fixture(tmp_path: Path) -> AsyncIterator[Replicas]:
     async with running_replicas(tmp_path) as replicas:
         yield replicas
+
+
+def copy_of(replicas: Replicas, name: str) -> Path:
+    (copy,) = (replicas.folder / name / "catalog").glob("copy-*")
+    return copy

@@ -3,15 +3,22 @@
 import json
 import re
 from base64 import b64encode
+from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
 from lightkube import Client as Kube
 from lightkube import KubeConfig
 from lightkube.resources.certificates_v1 import CertificateSigningRequest
 from lightkube.resources.core_v1 import Pod
 
 from tests.support.clusters.local import eventually, sha256_of_files
-from tests.support.kubernetes.installed_chart import STORE, Installation, container_pod
+from tests.support.kubernetes.installed_chart import (
+    STORE,
+    Installation,
+    container_pod,
+    report,
+)
 from weightline.kubernetes.node import SIGNER
 from weightline.net.pki.authority import create_key, signing_request
 
@@ -97,3 +104,11 @@ def watch_for_wrong_bytes(site: Installation, name: str, hashes: dict[str, str])
         return True
     assert read <= set(hashes.values())
     return True
+
+
+@pytest.fixture
+def site(installation: Installation) -> Iterator[Installation]:
+    yield installation
+    print(report(installation))
+    installation.plane.kubectl("delete", "poddisruptionbudgets,deployments,pods", "--all")
+    eventually(lambda: not any(copy.pins for copy in installation.client.copies()))

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from tests.support.clusters.local import eventually, sha256_of_files
-from tests.support.kubernetes.installed_chart import Installation, container_pod, installed_chart, report
+from tests.support.kubernetes.installed_chart import Installation, container_pod, installed_chart
 from tests.support.kubernetes.kubelet import CTR, IMAGE, NODE
 from tests.support.kubernetes.pod_steps import (
     await_eviction,
@@ -20,10 +20,12 @@ from tests.support.kubernetes.pod_steps import (
     kill,
     rot,
     run_pod,
+    site,
     under,
     watch_for_wrong_bytes,
 )
 
+__all__ = ["site"]
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 
 
@@ -31,14 +33,6 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the
 def installation() -> Iterator[Installation]:
     with installed_chart({"disk": "300MB"}, {"default": ["ok/*"]}) as site:
         yield site
-
-
-@pytest.fixture
-def site(installation: Installation) -> Iterator[Installation]:
-    yield installation
-    print(report(installation))
-    installation.plane.kubectl("delete", "poddisruptionbudgets,deployments,pods", "--all")
-    eventually(lambda: not any(copy.pins for copy in installation.client.copies()))
 
 
 @pytest.mark.parametrize("part", [False, True])

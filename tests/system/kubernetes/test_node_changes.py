@@ -16,7 +16,6 @@ from tests.support.kubernetes.installed_chart import (
     Installation,
     container_pod,
     installed_chart,
-    report,
 )
 from tests.support.kubernetes.kubelet import NODE
 from tests.support.kubernetes.pod_steps import (
@@ -28,9 +27,11 @@ from tests.support.kubernetes.pod_steps import (
     rot,
     run_pod,
     seen_by,
+    site,
     under,
 )
 
+__all__ = ["site"]
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 
 
@@ -38,14 +39,6 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the
 def installation() -> Iterator[Installation]:
     with installed_chart({"link": "10MB/s", "disk": "300MB"}, {"default": ["ok/*"]}) as site:
         yield site
-
-
-@pytest.fixture
-def site(installation: Installation) -> Iterator[Installation]:
-    yield installation
-    print(report(installation))
-    installation.plane.kubectl("delete", "poddisruptionbudgets,deployments,pods", "--all")
-    eventually(lambda: not any(copy.pins for copy in installation.client.copies()))
 
 
 @pytest.mark.parametrize("gated", [False, True])

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
+from tests.support.agent.launcher import is_gone
 from tests.support.clusters.local import eventually, publish, run_replicas, weightline
 from weightline.client import Client
 from weightline.lab.blueprint import Kind
@@ -25,13 +26,6 @@ DAEMON = (
 
 def processes_of(cluster: LocalCluster, *names: str) -> list[psutil.Process]:
     return [psutil.Process(process.pid) for process in cluster.processes().find(names)]
-
-
-def is_gone(process: psutil.Process) -> bool:
-    try:
-        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 def states(cluster: LocalCluster) -> dict[str, str]:

@@ -5,10 +5,11 @@ import pytest
 from msgspec import to_builtins
 from msgspec.structs import replace
 
+from tests.support.policy.deployments import chat
 from tests.support.policy.scheduling import Fleet, holding
 from weightline.controller.sessions.agents import SILENT_AFTER_S
 from weightline.records import commands
-from weightline.records.deployments import Deployment, DeploymentChanges
+from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Phase
@@ -150,10 +151,6 @@ def test_replicas_of_a_deployment_that_the_backup_lacks_serve_until_it_is_made_a
     assert not fleet.ended
     fleet.run(2)
     assert (set(fleet.catalog.starts), set(fleet.ended)) == ({"s-m0", "s-m1"}, {"s-m2"})
-
-
-def chat(fleet: Fleet) -> Deployment:
-    return fleet.catalog.deployments["chat"]
 
 
 def stop(fleet: Fleet, *starts: Start) -> None:
