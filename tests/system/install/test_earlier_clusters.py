@@ -1,11 +1,12 @@
 """A cluster that any release made and filled opens whole, with its own folders and keys."""
 
+import json
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from tests.support.clusters.local import eventually
+from tests.support.clusters.local import PATIENCE_S, eventually, sha256_of_files
 from tests.support.clusters.real import RealCluster
 from tests.support.clusters.releases import (
     MACHINES,
@@ -20,6 +21,8 @@ from tests.support.clusters.releases import (
     stored,
     stored_formats,
 )
+from tests.support.clusters.sites import await_linked, further_cluster
+from weightline.client import Client
 
 
 @pytest.fixture(params=RELEASES)
@@ -57,4 +60,26 @@ def test_a_stopped_cluster_opens_whole(old: RealCluster) -> None:
         old.run("publish", version, source_of(old, version))
     old.join("late")
     old.await_ready("late")
+    check_it_founds_a_fleet(old)
     old.replace("c0", "c3")
+
+
+def check_it_founds_a_fleet(old: RealCluster) -> None:
+    """A new site runs a version that the earlier release saved, for a team and within its quota."""
+    old.run("site", "set", "--name", "paris", "--region", "eu")
+    site = "--same-origin-as", old.root / "c1", "--site", "ohio", "--region", "us"
+    with further_cluster(*site) as ohio, old.client() as admin:
+        admin.set_team("search", gpus=1)
+        file = json.loads((old.setup / "cluster.json").read_text())
+        file["token"] = admin.make_token("scaler", "start", team="search").token
+        (old.setup / "search.json").write_text(json.dumps(file))
+        ohio.join("far")
+        ohio.run("site", "join", old.run("site", "invite").strip())
+        await_linked(paris=old, ohio=ohio)
+        ohio.await_ready("far")
+        eventually(lambda: list(admin.at("ohio").teams()))
+        with Client.from_file(old.setup / "search.json") as client:
+            there = client.at("ohio")
+            started, refused = there.wait(there.start("cold:1", 2), PATIENCE_S)
+        assert (started.team, refused.reason.cause) == ("search", "over_quota")
+        assert sha256_of_files(started.model_dir) == sha256_of_files(source_of(old, "cold:1"))
