@@ -98,7 +98,7 @@ SOUND = [
 RESTART = [server(7, "died"), launch(8, process="y"), server(9, "load_ended", process="y")]
 NO_CATALOG = [fault(6, 20, "kill", "c0"), note(20, "no_catalog", asked=4.8, starts=["s"], old=[], **HOME)]
 SWAP = [
-    event(5.2, start(attachments={"sql": {"version": "v:2", "state": "attaching"}})),
+    call(5.2, "PUT /v1/deployments/d/attachments/sql", body={"version": "v:2"}, key="k"),
     server(5.3, "detached", name="sql", had=True),
 ]
 REVOKED = call(6, "DELETE /v1/tokens/t", reply={"unheard": []})
@@ -194,7 +194,7 @@ PLANTED = [
     ("reloaded_without_drain", [server(5.5, "load_began", is_first=False, version="v:2")]),
     ("attached_but_not_loaded", [*NO_CATALOG, *RESTART, call(25, ENDPOINTS, start())]),
     ("detached_without_drain", SWAP[1:]),
-    ("detached_without_drain", [event(5.1, start(id="other", machine="m1")), *SWAP]),
+    ("detached_without_drain", [*(call(at, ENDPOINTS, start(id="other")) for at in (5.1, 6)), *SWAP]),
     (
         "deadline_missed",
         [note(20, "deadline", machine="m0", by=18, meanwhile=None, **HOME), server(19, "member_alive")],

@@ -38,26 +38,23 @@ def _offered(start: Entry) -> dict[str, str]:
     return {name: one["version"] for name, one in shown if one["state"] == "attached"}
 
 
-def _lone_swaps(site: Site) -> set[tuple[str, str, str]]:
+def _is_lone_change(site: Site, start: Entry, name: str, at: float) -> bool:
     """A name changes its version with no drain if no other replica could take its requests."""
-    swaps, latest = set(), defaultdict(dict)
-    for _, events in itertools.groupby(site.here.of["event"], lambda event: event["id"].rpartition("-")[0]):
-        starts = [event["start"] for event in events]
-        had = {start["id"]: latest[start["deployment"]].get(start["id"], {}) for start in starts}
-        for start in starts:
-            latest[start["deployment"]][start["id"]] = _offered(start)
-        for start in starts:
-            for name, shown in start["attachments"].items():
-                version = shown["state"] == "attaching" and had[start["id"]].get(name)
-                if version and not any(name in other for other in latest[start["deployment"]].values()):
-                    swaps.add((start["id"], name, version))
-    return swaps
+    path = f"/v1/deployments/{start['deployment']}/attachments/{name}"
+    asked = {
+        call["key"]: call["body"]["version"] for call in site.here.calls(f"PUT {path}") if call["sent"] < at
+    }
+    before, after = set(), set()
+    for one in site.reads():
+        if one.start["deployment"] == start["deployment"] and (version := _offered(one.start).get(name)):
+            before |= {(one.start["id"], version)} if at - DRAIN_S < one.sent < one.at < at else set()
+            after |= {(one.start["id"], version)} if at < one.sent < one.at < at + DRAIN_S else set()
+    return bool({*list(asked.values())[-2:]} - {_offered(start)[name]}) and not before & after
 
 
 def attachments(record: FleetRecord) -> Iterator[Violation]:
     spans = _attached_spans(record)
     for site in record.sites.values():
-        undrained = _lone_swaps(site)
         for one in site.reads():
             start, drained_at = one.start, one.sent + DRAIN_S - CLOCKS_S
             for (name, version), seat in itertools.product(_offered(start).items(), seats(start)):
@@ -69,7 +66,7 @@ def attachments(record: FleetRecord) -> Iterator[Violation]:
                 elif (
                     start["deployment"]
                     and until < drained_at
-                    and (start["id"], name, version) not in undrained
+                    and not _is_lone_change(site, start, name, until)
                 ):
                     yield Violation("detached_without_drain", what)
 
