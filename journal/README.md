@@ -146,6 +146,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [honest-benchmarks](honest-benchmarks.md) | Full disks that are as slow as their links, for any release | |
 | [lab-sites](lab-sites.md) | Narrow, long links between sites without root, and what a site costs | |
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
+| [manual-from-the-code](manual-from-the-code.md) | Generating the reference, and running the commands of the runbooks | |
 
 ## Bugs
 
