@@ -139,6 +139,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | Entry | Subject | Superseded |
 |---|---|---|
 | [fault-testing](fault-testing.md) | The fault suite, and what it found | |
+| [record-check](record-check.md) | Every promise, and one check of all features together in a fleet | |
 | [undiagnosed-failures](undiagnosed-failures.md) | Failures of tests that 0.5.0 left unexplained | |
 | [fault-testing-pods](fault-testing-pods.md) | Pods under faults, and a review of the Kubernetes code | |
 | [simulating-faults](simulating-faults.md) | The seeded simulation of real controllers | |

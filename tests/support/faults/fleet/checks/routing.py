@@ -44,12 +44,17 @@ def _is_lone_change(site: Site, start: Entry, name: str, at: float) -> bool:
     asked = {
         call["key"]: call["body"]["version"] for call in site.here.calls(f"PUT {path}") if call["sent"] < at
     }
-    before, after = set(), set()
-    for one in site.reads():
-        if one.start["deployment"] == start["deployment"] and (version := _offered(one.start).get(name)):
-            before |= {(one.start["id"], version)} if at - DRAIN_S < one.sent < one.at < at else set()
-            after |= {(one.start["id"], version)} if at < one.sent < one.at < at + DRAIN_S else set()
-    return bool({*list(asked.values())[-2:]} - {_offered(start)[name]}) and not before & after
+    for sightings in site.here.sightings.values():
+        near = [one for one in sightings if abs(one.at - at) < DRAIN_S]
+        if (
+            near
+            and near[0].at < at < near[-1].sent
+            and all(
+                one.start["deployment"] == start["deployment"] and name in _offered(one.start) for one in near
+            )
+        ):
+            return False
+    return bool({*list(asked.values())[-2:]} - {_offered(start)[name]})
 
 
 def attachments(record: FleetRecord) -> Iterator[Violation]:
