@@ -10,18 +10,24 @@ LONGEST = [
     TESTS / name
     for name in (
         "system/faults/test_storms.py",
-        "simulation/test_cluster.py",
-        "system/agent/test_as_ordinary_user.py",
         "system/kubernetes/test_real_kubelet.py",
+        "system/agent/test_as_ordinary_user.py",
+        "simulation/test_cluster.py",
+        "system/kubernetes/test_container_starts.py",
+        "system/manual/test_recovery_runbooks.py",
         "system/faults/test_sites.py",
         "system/kubernetes/test_node_changes.py",
+        "simulation/test_deployments.py",
+        "system/manual/test_routine_runbooks.py",
         "system/faults/test_faults.py",
-        "system/kubernetes/test_container_starts.py",
-        "system/faults/test_pods.py",
         "system/kubernetes/test_controller_pods.py",
+        "simulation/test_groups.py",
+        "system/faults/test_pods.py",
+        "system/faults/test_groups.py",
+        "system/faults/test_reloads.py",
     )
 ]
-"""The files that take minutes, longest first."""
+"""The files that take minutes, with the longest near the front."""
 LONGEST_BEGUN_BY = 0.6
 
 
