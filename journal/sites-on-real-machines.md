@@ -29,7 +29,7 @@ and bursts followed within a minute or so of each other at first. Each row is on
 | Half-full disks | The same | 45 to 49 | 1.00 |
 | Full disks | The same | 48 to 53 | 1.00 |
 | The origin's own site alone | The same | 44 | 1.00 |
-| Narrow links, twice | 30 Mbit/s, 6 MiB/s: a floor of 53 s | 84 to 121; 94 to 107 | 3.7; 1.4, and more after the first sites had counted |
+| Narrow links, twice | 30 Mbit/s, 6 MiB/s: a floor of 53 s | 84 to 121; 94 to 107 | 3.7; 1.4 |
 | One feeding site cut off for 50 s, and another without power for 22 s, both from 20 s on | 100 Mbit/s, 12 MiB/s | The other six: 49 to 64. The two: 95 and 84 | 4.6 |
 | Two sites lose power after 62 s, one with 12 servers running on unsynced copies | 100 Mbit/s, 2 MiB/s | The other six: 72 to 110. The two served again 150 s after the power returned | 6.7 |
 
@@ -37,7 +37,7 @@ The origin's copies include proofs of evicted versions.
 
 ## The answers
 
-**Relaying holds up while the machines' links have room.** The farthest site, five hops and 340 ms from the origin, ended 3 to 5 s after the first, with 1.00 to 1.02
+**Relaying holds up while the machines' links have room.** The farthest site, several hops and 340 ms from the origin, ended 3 to 5 s after the first, with 1.00 to 1.02
 copies into each site. Loss made no visible difference. But the fastest sites took 1.6 to 1.8 of their floors, and the slowest 0.9 to 1.0.
 Our first guess was that the origin's reader was paced too low. The lone site next to the origin took as long, with most of its cores 90 to 99% busy at 42 Mbit/s,
 and on one machine the tunnel had used four times the agent's processor time. So that limit was the trial's own, and two cores a machine would have been the right size.
