@@ -29,11 +29,11 @@ client. Servers lock a file for each GPU, hash every copy that they are given, a
 Faults are dealt from shuffled decks, and a run goes on until all 35 kinds have occurred. Controllers and agents are killed,
 crashed, paused, cut off in either direction, and given full, old and empty disks. Whole sites are frozen, powered off,
 brought back with old or empty machines, cut off, left without a catalog while their servers crash, and flooded over 2,400
-connections. The summary counts each feature and fault. Its line `never occurred` must be empty for a pass to mean anything.
+connections. The summary counts each feature and fault. A pass says nothing of what its line `never occurred` names, so run more seeds until all has.
 
 The record is divided by site, so that the checks of a lone cluster, of groups and of reloads judge each site unchanged. They
 are not told of cuts between sites or of floods, so neither excuses anything. A second, separate checker would have repeated
-about 1,000 lines. `tests/unit/fault_checks/test_fleet_checks.py` plants 63 violations in a sound record. No live run is in
+about 1,000 lines. `tests/unit/fault_checks/test_fleet_checks.py` plants 64 violations in a sound record. No live run is in
 the test suite, since dealing every fault once takes three minutes of six cores.
 
 ## The promises

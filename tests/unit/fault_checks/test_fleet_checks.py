@@ -194,6 +194,7 @@ PLANTED = [
     ("reloaded_without_drain", [server(5.5, "load_began", is_first=False, version="v:2")]),
     ("attached_but_not_loaded", [*NO_CATALOG, *RESTART, call(25, ENDPOINTS, start())]),
     ("detached_without_drain", SWAP[1:]),
+    ("detached_without_drain", [event(5.1, start(reason=reason("not_ready", "reloading"))), *SWAP]),
     ("detached_without_drain", [*(call(at, ENDPOINTS, start(id="other")) for at in (5.1, 6)), *SWAP]),
     (
         "deadline_missed",

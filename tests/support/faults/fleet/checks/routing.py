@@ -44,6 +44,9 @@ def _is_lone_change(site: Site, start: Entry, name: str, at: float) -> bool:
     asked = {
         call["key"]: call["body"]["version"] for call in site.here.calls(f"PUT {path}") if call["sent"] < at
     }
+    *_, last = (one.start for one in site.here.sightings[start["id"]] if one.at < at or one.start is start)
+    if last["state"] != "running" or last["reason"]:
+        return False  # It had left the endpoints, so its drain would have cost nothing.
     for sightings in site.here.sightings.values():
         near = [one for one in sightings if abs(one.at - at) < DRAIN_S]
         if (
