@@ -4,16 +4,21 @@ import asyncio
 import socket
 import threading
 from collections.abc import AsyncIterator
+from contextlib import closing
 from dataclasses import dataclass, field
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.transfer.rig import Machine, Model, Rig, until
+from weightline.lab.weights import weights
 from weightline.net.pki.authority import Authority
 from weightline.records.crossings import Passage, Visit
 from weightline.records.plans import Crossing, FetchPlan, Peer, Route
+from weightline.transfer.border import relaying
+from weightline.transfer.frames import ENCODINGS, Kind
 from weightline.transfer.service import Fetch
+from weightline.transfer.wire import ChunkRequest, Hello, frame_of
 
 
 @dataclass
@@ -74,6 +79,52 @@ async def test_a_copy_crosses_whole_and_is_counted(
     assert received.site == "home"
     assert size <= received.received_bytes <= sent["away"].sent_bytes
     assert ("origin" in sent) == (source == "the origin")
+
+
+@pytest.mark.parametrize("source", ["plain", "packed", "the origin"])
+async def test_no_byte_of_a_wrong_chunk_is_passed_on(
+    rig: Rig, border: Border, source: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model = await rig.publish({"w": weights("bf16", 3 * 65536, 1)}, "floats:1")
+    holder, digest, read = await rig.machine(), model.digest("w"), relaying._read
+    holder.transfers.context.encodings = ENCODINGS if source == "packed" else ENCODINGS[:1]
+    holder.hold(model)
+    with open(holder.path(digest), "r+b") as file:
+        file.seek(100_000)
+        file.write(b"rot")
+
+    async def read_with_rot(context: object, file: object, index: int) -> bytes:
+        return (await read(context, file, index))[:: -1 if index == 1 else 1]
+
+    def sizes_of_answers() -> list[int]:
+        """It does not ask for the chunk list, which a stripe may have from another."""
+        streams, sizes = border.visitor.transfers.context.streams, []
+        with closing(streams.connect(border.peer, 45, version="floats:1")) as stream:
+            stream.send(
+                [frame_of(Hello("r", None, ENCODINGS)), frame_of(ChunkRequest(digest, 0, 3, True, True))]
+            )
+            while len(sizes) < 3:
+                if (frame := stream.receive_one(65536)).kind != Kind.MESSAGE:
+                    sizes.append(len(frame.body))
+        return sizes
+
+    monkeypatch.setattr(relaying, "_read", read_with_rot)
+    inner = None if source == "the origin" else holder.peer
+    border.passage = replace(border.passage, files=model.manifest.files, source=inner)
+    before, wrong, after = await asyncio.to_thread(sizes_of_answers)
+    assert wrong == 0
+    assert all(0 < size < 60_000 if source == "packed" else size == 65536 for size in (before, after))
+
+
+async def test_a_machine_behind_a_gateway_learns_of_its_damage(
+    rig: Rig, model: Model, border: Border
+) -> None:
+    holder, digest = await rig.machine(), model.digest("one-chunk")
+    holder.hold(model)
+    holder.path(digest).write_bytes(bytes(65536))
+    border.passage = replace(border.passage, source=holder.peer)
+    border.fetch(model)
+    await until(lambda: holder.damaged)
 
 
 async def test_a_site_cannot_speak_for_another(rig: Rig, model: Model, border: Border) -> None:

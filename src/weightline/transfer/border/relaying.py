@@ -1,7 +1,4 @@
-"""Passing on chunks that a gateway does not have, so that it needs no room on its disk. Raises OSError.
-
-It checks no hash, since the receiver does.
-"""
+"""Passing on chunks that a gateway does not have, so that it needs no room on its disk. Raises OSError."""
 
 import time
 from collections import deque
@@ -10,11 +7,11 @@ from concurrent.futures import Future, wait
 
 from msgspec.structs import replace
 
-from weightline.common.chunks import HASH_BYTES
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.transfer.border.checkpoint import Checkpoint
 from weightline.transfer.context import TransferContext
-from weightline.transfer.frames import Frame, Kind, ProtocolError
+from weightline.transfer.frames import Frame, Kind
 from weightline.transfer.stream import Stream
 from weightline.transfer.upload import IDLE_S, next_message
 from weightline.transfer.wire import (
@@ -38,23 +35,22 @@ def relay(
 ) -> None:
     """From the machine at the other end of `inner`, which is in that rack."""
     outer.timeout_s = IDLE_S
-    unanswered, most_bytes = 0, MAX_MESSAGE_BYTES
+    checkpoint = Checkpoint(files)
     while True:
         if (
             frame := outer.receive(MAX_MESSAGE_BYTES, 0)
-            if unanswered
+            if checkpoint.awaits_answers
             else outer.receive_one(MAX_MESSAGE_BYTES)
         ):
-            message = next_message(frame, files)
-            if isinstance(message, Hello):
-                message = replace(message, rack=context.config.rack)
-            elif isinstance(message, ChunkRequest):
-                file, unanswered = files[message.digest], unanswered + max(message.count, 0)
-                most_bytes = max(most_bytes, file.chunk_bytes, _chunk_count(file) * HASH_BYTES)
-            inner.send([frame_of(message)])
-        elif frame := inner.receive(most_bytes, LOOK_S):
-            unanswered -= frame.kind != Kind.MESSAGE
-            _pass_on(context, outer, frame, rack)
+            match next_message(frame, files):
+                case Hello() as hello:
+                    inner.send([frame_of(replace(hello, rack=context.config.rack))])
+                case ChunkRequest() as request:
+                    inner.send([*map(frame_of, checkpoint.requests_for(request))])
+                case message:
+                    inner.send([frame_of(message)])
+        elif frame := inner.receive(max(checkpoint.most_bytes, MAX_MESSAGE_BYTES), LOOK_S):
+            _pass_on(context, outer, checkpoint.cleared(frame), rack)
 
 
 def relay_origin(context: TransferContext, outer: Stream, files: Mapping[str, FileEntry]) -> None:
@@ -62,18 +58,19 @@ def relay_origin(context: TransferContext, outer: Stream, files: Mapping[str, Fi
     outer.timeout_s = IDLE_S
     wanted: deque[tuple[FileEntry, int]] = deque()
     reads: deque[Future[bytes]] = deque()
-    keepalive_at = 0.0
+    checkpoint, keepalive_at = Checkpoint(files), 0.0
     try:
         while True:
             if not (wanted or reads):
-                wanted += _pieces_in(outer.receive_one(MAX_MESSAGE_BYTES), files)
+                wanted += _pieces_in(outer.receive_one(MAX_MESSAGE_BYTES), files, checkpoint)
                 keepalive_at = time.monotonic() + KEEPALIVE_S
             elif wanted and len(reads) < ORIGIN_READS:
                 reads.append(context.origin_reader.submit(_read(context, *wanted.popleft())))
             elif not wanted and (frame := outer.receive(MAX_MESSAGE_BYTES, 0)):
-                wanted += _pieces_in(frame, files)
+                wanted += _pieces_in(frame, files, checkpoint)
             elif wait([reads[0]], LOOK_S).done:
-                _pass_on(context, outer, Frame(Kind.PIECE, reads.popleft().result()), None)
+                piece = Frame(Kind.PIECE, reads.popleft().result())
+                _pass_on(context, outer, checkpoint.cleared(piece), None)
                 keepalive_at = time.monotonic() + KEEPALIVE_S
             elif time.monotonic() >= keepalive_at:
                 outer.send([frame_of(Keepalive())])
@@ -86,13 +83,16 @@ def relay_origin(context: TransferContext, outer: Stream, files: Mapping[str, Fi
             read.cancel()
 
 
-def _pieces_in(frame: Frame, files: Mapping[str, FileEntry]) -> list[tuple[FileEntry, int]]:
+def _pieces_in(
+    frame: Frame, files: Mapping[str, FileEntry], checkpoint: Checkpoint
+) -> list[tuple[FileEntry, int]]:
     if not isinstance(request := next_message(frame, files), ChunkRequest):
         return []
-    file, end = files[request.digest], request.first + request.count
-    if request.first < CHUNK_LIST or end > _chunk_count(file):
-        raise ProtocolError("there is no such piece")
-    return [(file, index) for index in range(request.first, end)]
+    return [
+        (files[each.digest], index)
+        for each in checkpoint.requests_for(request)
+        for index in range(each.first, each.first + each.count)
+    ]
 
 
 async def _read(context: TransferContext, file: FileEntry, index: int) -> bytes:
@@ -103,12 +103,10 @@ async def _read(context: TransferContext, file: FileEntry, index: int) -> bytes:
     return b"".join([buffer async for buffer in context.origin.read(file, offset, length, True)])
 
 
-def _pass_on(context: TransferContext, outer: Stream, frame: Frame, from_rack: str | None) -> None:
+def _pass_on(context: TransferContext, outer: Stream, frame: Frame | None, from_rack: str | None) -> None:
+    if frame is None:
+        return
     size = len(frame.body)
     due = max(context.inbound.reserve(size, 0, from_rack), context.outbound.reserve(size, 0, ""))
     time.sleep(max(due - time.monotonic(), 0))
     outer.send([frame])
-
-
-def _chunk_count(file: FileEntry) -> int:
-    return -(-file.bytes // file.chunk_bytes)
