@@ -267,7 +267,6 @@ class Fetch:
             self._why_outranked(now),
             self._rank == 1,
             sum(each.wire_bytes_per_s for each in rates) / plain_bytes_per_s if plain_bytes_per_s else 1.0,
-            self._context.cores.cores,
         )
 
     def _why_outranked(self, now: float) -> Reason | None:

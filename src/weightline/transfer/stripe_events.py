@@ -32,8 +32,6 @@ class Observed:
     """Starts on other machines wait for what this one forwards, but none waits here."""
     packed_share: float = 1.0
     """The part of their plain size that chunks from peers take on the link."""
-    cores: float = 0.0
-    """How many the agent's transfers may use."""
 
 
 @dataclass(slots=True)

@@ -198,7 +198,7 @@ class StripeMachine:
         # A stream to another site has many connections of its own.
         if isinstance(self.reading, Peer) and not self.reading.crossing and around.stripes:
             share = around.share_bytes_per_s if around.capped else math.inf
-            if self._width.review(around.stripes, share, now, around.cores):
+            if self._width.review(around.stripes, share, now):
                 self._actions.append(events.Widen(self._width.connections))
         # Ranges that are asked for together all end late, and the sites below never make that time up.
         even = self.router.route.site_bytes_per_s / max(sum(map(bool, self._stripes.lacking_bytes)), 1)

@@ -2,9 +2,6 @@
 
 Nothing tells a receiver that each connection is capped, or short of window on a long path. So it tries twice
 as many, and keeps them if the whole machine then receives more. Merely taking from other stripes is no gain.
-
-Each connection also has one thread at either end. So a stripe whose thread is never idle takes a connection
-for each core that falls to it.
 """
 
 import math
@@ -24,10 +21,6 @@ LEAST_BYTES_PER_S = 10e6
 LEAST_LEFT_S = 1.0
 STARVED = 0.2
 FULL = 0.9
-BUSY_LOOK_S = 0.04
-LEAST_BUSY_BYTES_PER_S = 150e6
-"""A thread that is busy with less is short of a core, and more threads would only wait with it."""
-LEAST_BUSY_LEFT_S = 0.2
 
 
 class Width:
@@ -41,15 +34,9 @@ class Width:
         self._next_at = -math.inf
         self._pause_s = FIRST_PAUSE_S
 
-    def review(
-        self, stripes: Sequence[StripeState], share_bytes_per_s: float, now: float, cores: float = 0
-    ) -> bool:
+    def review(self, stripes: Sequence[StripeState], share_bytes_per_s: float, now: float) -> bool:
         """Returns whether the number has changed. The share is infinite unless the link's rate is given."""
         own, total, was = stripes[self._stripe], sum(each.bytes_per_s for each in stripes), self.connections
-        threads = min(int(cores / len(stripes)), MOST_CONNECTIONS)
-        if was < threads and self._needs_threads(own, share_bytes_per_s):
-            self.connections, self._before, self._next_at = threads, None, now + TRIAL_S
-            return True
         if now < self._next_at or own.measured_s < FIRST_LOOK_S:
             return False
         if before := self._before:
@@ -67,14 +54,6 @@ class Width:
             self.connections *= 2
             self._before, self._next_at = (own.bytes_per_s, total), now + TRIAL_S
         return self.connections != was
-
-    def _needs_threads(self, own: StripeState, share_bytes_per_s: float) -> bool:
-        return (
-            own.lacks_processor
-            and own.measured_s >= BUSY_LOOK_S
-            and LEAST_BUSY_BYTES_PER_S <= own.bytes_per_s < FULL * share_bytes_per_s
-            and own.lacking_bytes > LEAST_BUSY_LEFT_S * own.bytes_per_s
-        )
 
     def _may_gain(self, own: StripeState, share_bytes_per_s: float) -> bool:
         return (

@@ -45,20 +45,6 @@ def test_no_connection_is_tried_that_could_not_help(found: list[int]) -> None:
     assert set(found) == {1}
 
 
-@pytest.mark.parametrize(
-    ("cores", "rate", "share", "expected"),
-    [(16, 600, math.inf, 2), (8, 600, math.inf, 1), (16, 600, 600 * MB, 1), (16, 50, math.inf, 1)],
-    ids=["cores to spare", "none to spare", "its link is full", "an overloaded machine"],
-)
-def test_a_busy_stripe_takes_a_connection_for_each_of_its_cores(
-    cores: int, rate: int, share: float, expected: int
-) -> None:
-    it, feeds = Width(0), [StripeState(10**12, "m", rate * MB, 0.0, 0.8, lacks_processor=True)] * 8
-    for step in range(100):
-        it.review(feeds, share, step / 10, cores)
-        assert it.connections == expected
-
-
 async def test_capped_connections_are_joined_by_more(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(width, "LEAST_BYTES_PER_S", 1)
     model = await rig.publish({"w": noise(12 * MB)})
