@@ -143,9 +143,7 @@ class Hosts:
             starts = {
                 (start.id, start.machine) for start in client.starts(deployment="demo", state="running")
             }
-        ids = {start_id for start_id, _ in starts}
-        running = psutil.process_iter(["environ"])
-        return starts, {p.pid for p in running if (p.info["environ"] or {}).get("WEIGHTLINE_START_ID") in ids}
+        return starts, processes_of({start_id for start_id, _ in starts})
 
     @contextmanager
     def no_server_stops(self) -> Iterator[None]:
@@ -165,6 +163,11 @@ class Hosts:
             assert all(sha256_of_files(start.model_dir) == sha256_of_files(source) for start in starts)
             client.stop(start.id for start in starts)
             eventually(lambda: all(client.get_start(start.id).state == "stopped" for start in starts))
+
+
+def processes_of(start_ids: set[str]) -> set[int]:
+    running = psutil.process_iter(["environ"])
+    return {p.pid for p in running if (p.info["environ"] or {}).get("WEIGHTLINE_START_ID") in start_ids}
 
 
 def _for_host(number: int, text: str) -> str:

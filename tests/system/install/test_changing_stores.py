@@ -2,22 +2,26 @@
 
 from tests.support.clusters.local import eventually, sha256_of_files, write_model
 from tests.support.clusters.real import real_cluster
+from tests.support.manual.hosts import MACHINES, processes_of
 
 
 def test_a_store_with_servers_cannot_be_left(tmp_path):
     with real_cluster(controllers=1) as real, real.client() as client:
 
-        def start(version):
-            source = write_model(tmp_path / version, {"a.bin": 3_000_000}, version)
-            client.publish(version, source)
-            (started,) = client.wait(client.start(version, replicas=1))
-            assert started.state == "running"
-            assert sha256_of_files(started.model_dir) == sha256_of_files(source)
-            return started
+        def start_everywhere(version):
+            source = write_model(tmp_path / version, {"a.bin": 3_000_000, "b/c.txt": 10}, version)
+            client.publish(version, source, warm=0)
+            starts = client.wait([s for name in MACHINES for s in client.start(version, machine=name)])
+            assert {start.machine: start.state for start in starts} == dict.fromkeys(MACHINES, "running")
+            assert all(sha256_of_files(start.model_dir) == sha256_of_files(source) for start in starts)
+            return {start.id for start in starts}
 
-        real.join("gpu1")
-        real.await_ready("gpu1")
-        first = start("first:v1")
+        for name in MACHINES:
+            real.join(name)
+        real.await_ready(*MACHINES)
+        first = start_everywhere("first:v1")
+        before = processes_of(first)
+        assert len(before) >= 3
         config, store = real.root / "gpu1/config.toml", real.root / "gpu1/store"
         real.stop("gpu1")
         real.start("agent", "gpu1", "--store", tmp_path / "other")
@@ -27,5 +31,6 @@ def test_a_store_with_servers_cannot_be_left(tmp_path):
         assert f"servers still run from {store}" in real.failure("gpu1")
         real.start("agent", "gpu1", "--store", store, "--label", "store=kept")
         eventually(lambda: client.get_machine("gpu1").labels == {"store": "kept"})
-        start("kept:v1")
-        assert client.get_start(first.id).state == "running"
+        start_everywhere("kept:v1")
+        assert {client.get_start(each).state for each in first} == {"running"}
+        assert processes_of(first) == before
