@@ -40,6 +40,25 @@ Unless it says otherwise, each figure is one live run of `python -m bench.sites`
 
 Changes that share a row were not timed apart.
 
+## Checking at the gateway
+
+A gateway with no copy left the hashes to the receiver. Nothing wrong was ever stored, but wrong chunks crossed the link between sites. It now follows each visit's requests, and checks every answer.
+It asks its source for a file's chunk list if the visitor has not, since a stripe may have that from another.
+
+Ending the connection at a wrong chunk would look like a fault of the network, and the damaged holder would never be told. So the chunk goes as an empty frame, which fails the visitor's own check and draws its usual complaint.
+
+`bench.sites.long_path --near --gb 1.5` has all machines in one process. These are MB/s in three alternating rounds, on a host whose load was between 14 and 47:
+
+| Each on top of the last | From the gateway's own copy | Relayed |
+|---|---|---|
+| Unchecked | 208, 538, 551 | 318, 354, 373 |
+| **Checked** | 759, 646, 703 | 430, 376, 252 |
+| Large frames are sealed without the interpreter lock | 817, 738, 293 | 517, 417, 125 |
+| A lane's reader waits for a whole segment | 795, 781, 719 | 399, 542, 470 |
+
+The check does not touch the first column, so its first two rows show the noise. The check's cost and the gains of the last two rows are all within that, and those two were not shipped.
+No run carried more than 260 MB in its first second, and one carried 1,285 MB in its second, so a short fetch loses most to its slow beginning. Its cause was not looked for.
+
 ## Wrong guesses
 
 - We expected the trees among sites to be the hard part. Nearly all the loss was at the origin. Ranges that share a narrow link all end late and together, which inflated the measured rate, and so the next window.

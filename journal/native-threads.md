@@ -85,6 +85,26 @@ Dropping the nominal rate would hide a slow machine in a small burst. So each st
 - **An agent's first fetch lost 0.1 s,** because every stripe's thread read the native sources again to find the library.
 - **Further connections and mappings** both slowed a saturated relay, as said above and in [fresh-pages](fresh-pages.md).
 
+## BF16 on 16 cores
+
+Over half of the cores were idle, because eight stripes have eight threads that receive, and those mostly send as well. Figures are from `bench.transfer.relay --gib 4 --fresh --cores 16 bf16`,
+on a Xeon virtual machine of 32 cores whose load was between 14 and 30. Each is the median of three runs, with the range. Only the first two rows alternated.
+
+| Relay | GB/s | s a GB | Busy cores | Chunks forwarded as they came |
+|---|---|---|---|---|
+| **8 stripes** | 3.3 (2.3-3.6) | 1.95 (1.88-2.12) | 6.4 | 94% |
+| A busy stripe takes a connection for each core that falls to it | 2.8 (2.6-3.6) | 2.41 (2.36-2.60) | 6.8 | 41% |
+| **8 stripes,** some minutes later | 4.1 (3.3-4.3) | 1.69 (1.66-1.79) | 6.9 | 92% |
+| 16 stripes | 5.1 (5.0-5.1) | 2.34 (2.23-2.34) | 11.9 | 50% |
+| 8 stripes, `--leaf` | 5.3 (5.1-5.7) | 1.22 (1.21-1.29) | 6.5 | |
+| 16 stripes, `--leaf` | 6.1 (5.3-6.8) | 1.75 (1.50-1.99) | 10.7 | |
+
+I expected twice the threads to give nearly twice the rate. The second row was committed and then taken back. Its chunks arrive out of order, and probably beyond the few that a sender is handed, so most are read back and packed again.
+Sixteen stripes gain a quarter for 38% more processor time, and the planner would have to know every machine's cores, so that was not shipped either.
+
+Threads alone cannot reach 12.5 GB/s here: that allows 1.28 s a GB with all sixteen cores busy. In a profile of the receiving threads, the largest cost was readying huge pages.
+It was 1.4 times that of receiving or of hashing, and 1.8 times that of writing or of unpacking. Time spent waiting for a file's write lock was not measured.
+
 ## What is left
 
 - A chunk of 2 MiB does not fit a core's own cache. Sealing and sending it in smaller records was not tried.
