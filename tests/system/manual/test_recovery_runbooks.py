@@ -1,6 +1,8 @@
 """The runbooks for lost controllers work as they are written, and stop no server."""
 
 import shutil
+import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -23,6 +25,13 @@ def lose_the_controllers(hosts: Hosts) -> None:
     for name in CONTROLLERS:
         hosts.nodes.stop(name)
         shutil.rmtree(hosts.folder(name))
+
+
+def keys_and_settings(origin: Path) -> dict[str, bytes]:
+    """Every file of an origin's folder, other than what it stores."""
+    stored = origin / tomllib.loads((origin / "config.toml").read_text())["dir"]
+    files = (path for path in origin.rglob("*") if stored not in path.parents and path.is_file())
+    return {str(path.relative_to(origin)): path.read_bytes() for path in files}
 
 
 def test_restoring_and_then_reopening_without_a_controller_and_replacing_one(hosts):
@@ -52,10 +61,9 @@ def test_a_drill_and_then_a_takeover(hosts):
     origin = hosts.folder("origin")
     (origin / "config.toml").write_text(f"# Edited.\n{(origin / 'config.toml').read_text()}")
     hosts.follow("install.md", "Make the keys", "Start the controllers")
-    made = hosts.nodes.setup / "origin"
-    wanted = {str(path.relative_to(made)): path.read_bytes() for path in made.rglob("*") if path.is_file()}
-    wanted["config.toml"] = (origin / "config.toml").read_bytes()
+    wanted = keys_and_settings(hosts.nodes.setup / "origin")
+    wanted |= {kept: (origin / kept).read_bytes() for kept in ("config.toml", "store-folder")}
     hosts.follow("take-over.md")
-    assert {name: (origin / name).read_bytes() for name in wanted} == wanted
+    assert keys_and_settings(origin) == wanted
     hosts.follow("machines.md", "Enrol a machine again")
     hosts.follow("back-up-and-restore.md", "After a restore")

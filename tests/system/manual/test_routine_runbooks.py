@@ -122,9 +122,15 @@ def test_replacing_the_authorities(hosts, tmp_path):
     assert not nodes.admits(forged.folder, "ctl2", 7402)
     assert not any(stolen.pem in path.read_bytes() for path in nodes.root.glob("*/**/*ca.pem"))
 
+    hosts.follow("machines.md", "Add a machine")
+    nodes.join("newcomer", join=nodes.host("ctl1"), gpus=0)
+    nodes.await_ready("newcomer")
+    nodes.run("drain", "newcomer", "--wait")
+    nodes.run("forget", "newcomer")
+    nodes.stop("newcomer")
+
 
 def test_rebooting_a_machine_and_removing_it_and_enrolling_it_again(shared_hosts):
-    """It comes last, so that a new join token is also tried under the new authorities."""
     key = shared_hosts.folder("gpu1") / "credentials/key.pem"
     before = key.read_text()
     shared_hosts.follow("machines.md", on=[1])
