@@ -25,7 +25,7 @@ Now the agent reads the state of its oldest disk threads from `/proc` twice a se
 
 ## Figures
 
-The workload is that of `python -m bench.many_versions`. Agent, controller, origin and clients shared four cores of a machine whose load was 36 to 66 on 32 cores, so read these as sizes. Most are single runs.
+The workload is that of `python -m bench.agent.many_versions`. Agent, controller, origin and clients shared four cores of a machine whose load was 36 to 66 on 32 cores, so read these as sizes. Most are single runs.
 
 | After | 300 versions | 3,000 | A cold start of 20 MB amid 300; amid 3,000 |
 |---|---|---|---|
@@ -91,3 +91,20 @@ On busy cores it was worse, since a wait for a core during a step counted as res
 
 So cheaper scans alone gain almost nothing, because pacing turns them into more steps. Every step still scans all pins, and the targets are still missed.
 Alone on four calmer cores, 300 then took 6.5 and 6.6 s, with 5.4 s of the agent's time and cold starts of 0.68 and 0.42 s. That is within the earlier range, so the gain is shown only on busy cores.
+
+## A profile on starved cores
+
+One run of 1,000 at a host load of 71, with py-spy sampling the holder of the interpreter lock, took 115 s, with 26 s of the agent's time and 35 s of the controller's. The samples include waits for a core, so read the shares as sizes.
+
+| Where | Share of its samples |
+|---|---|
+| The agent: steps | 42% |
+| The agent: building and sending reports | 22% |
+| The agent: reading and decoding messages | 11% |
+| The agent: all threads of the disk and the fetch | 12% |
+| The controller: guidance, of which half plans trees for a single receiver | 42% |
+| The controller: the sweep of waiting starts; sending orders | 8%; 7% |
+
+So three quarters of the agent's samples handle whole states, and indexes within a step could remove at most the first row. Linear time also needs orders and reports that carry only changes. That is not built.
+
+One small waste remains: each step lists a waiting pin's unread copies even after the second in which they would be read first. That listing took about 3% of the agent's samples.
