@@ -145,6 +145,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [simulating-faults](simulating-faults.md) | The seeded simulation of real controllers | |
 | [stand-ins](stand-ins.md) | Passing the world in, the fakes that remain, and the size of an install | |
 | [honest-benchmarks](honest-benchmarks.md) | Full disks that are as slow as their links, for any release | |
+| [figures-of-0.5.0](figures-of-0.5.0.md) | Bursts of 0.5.0 on one host, and on 50 and 1,000 separate machines | |
 | [lab-sites](lab-sites.md) | Narrow, long links between sites without root, and what a site costs | |
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
 | [manual-from-the-code](manual-from-the-code.md) | Generating the reference, and running the commands of the runbooks | |

@@ -36,7 +36,7 @@ The burst is of commit `ac74338`, and the other cases are of `c88c417`. Both cam
 
 | Case | Command | 0.6.0 | 0.5.0 |
 |---|---|---|---|
-| [Standard burst](../docs/reference/performance.md#cold-starts-on-one-host), p99 over the floor | `python bench/play.py standard-burst --seed 5101` | 1.430, 1.125, 1.181 | 1.122, 1.098, 1.101 |
+| [Standard burst](figures-of-0.5.0.md#cold-starts-on-one-host), p99 over the floor | `python bench/play.py standard-burst --seed 5101` | 1.430, 1.125, 1.181 | 1.122, 1.098, 1.101 |
 | The origin's traffic in it, in copies of the model | | 2.01, 2.00, 2.00 | 1.00, 1.00, 1.00 |
 | Mixed traffic on 64 machines with full disks, mean wait in seconds | `python bench/play.py mixed-lab --seed 2 --days 1` | 0.55, 0.45, 0.48 | 0.53, 0.43, 0.40 |
 | The same, p99 | | 7.0, 6.7, 6.7 | 6.6, 6.6, 6.6 |
