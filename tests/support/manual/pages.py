@@ -28,6 +28,7 @@ class Command:
     def is_shown_by(self, output: str) -> bool:
         texts = (_VARYING.sub("_", text).replace(" (leader)", "") for text in (self.shows, output))
         wanted, got = (" ".join(text.split()) for text in texts)
+        wanted = re.sub(r"^\.\.\. ", "...", wanted)  # It stands for lines of progress, which may not come.
         return doctest.OutputChecker().check_output(wanted, got, doctest.ELLIPSIS)
 
 
