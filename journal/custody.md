@@ -144,3 +144,292 @@ Where one or two holders mean to keep the version, the other custodians still wa
 
 That is the likely cause of the standard burst's tail on 44 machines. With seed 7 on four cores, its p99 was 1.58 and 1.40 floors, and 1.39 without these changes, where the simulator says 1.12 for both.
 In the traced run, 12 of 40 machines had to ask for room. The last seven began their fetches 5.4 to 8.9 s late, and then took 21.7 to 21.9 s like the others.
+
+## Two changes that are not shipped
+
+On [separate machines](sites-on-real-machines.md), custody was still in front of bursts in small, full sites. We tried two changes. A disk that is over half full makes room ready for all of the largest version,
+and a custodian that needs room has senior sites' custodians counted at once. These are their simulated p99s together, in floors, as the mean and range of six seeds that nothing was tuned on.
+
+| Workload | Before | After |
+|---|---|---|
+| `sites-burst`, the worst site | 1.51 (1.31 to 1.76) | 1.32 (1.25 to 1.48) |
+| The standard burst on 44 machines | 1.12 (1.08 to 1.14) | 1.08 (1.03 to 1.13) |
+| `ramp-amid-traffic` on 33 machines | 1.46 (1.13 to 2.30) | 1.21 (1.03 to 1.76) |
+
+No live run confirmed the gain, their cost at the origin is unmeasured, and the fault suite has not run on them, so they are left out.
+One live standard burst on 77 machines did not support our guess that feeders wait for room. All machines lost 0.6 s before the fetch, 1.4 s in it and 2.1 s in launching on busy cores.
+Custody made only the tail: 12 machines began 4 to 10 s late. Beginning a fetch in partial room is the likely cure, and is untried.
+
+```diff
+diff --git a/src/weightline/agent/store/confirming.py b/src/weightline/agent/store/confirming.py
+index 119eb607..dd29871d 100644
+--- a/src/weightline/agent/store/confirming.py
++++ b/src/weightline/agent/store/confirming.py
+@@ -73,6 +73,9 @@ class Confirmations:
+ 
+     async def _look(self, order: ConfirmElsewhere) -> LookedElsewhere:
+         needed = await self._ask_controller(order)
++        if order.only_counting:
++            is_kept = needed and needed.may_rely and await self._other_sites_keep(order.version, False)
++            return LookedElsewhere(order.version, called_off=not is_kept)
+         try:
+             return await (self._read(order, needed) if needed else self._read_by_the_origins_records(order))
+         except Exception as error:  # Nothing that the origin answers may stop the agent.
+@@ -125,11 +128,9 @@ class Confirmations:
+ 
+         if not files:
+             return LookedElsewhere(version)
+-        if needed.may_rely:
+-            # A custodian's read counts only for a moment, so it is of no use ahead of need.
+-            question = Proving(0, version, by="custody" if order.ahead or counts_s() else "reading")
+-            if (await self._await_other_sites(question)).turn.counts_s is not None:
+-                return LookedElsewhere(version, saved=needed.saved)
++        # A custodian's read counts only for a moment, so it is of no use ahead of need.
++        if needed.may_rely and await self._other_sites_keep(version, not (order.ahead or counts_s())):
++            return LookedElsewhere(version, saved=needed.saved)
+         if needed.proved_by == "trusted_site":
+             answer = await self._await_other_sites(Proving(0, version))
+             if not (proof := answer.turn).lost and proof.counts_s is None:
+@@ -149,6 +150,10 @@ class Confirmations:
+             ).run()
+         return LookedElsewhere(version, proof.lost, saved=needed.saved, counts_s=proof.counts_s or 0.0)
+ 
++    async def _other_sites_keep(self, version: str, may_read: bool) -> bool:
++        question = Proving(0, version, by="reading" if may_read else "custody")
++        return (await self._await_other_sites(question)).turn.counts_s is not None
++
+     async def _await_other_sites(self, question: Proving) -> ProvingTurn:
+         while isinstance(answer := await self._ask(replace(question, id=next(self._ids))), ProvingTurn):
+             if not answer.turn.wait:
+diff --git a/src/weightline/lab/simulator/cluster.py b/src/weightline/lab/simulator/cluster.py
+index 884f7e79..929cb303 100644
+--- a/src/weightline/lab/simulator/cluster.py
++++ b/src/weightline/lab/simulator/cluster.py
+@@ -135,7 +135,7 @@ class SimulatedCluster:
+         self.served: set[int] = set()
+         """The `id` of each event with `expect` of which a replica became ready."""
+         verifies = not isinstance(settings, Baseline)
+-        self._dispatcher = Dispatcher() if verifies else None
++        self._dispatcher = Dispatcher(bool(self.network.site)) if verifies else None
+         reports_memory = verifies or isinstance(settings, Serverless)
+         world = World(
+             fleet,
+diff --git a/src/weightline/lab/simulator/custody.py b/src/weightline/lab/simulator/custody.py
+index fbf05446..176ab98e 100644
+--- a/src/weightline/lab/simulator/custody.py
++++ b/src/weightline/lab/simulator/custody.py
+@@ -4,6 +4,8 @@ import math
+ from collections.abc import Callable, Iterable
+ from functools import partial
+ 
++from msgspec.structs import replace
++
+ from weightline.lab.simulator.clock import VirtualClock
+ from weightline.lab.simulator.disk import Disk
+ from weightline.lab.simulator.network import Flow, Network
+@@ -25,6 +27,8 @@ from weightline.records.orders import Orders
+ 
+ _LOOK_S = 0.05
+ """A question to a controller, and a look at the origin's files."""
++_COUNT_S = 0.4
++"""To hear from the furthest site that there are too few custodians."""
+ _ASK_AGAIN_S = 0.5
+ """While another machine has the turn to read."""
+ 
+@@ -32,7 +36,9 @@ _ASK_AGAIN_S = 0.5
+ class Dispatcher:
+     """Works out whose orders a commit has changed, as a controller does."""
+ 
+-    def __init__(self) -> None:
++    def __init__(self, has_other_sites: bool) -> None:
++        """A simulated catalog has no records of sites."""
++        self._has_other_sites = has_other_sites
+         self._state = CatalogState()
+         self._largest = LargestVersion()
+         self._custody: dict[str, CustodyOrders] = {}
+@@ -49,7 +55,8 @@ class Dispatcher:
+ 
+     def orders_for(self, name: str) -> Orders:
+         if name not in self._custody:
+-            self._custody[name] = custody_for(self._state, name, 0, self._largest.bytes)
++            custody = custody_for(self._state, name, 0, self._largest.bytes)
++            self._custody[name] = replace(custody, has_other_sites=self._has_other_sites)
+         return orders_for(self._state, self._state.machines[name], 0, 0, self._custody[name])
+ 
+ 
+@@ -141,13 +148,14 @@ class Proofs:
+         done = partial(self._done, order, manifest, is_needed)
+         flow = self._open[version] = Flow(self._machine, version, manifest.bytes * is_read, done, True)
+         may_rely = is_needed and not self._network.is_lost(version)
+-        if (
+-            may_rely
+-            and (took_s := self._shared.reliance_s(self._network.site, version, is_read and not order.ahead))
+-            is not None
+-        ):
++        may_read = is_read and not (order.ahead or order.only_counting)
++        took_s = self._shared.reliance_s(self._network.site, version, may_read) if may_rely else None
++        if took_s is not None:
+             flow.turn = -1
+             self._clock.after(_LOOK_S + took_s, self._done, order, manifest, False, flow)
++        elif order.only_counting:
++            flow.turn = -1
++            self._clock.after(_COUNT_S, self._found_too_few, flow)
+         elif flow.size and version in self._reading and self._reading[version].turn >= 0:
+             flow.turn = -1
+             self._clock.after(_ASK_AGAIN_S, self._ask_again, flow, order, manifest)
+@@ -158,6 +166,11 @@ class Proofs:
+             flow.turn = -1
+             self._clock.after(_LOOK_S, done, flow)
+ 
++    def _found_too_few(self, flow: Flow) -> None:
++        if self._open.get(flow.version) is flow:
++            self.call_off(flow.version)
++            self._wake()
++
+     def _ask_again(self, waiting: Flow, order: ConfirmElsewhere, manifest: Manifest) -> None:
+         if self._open.get(order.version) is waiting:
+             self._tell(Confirming(order.version, int(self._reading[order.version].done)))
+diff --git a/src/weightline/policy/agent/actions.py b/src/weightline/policy/agent/actions.py
+index e57d49b9..086fbeff 100644
+--- a/src/weightline/policy/agent/actions.py
++++ b/src/weightline/policy/agent/actions.py
+@@ -233,6 +233,8 @@ class ConfirmElsewhere(Data):
+     manifest: Manifest | None
+     ahead: bool = False
+     """No eviction waits for it."""
++    only_counting: bool = False
++    """Nothing is to be read. Unless other sites have enough custodians, it is answered as called off."""
+ 
+ 
+ StoreAction = (
+diff --git a/src/weightline/policy/agent/last_copies.py b/src/weightline/policy/agent/last_copies.py
+index 4305d252..033cc5c1 100644
+--- a/src/weightline/policy/agent/last_copies.py
++++ b/src/weightline/policy/agent/last_copies.py
+@@ -93,12 +93,20 @@ class LastCopies:
+         self._proved_until: dict[str, float] = {}
+         """While such a read counts, a quick look at the origin is enough."""
+         self._quick: set[str] = set()
++        self._counting: set[str] = set()
++        """The versions whose custodians in other sites are being counted."""
+         self._resting: dict[str, float] = {}
+         """Versions for which such a read has failed, and until when no other is asked for."""
+         self._lost_files: dict[str, float] = {}
+         """By SHA-256: when the origin was found to lack it."""
+ 
+     def hear(self, news: LookedElsewhere | Confirming, now: float) -> None:
++        if news.version in self._counting:
++            if isinstance(news, LookedElsewhere):
++                self._counting.remove(news.version)
++                if not news.called_off and (check := _Check(now, news, now)).confirmed:
++                    self._checks[news.version] = check
++            return
+         if news.version == self._ahead:
+             if isinstance(news, LookedElsewhere):
+                 self._read_ahead(news, now)
+@@ -245,10 +253,14 @@ class LastCopies:
+             self._pressed.update(self._pressing.keys() & doubtful.keys(), waiting)
+         out = sum(now < c.asked_at + OVERDUE_S and c.answered_at == inf for c in self._checks.values())
+         for version in waiting:
+-            since = self._pressing.setdefault(version, now)
++            is_new, since = version not in self._pressing, self._pressing.setdefault(version, now)
+             check, manifest = self._checks.get(version), doubtful[version]
++            if version in self._counting:
++                continue
+             if not (alone or self._turns_to_origin(version, manifest, now - since)):
+                 self._call_off(version)
++                if is_new and check is None and version != self._ahead:
++                    self._count_elsewhere(version, manifest)
+             elif version == self._ahead:
+                 self._checks[version], self._ahead = _Check(now), None
+             elif out >= ASKED_AT_ONCE:
+@@ -260,6 +272,14 @@ class LastCopies:
+                 self._actions_due.add(ConfirmElsewhere(version, manifest))
+         return waiting
+ 
++    def _count_elsewhere(self, version: str, manifest: Manifest | None) -> None:
++        """That takes a round trip, where being relieved within the site takes a holder's read."""
++        leases = self._leases
++        is_of_use = leases.orders.has_other_sites and leases.has_other_holder(version)
++        if is_of_use and len(self._counting) < ASKED_AT_ONCE:
++            self._counting.add(version)
++            self._actions_due.add(ConfirmElsewhere(version, manifest, only_counting=True))
++
+     def _turns_to_origin(self, version: str, manifest: Manifest | None, waited_s: float) -> bool:
+         if not self._leases.awaits_leader(version) or version in self._proved_until or version in self._quick:
+             return True
+@@ -284,7 +304,7 @@ class LastCopies:
+         self._quick &= self._leases.custody
+         self.spare = tuple(v for v in next_victims if v not in self._quick and v not in self._resting)
+         unread = (v for v in self.spare if v not in self._proved_until and v not in self._checks)
+-        due = [version for version in unread if self._leases.is_told_to_prove(version)]
++        due = [v for v in unread if self._leases.is_told_to_prove(v) and v not in self._counting]
+         if self._ahead is None and due:
+             self._ahead = due[0]
+             self._actions_due.add(ConfirmElsewhere(due[0], next_victims[due[0]], ahead=True))
+diff --git a/src/weightline/policy/agent/room.py b/src/weightline/policy/agent/room.py
+index 0728aa6c..ef13978c 100644
+--- a/src/weightline/policy/agent/room.py
++++ b/src/weightline/policy/agent/room.py
+@@ -15,7 +15,8 @@ from weightline.policy.footprint import Room
+ 
+ REVIEW_EVERY_S = 1.0
+ READY_SHARE = 0.5
+-"""Room is kept ready for the largest version, but for no more than this share of the disk."""
++"""A disk with this share free ends no custody ahead of need. A fuller one makes room ready for the largest
++version, or this share if that would not fit."""
+ SETTLED_S = 5.0
+ """A copy that was used more recently than this keeps its custody until the room is needed."""
+ 
+@@ -65,6 +66,8 @@ class ReadyRoom:
+ 
+         lack = Room(min(largest, int(READY_SHARE * usage.capacity_bytes)) - free)
+         plan = usage.plan_eviction({}, victims, kept, lack)
++        if 0 < lack.bytes < largest - free:
++            plan = usage.plan_eviction({}, victims, kept, Room(largest - free)) or plan
+         listed = (copy for copy in (plan.copies if plan else victims) if copy.stage is Stage.LISTED)
+         going = [copy for copy in listed if leases.expects_starts or not copy.in_custody]
+         settled = {copy.version: copy.manifest for copy in going if now >= copy.used_at + SETTLED_S}
+diff --git a/src/weightline/policy/orders.py b/src/weightline/policy/orders.py
+index ab49ae9c..aec39c71 100644
+--- a/src/weightline/policy/orders.py
++++ b/src/weightline/policy/orders.py
+@@ -12,6 +12,7 @@ from weightline.records.names import delta_name, is_delta, version_of
+ from weightline.records.orders import Orders
+ from weightline.records.parts import copy_names, parts_of
+ from weightline.records.reports import UP, Phase, Report
++from weightline.records.sites import Site
+ from weightline.records.starts import State
+ from weightline.records.versions import Version
+ 
+@@ -84,6 +85,7 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes:
+         tuple(version.name for version in retired),
+         (*(version.name for version in retired if version.purged), *spent),
+         room_bytes,
++        len(state.sites) > 1,
+     )
+ 
+ 
+@@ -96,6 +98,8 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
+             machines[record.name] = None
+         elif isinstance(record, Lease):
+             machines[record.machine] = None
++        elif isinstance(record, Site) and not (old and new):
++            machines |= dict.fromkeys(state.machines)
+         elif isinstance(record, Version):
+             concerns_all = record.retired or (isinstance(old, Version) and old.retired)
+         elif isinstance(record, Custody):
+diff --git a/src/weightline/records/custody.py b/src/weightline/records/custody.py
+index 4b6eb2cc..21dfbd59 100644
+--- a/src/weightline/records/custody.py
++++ b/src/weightline/records/custody.py
+@@ -71,6 +71,8 @@ class CustodyOrders(Data):
+     """These are to go as soon as they may."""
+     room_bytes: int = 0
+     """The size of the largest version that a start could ask for."""
++    has_other_sites: bool = False
++    """Their custodians may then relieve this machine sooner than its own site's can."""
+ 
+ 
+ class CustodyReport(Data):
+```
