@@ -1,13 +1,16 @@
 """What a node can do, as one integer, so that releases can be mixed during an upgrade.
 
-Release 0.6.0 has level 2. It drops fields that it does not know, so a feature of level 3 is used only where
+An older release drops fields that it does not know, so what a level brought is used only where
 everybody concerned has it. Once all controllers have a level, the catalog's format is raised to that number,
 and older controllers refuse to open it. An agent's level is in its `MachineSpec`.
 """
 
 from weightline.records.reasons import Code, WeightlineError
 
-LEVEL = 3
+LEVEL = 4
+"""That of this release."""
+SITES_LEVEL = 3
+"""That of 0.7.0, which brought sites, teams, groups, attachments, deltas and custody."""
 LEAST_LEVEL = 2
 """That of the oldest release that may run beside this one. A catalog of a lower format is raised to it."""
 

@@ -79,7 +79,7 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
         scaled = json.loads(old.run("scale", "demo", "--max-surge", surge, "--json"))
         assert (scaled["max_surge"], scaled["replicas"], scaled["gpus"]) == (surge, 2, 3)
         check_it_serves(old, "idle:1")
-    eventually(lambda: stored_formats(old) == {3})
+    eventually(lambda: stored_formats(old) == {4})
     old.stop("gpu1")
     old.start("agent", "gpu1", "--label", "site=b")
     eventually(lambda: stored(old)["machines"][0][2:] == ["ready", 4, {"site": "b"}])

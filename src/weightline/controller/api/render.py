@@ -17,7 +17,7 @@ from weightline.records import views
 from weightline.records.attachments import Target
 from weightline.records.deployments import Deployment, Release
 from weightline.records.leases import Purpose
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import part_names
@@ -252,7 +252,7 @@ class Renderer:
                 pinned_by = tuple(sorted(pins.get(version, ())))
                 custody = self._state.custody.get(version)
                 kept, in_custody = version in leased, version in self._state.custody_on.get(machine, ())
-                is_free = record.spec.level >= LEVEL and not (kept or in_custody or version in needed)
+                is_free = record.spec.level >= SITES_LEVEL and not (kept or in_custody or version in needed)
                 in_memory = version in inventory.in_memory
                 evictable = is_free and (in_memory or (custody is not None and custody.covered))
                 yield views.CopyView(

@@ -46,7 +46,7 @@ from weightline.records.crossings import Passage
 from weightline.records.custody import CustodyOrders
 from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
-from weightline.records.levels import LEVEL, too_old
+from weightline.records.levels import SITES_LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.parts import copy_names
@@ -246,7 +246,7 @@ class AgentSessions:
         return stands_in_line(start, [version.manifest for version in saved])
 
     def _leases_changed(self, transitions: list[Transition]) -> dict[str, None]:
-        had_custody, self._has_custody = self._has_custody, self._catalog.format >= LEVEL
+        had_custody, self._has_custody = self._has_custody, self._catalog.format >= SITES_LEVEL
         if self._largest.follow(transitions) or had_custody != self._has_custody:
             return dict.fromkeys(self._sessions)
         return leases_changed(self._catalog.state, transitions) if self._has_custody else {}
@@ -428,7 +428,11 @@ class AgentSessions:
                 session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}")
             )
         else:
-            if session.custody is None and catalog.format >= LEVEL and machine.spec.level >= LEVEL:
+            if (
+                session.custody is None
+                and catalog.format >= SITES_LEVEL
+                and machine.spec.level >= SITES_LEVEL
+            ):
                 session.custody = custody_for(
                     catalog.state, machine.name, catalog.generation, self._largest.bytes
                 )

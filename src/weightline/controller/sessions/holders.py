@@ -31,7 +31,7 @@ from weightline.protocol.messages import (
     Vouched,
 )
 from weightline.records.base import Data
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import version_of
 from weightline.records.parts import copy_record
@@ -114,7 +114,7 @@ class Holders:
     def _provers(self, machine: str) -> Provers:
         if is_guest(self._catalog.state.sites):
             return "trusted_site"
-        return "any_site" if self._is_upgraded(machine) and self._catalog.format >= LEVEL else "agent"
+        return "any_site" if self._is_upgraded(machine) and self._catalog.format >= SITES_LEVEL else "agent"
 
     async def only_at_origin(self, name: str) -> Version | None:
         """A version that the catalog lacks may be a lost cluster's, whose backup is yet to be restored."""
@@ -214,7 +214,7 @@ class Holders:
         catalog, state = self._catalog, self._catalog.state
         if not (self.is_heard(holder) and holder in state.holders.get(version, ()) and stays(state, holder)):
             return False
-        if catalog.format < LEVEL or not self._is_upgraded(holder):
+        if catalog.format < SITES_LEVEL or not self._is_upgraded(holder):
             return True
         record = state.custody.get(version)
         custodian = record.of(holder) if record and record.generation == catalog.generation else None
@@ -229,7 +229,7 @@ class Holders:
 
     def _is_upgraded(self, name: str) -> bool:
         machine = self._catalog.state.machines.get(name)
-        return machine is not None and machine.spec.level >= LEVEL
+        return machine is not None and machine.spec.level >= SITES_LEVEL
 
     def is_heard(self, machine: str) -> bool:
         return self._telemetry.presence(machine) is Presence.HEARD

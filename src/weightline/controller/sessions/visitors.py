@@ -13,7 +13,7 @@ from weightline.policy.telemetry import Telemetry
 from weightline.protocol.messages import CallGateway, Visited
 from weightline.records.base import Data
 from weightline.records.crossings import Outlet, Passage, Visit
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.sites import Site
@@ -91,7 +91,7 @@ class Visitors:
         able = [
             n
             for n in state.sources(version.name)
-            if self._answers(n) and state.machines[n].spec.level >= LEVEL
+            if self._answers(n) and state.machines[n].spec.level >= SITES_LEVEL
         ]
         if able:
             peer = gateway_at(callback.outlet, sender, me, version.manifest.bytes, calling=True)

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from weightline.policy.state import CatalogState
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.manifests import Share
 from weightline.records.names import is_delta
 from weightline.records.parts import part_names
@@ -48,4 +48,4 @@ def split_of(state: CatalogState, copy: str) -> tuple[Share, ...]:
 
 
 def knows_parts(state: CatalogState, machine: str) -> bool:
-    return machine in state.machines and state.machines[machine].spec.level >= LEVEL
+    return machine in state.machines and state.machines[machine].spec.level >= SITES_LEVEL

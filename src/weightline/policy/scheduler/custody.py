@@ -10,7 +10,7 @@ from weightline.policy.scheduler.liveness import Liveness
 from weightline.records.catalog import Deletion
 from weightline.records.custody import Custody, CustodyReport
 from weightline.records.leases import Lease, Purpose, lease_name
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.machines import Duty, Inventory, Machine
 from weightline.records.parts import copy_names
 from weightline.records.versions import Version
@@ -124,7 +124,7 @@ class Custodies:
     def commit_kept(self) -> None:
         """Makes leases of the planner's choice of kept copies."""
         cache = self._cache
-        for machine, version, is_kept in self._planner.take_kept() if cache.format >= LEVEL else ():
+        for machine, version, is_kept in self._planner.take_kept() if cache.format >= SITES_LEVEL else ():
             name = lease_name(machine, version, Purpose.KEEP)
             if is_kept != (name in cache.state.leases):
                 cache.write(Lease(name, machine, version, Purpose.KEEP) if is_kept else Deletion(Lease, name))
@@ -132,7 +132,7 @@ class Custodies:
     def _may_decide(self) -> bool:
         cache = self._cache
         is_early = cache.working_s < self._led_from_s + FIRST_REPORTS_S and not self._liveness.settled
-        return cache.format >= LEVEL and not is_early
+        return cache.format >= SITES_LEVEL and not is_early
 
     def _decide(self, name: str) -> int:
         """Returns how many holders it searched."""

@@ -7,14 +7,14 @@ from weightline.policy.sites import membership
 from weightline.policy.sites.membership import own_site
 from weightline.records import commands
 from weightline.records.catalog import Deletion
-from weightline.records.levels import LEVEL, require_format
+from weightline.records.levels import SITES_LEVEL, require_format
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import UNNAMED, Invitation, Site
 
 
 def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
-    require_format(cache.format, LEVEL, "sites")
+    require_format(cache.format, SITES_LEVEL, "sites")
     known = cache.state.sites
     match command:
         case commands.MergeSites(told_by=(name, tenure)):

@@ -8,7 +8,7 @@ from weightline.policy.scheduler import cargo
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Rebuild
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.machines import Duty
 from weightline.records.reports import Phase
 
@@ -92,7 +92,7 @@ class Rebuilding:
         return released
 
     def _is_able(self, machine: str) -> bool:
-        return self._cache.format >= LEVEL and cargo.knows_parts(self._cache.state, machine)
+        return self._cache.format >= SITES_LEVEL and cargo.knows_parts(self._cache.state, machine)
 
     def _lacks_room(self, machine: str, copy: str) -> bool:
         work = work_on(self._cache.reports.get(machine), copy)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from weightline.policy.retention import reason_to_keep, tags_in
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.commands import NoteCleared, SetRetention
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, LastUse, Retention
@@ -44,7 +44,7 @@ def note_end(cache: SchedulerCache, ended: Start) -> None:
 
 def note_use(cache: SchedulerCache, copies: Iterable[str]) -> None:
     """Call it as a server lets go of them."""
-    for name in map(version_of, copies) if cache.format >= LEVEL else ():
+    for name in map(version_of, copies) if cache.format >= SITES_LEVEL else ():
         if not (last := cache.state.last_uses.get(name)) or cache.now >= last.at + USE_GRAIN_S:
             cache.write(LastUse(name, cache.now))
 
@@ -52,5 +52,9 @@ def note_use(cache: SchedulerCache, copies: Iterable[str]) -> None:
 def note_gap(cache: SchedulerCache) -> None:
     """Any version may have been used just before an upgrade or a restore."""
     gap = cache.state.last_uses.get(EVERY_VERSION)
-    if cache.format >= LEVEL and cache.state.versions and not (gap and gap.generation == cache.generation):
+    if (
+        cache.format >= SITES_LEVEL
+        and cache.state.versions
+        and not (gap and gap.generation == cache.generation)
+    ):
         cache.write(LastUse(EVERY_VERSION, cache.now - USE_GRAIN_S, cache.generation))

@@ -9,7 +9,7 @@ from weightline.policy.planner.caching.value import NONE_SPARED, Spared, Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, prefer, shun, without
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.starts import StartSpec
 
 PRICE = 1.0
@@ -39,7 +39,7 @@ class Warmer:
         """Machines that lack it and whose link is idle. By default, only usable ones."""
         busy = version.holders | self.index.fetching | self.stalled.get(version, 0)
         idle = without(self._fleet.usable if among is None else among, busy)
-        return idle & self._fleet.having("level", LEVEL) if version.whole else idle
+        return idle & self._fleet.having("level", SITES_LEVEL) if version.whole else idle
 
     def beside_gpus(self, version: VersionState) -> Mask:
         """Healthy machines that could start it now."""

@@ -11,7 +11,7 @@ from weightline.policy.planner.index.gpus import free_gpus, pick
 from weightline.policy.planner.index.masks import Mask, prefer, shun, without
 from weightline.policy.planner.placement.filters import Need
 from weightline.policy.state import CatalogState
-from weightline.records.levels import LEVEL
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.starts import LEFTOVER_CAUSES, Start, State
 
 _REMEMBERED_PRIORITIES = 16
@@ -136,7 +136,9 @@ class Yielding:
         """The starts that hold or await each GPU, for those that somebody could take."""
         users: defaultdict[int, list[Start]] = defaultdict(list)
         # An older agent knows nothing of a start whose GPUs come later.
-        for start in self._state.starts_on.get(host.name, {}).values() if host.spec.level >= LEVEL else ():
+        for start in (
+            self._state.starts_on.get(host.name, {}).values() if host.spec.level >= SITES_LEVEL else ()
+        ):
             for gpu in start.booked_gpus:
                 users[gpu].append(start)
         return {

@@ -13,7 +13,7 @@ from weightline.records.deployments import (
     Release,
     RollLimits,
 )
-from weightline.records.levels import LEVEL, require_format
+from weightline.records.levels import SITES_LEVEL, require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
@@ -55,9 +55,9 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
 def updated(cache: SchedulerCache, asked: Desired) -> Deployment:
     """The record for this desired state. Only a new release forgets failures and ends a halt."""
     if asked.canary or asked.limits.min_ready_s:
-        require_format(cache.format, LEVEL, "`canary` and `min_ready_s`")
+        require_format(cache.format, SITES_LEVEL, "`canary` and `min_ready_s`")
     if asked.reload:
-        require_format(cache.format, LEVEL, "`reload`")
+        require_format(cache.format, SITES_LEVEL, "`reload`")
     known, asked = cache.state.deployments.get(asked.name), replace(asked, updated_at=cache.now)
     if known is None or known.spec != asked.spec:
         refuse_if_retired(cache, asked.spec)
