@@ -247,6 +247,21 @@ class CatalogState:
         """The bookings of the replica that it is, or belongs to."""
         return self.bookings(self.replica_of(start))
 
+    def deployment_of(self, start: Start) -> Deployment | None:
+        return None if start.disowned else self.deployments.get(start.deployment or "")
+
+    def attachment(self, name: str) -> Attachment | None:
+        """None as soon as its target has gone, although many records take several commits to delete."""
+        if (found := self.attachments.get(name)) is None:
+            return None
+        if found.target.is_start:
+            return found if found.target.name in self.starts else None
+        deployment = self.deployments.get(found.target.name)
+        return found if deployment and deployment.id <= found.revision else None
+
+    def attached_to(self, target: Target) -> list[Attachment]:
+        return list(filter(None, map(self.attachment, self.attachments_of.get(target, ()))))
+
     def replicas_of(self, target: Target) -> Iterable[Start]:
         if target.is_start:
             return filter(None, [self.starts.get(target.name)])
@@ -330,7 +345,7 @@ class CatalogState:
             del self.members[old.member.group][old.member.rank]
             if not self.members[old.member.group]:
                 del self.members[old.member.group]
-        elif old and old.deployment:
+        elif old and old.deployment and not old.disowned:
             del self.starts_of_deployment[old.deployment][old.name]
         if old and old.owner and self.start_of_pod.get(old.owner.uid) is old:
             del self.start_of_pod[old.owner.uid]
@@ -340,7 +355,7 @@ class CatalogState:
             self.starts_on[new.machine][new.name] = new
         if new and new.member:
             self.members.setdefault(new.member.group, {})[new.member.rank] = new
-        elif new and new.deployment:
+        elif new and new.deployment and not new.disowned:
             self.starts_of_deployment[new.deployment][new.name] = new
         if self.teams or (new and new.deployment) or (old and old.deployment):
             self.quotas.start_changed(old, new)

@@ -1,6 +1,6 @@
 """Versions that running servers are given under a name, such as adapters."""
 
-from weightline.records.base import Data, OpenEnum
+from weightline.records.base import Data, OpenEnum, Stamp
 from weightline.records.loads import Goal, LoadKey, Wanted
 from weightline.records.names import copy_name, shown
 from weightline.records.reasons import Code, Reason
@@ -50,6 +50,8 @@ class Attachment(Data, tag="attachment"):
     """A replica has served with it for a while, so only an end in its hook counts against it."""
     company: int = 0
     """If it is suspected of ending servers, the most suspects that one may try together with it."""
+    revision: Stamp = ()
+    """When it was last asked for. It is not that of a deployment which was made later."""
 
 
 class Stage(OpenEnum):

@@ -5,6 +5,12 @@ from typing import Self, dataclass_transform
 
 from msgspec import Struct, field
 
+Stamp = tuple[int, ...]
+"""A decision's generation, revision and turn in that commit. It orders decisions across restores.
+
+The empty one comes before all others, and is that of whatever a release before level 4 has written.
+"""
+
 
 @dataclass_transform(frozen_default=True, field_specifiers=(field,))
 class Data(Struct, frozen=True, gc=False, omit_defaults=True):

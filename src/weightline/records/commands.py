@@ -9,7 +9,7 @@ from weightline.records.attachments import Target
 from weightline.records.base import Data
 from weightline.records.deadlines import Deadline
 from weightline.records.deltas import Delta
-from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
+from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits, Wish
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
 from weightline.records.pods import PodAccess, PodGroup, PodRequest
@@ -143,6 +143,14 @@ class RecordDamage(Data, tag=True):
     found: tuple[Damage, ...]
 
 
+class Asker(Data):
+    """The team whose token has made a call."""
+
+    team: str
+    others: tuple[str, ...] = ()
+    """The teams that only the site which forwarded the call knows of."""
+
+
 class SetDeployment(Data, tag=True):
     name: str
     spec: StartSpec
@@ -152,6 +160,7 @@ class SetDeployment(Data, tag=True):
     """Refuses the command unless the deployment's etag is among these, or "*" is."""
     canary: int | None = None
     reload: bool = False
+    asker: Asker | None = None
 
 
 class ChangeDeployment(Data, tag=True):
@@ -163,6 +172,7 @@ class ChangeDeployment(Data, tag=True):
     if_match: tuple[str, ...] | None = None
     move: Literal["rollback", "promote"] | None = None
     """In place of `changes`, since only the leader knows the latest record. It needs format 3."""
+    asker: Asker | None = None
 
 
 class DeleteDeployment(Data, tag=True):
@@ -252,6 +262,8 @@ class AdoptServers(Data, tag=True):
     """From the same report. A restored catalog may still have these on the same GPUs."""
     ended: tuple[str, ...] = ()
     """Starts whose servers run although their end is on record. They are to be stopped."""
+    wishes: tuple[Wish, ...] = ()
+    """From the same report."""
 
 
 class SteerPods(Data, tag=True):

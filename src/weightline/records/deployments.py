@@ -6,7 +6,7 @@ from typing import TypeVar
 from msgspec import UNSET, UnsetType, field, msgpack
 from msgspec.structs import asdict, replace
 
-from weightline.records.base import Data
+from weightline.records.base import Data, Stamp
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import StartSpec
 
@@ -80,20 +80,37 @@ class Desired(Data):
         return hashlib.blake2b(msgpack.encode(fields, order="sorted"), digest_size=8).hexdigest()
 
 
-class Deployment(Desired, tag="deployment"):
-    """What was asked for, and what the scheduler has learnt. A leader of 0.6.0 reads and writes it too."""
+class Wish(Desired):
+    """All that says which releases should run. Its machines keep it, for a catalog that loses it."""
 
+    id: Stamp = ()
+    """When it was made, which tells it from others of its name. It needs format 4."""
+    revision: Stamp = ()
+    """When any field of the wish but `copied` last changed."""
+    copied: Stamp = ()
+    """The latest `revision` that a machine has given back since the last restore."""
     last_good: StartSpec | None = None
-    """The release that last served at full count. It stands in for `spec`, and runs beside a canary."""
+    """The release that last served alone. It stands in for `spec`, and runs beside a canary."""
     previous: StartSpec | None = None
     """The good release before `last_good`, kept until that one has shown that it does not crash."""
     earlier: tuple[Release, ...] = ()
     """The latest releases before `spec`, oldest first."""
     released_at: float | None = None
-    standing: int = 0
-    """How many replicas had come to run before the present roll. `last_good` replaces losses up to this."""
+    rolled_back: bool = False
+    """A `rollback` chose `spec`, and so gave up the release before it."""
     has_served: bool = False
     """A replica of `spec` has been relied on, so from then on `spec` replaces losses unless it fails."""
+    halted: bool = False
+    """The servers of `spec` kept failing, so `last_good` runs until a retry has served."""
+    why_halted: Reason | None = field(default=None, name="rollback")
+    """`reason` repeats this, and adds what is wrong now."""
+
+
+class Deployment(Wish, tag="deployment"):
+    """What was asked for, and what the scheduler has learnt. A leader of 0.7.0 reads and writes it too."""
+
+    standing: int = 0
+    """How many replicas had come to run before the present roll. `last_good` replaces losses up to this."""
     reason: Reason | None = None
     stuck: tuple[str, ...] = ()
     """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
@@ -122,15 +139,15 @@ class Deployment(Desired, tag="deployment"):
     """The longest that any of those servers had run, if that is known."""
     unsound: tuple[str, ...] = ()
     """Machines on which `spec` failed before it came to serve on another. They are tried last."""
-    halted: bool = False
-    """The servers of `spec` kept failing, so `last_good` runs until a retry has served."""
-    why_halted: Reason | None = field(default=None, name="rollback")
-    """`reason` repeats this, and adds what is wrong now."""
     retry: str | None = None
     """The latest replica of `spec` that was started during the halt."""
 
     restored: bool = False
-    """It has not been set since the catalog lost writes, so its count and spec may be out of date."""
+    """The catalog has lost writes, and those since have yet to confirm its release."""
+    basis: Stamp = ()
+    """After a restore, a machine's wish of an earlier revision is known to be out of date."""
+    named: tuple[str, ...] = ()
+    """The fields that writes have named since it was made or restored. No machine's wish replaces those."""
     unknown_since: float = 0.0
     """When the catalog was restored, until the leader has heard which replicas run today."""
     adopted: bool = False
@@ -143,6 +160,27 @@ class Deployment(Desired, tag="deployment"):
     @property
     def desired(self) -> Desired:
         return Desired(*(getattr(self, name) for name in Desired.__struct_fields__))
+
+    @property
+    def wish(self) -> Wish:
+        return Wish(*(getattr(self, name) for name in Wish.__struct_fields__))
+
+    @property
+    def is_vouched_for(self) -> bool:
+        """Whether it is the copy of a machine's wish, and nothing shows that there was a later one."""
+        return bool(self.copied) and self.copied >= self.basis and not self.stale
+
+    @property
+    def wish_to_keep(self) -> Wish | None:
+        """What its machines are told. They would give a backup's word back as if it were their own."""
+        return self.wish if self.revision and (self.is_vouched_for or not self.restored) else None
+
+    def may_run(self, spec: StartSpec) -> bool:
+        """Whether that is the last good release, or one of a roll from it."""
+        releases = [self.spec, *(release.spec for release in reversed(self.history))]
+        if self.last_good in releases:
+            del releases[releases.index(self.last_good) :]
+        return spec.whole.ranked_as(self.spec) in (*releases, self.last_good)
 
     @property
     def target(self) -> StartSpec:
@@ -184,12 +222,21 @@ class Deployment(Desired, tag="deployment"):
 
     def is_unknown(self, now: float) -> bool:
         """Whether the replicas on record may still be a backup's."""
-        return bool(self.unknown_since) and abs(now - self.unknown_since) < UNKNOWN_AT_MOST_S
+        return _is_recent(self.unknown_since, now)
 
-    def as_restored(self, now: float) -> "Deployment":
-        """The record that a backup's becomes."""
+    def as_restored(self, now: float, changed_at: Stamp = ()) -> "Deployment":
+        """The record that a backup's becomes. `changed_at` is when it was given another release."""
         return replace(
-            self, restored=True, adopted=False, guessed=(), stale=False, unknown_since=now, granted=None
+            self,
+            restored=True,
+            basis=max(self.basis if self.restored else self.revision, changed_at),
+            copied=(),
+            named=(),
+            adopted=False,
+            guessed=(),
+            stale=self.stale or bool(changed_at),
+            unknown_since=now,
+            granted=None,
         )
 
     @property
@@ -199,16 +246,40 @@ class Deployment(Desired, tag="deployment"):
         return Deployment(**asdict(self.desired), earlier=earlier, halted=self.halted, reason=self.reason)
 
 
+class Tombstone(Data):
+    """Every deployment of its name that was made before `at` has been deleted."""
+
+    at: Stamp
+    drain_s: float = RollLimits().drain_s
+
+
 class DeletedDeployments(Data, tag="deleted_deployments"):
-    """The latest deletions. After a restore, replicas of these may yet be found running, and must stop."""
+    """What the catalog knows of those that it has no record of, since their servers may yet be found."""
 
     generation: int = 0
-    """Earlier deletions do not count, since the name may have been used again in a write that was lost."""
+    """That of `names` and `detached`. Before it, a lost write may have used any of those again."""
     names: tuple[str, ...] = ()
+    """The latest deletions, for the servers that cannot say which deployment of that name is theirs."""
     name: str = "latest"
+    tombstones: dict[str, Tombstone] = {}
+    detached: tuple[str, ...] = ()
+    """The latest attachments that were detached while a server might have them off the record."""
+    changed_at: dict[str, Stamp] = {}
+    """When each deployment that the backup lacks was last given a release."""
+    unknown_since: float = 0.0
+    """When the catalog was restored, until the leader has heard which deployments run today."""
 
-    def in_generation(self, generation: int) -> tuple[str, ...]:
-        return self.names if generation == self.generation else ()
+    def in_generation(self, generation: int) -> "DeletedDeployments":
+        if generation == self.generation:
+            return self
+        return replace(self, generation=generation, names=(), detached=())
+
+    def is_unknown(self, now: float) -> bool:
+        return _is_recent(self.unknown_since, now)
+
+
+def _is_recent(restored_at: float, now: float) -> bool:
+    return bool(restored_at) and abs(now - restored_at) < UNKNOWN_AT_MOST_S
 
 
 class DeploymentChanges(Data):

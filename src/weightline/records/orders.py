@@ -1,8 +1,10 @@
 """What an agent should hold, taken from committed state."""
 
+from weightline.records.attachments import Attachment
 from weightline.records.base import Data
 from weightline.records.custody import CustodyOrders
 from weightline.records.deadlines import Deadline
+from weightline.records.deployments import Wish
 from weightline.records.leases import Lease
 from weightline.records.loads import Wanted
 from weightline.records.machines import Machine
@@ -30,6 +32,9 @@ class Orders(Data, tag="orders"):
     """By the id of one of `starts`. Each is a lease too, until its goal is `GONE`."""
     bases: tuple[str, ...] = ()
     """Copies from which those that the starts lack can be rebuilt. Guidance may come after the eviction."""
+    wishes: tuple[Wish, ...] = ()
+    attached: tuple[Attachment, ...] = ()
+    """What was asked of the starts' deployments and loads. The agent gives these back after a restore."""
 
     def wanted_by(self, start: Start) -> tuple[Wanted, ...]:
         """Every load of its server."""

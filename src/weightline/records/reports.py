@@ -2,9 +2,11 @@
 
 from enum import StrEnum
 
-from weightline.records.base import Data
+from weightline.records.attachments import Attachment
+from weightline.records.base import Data, Stamp
 from weightline.records.crossings import Flow
 from weightline.records.custody import CustodyReport
+from weightline.records.deployments import Wish
 from weightline.records.loads import MAIN, Load, Prestart, Step
 from weightline.records.plans import FetchDetail
 from weightline.records.reasons import Reason
@@ -65,6 +67,9 @@ class Holding(Data):
     """They all end with the server."""
     prestart: Prestart | None = None
     """It changes no `phase`: the start is still `PINNED` until it is placed."""
+    deployment_id: Stamp = ()
+    attachments: tuple[Attachment, ...] = ()
+    """What was asked of its loads, where the orders show that the catalog has lost that."""
 
     @property
     def is_reloading(self) -> bool:
@@ -143,6 +148,8 @@ class Report(Data, tag="report"):
     """None from an agent of level 2."""
     flows: tuple[Flow, ...] = ()
     """What has crossed the site's border here since this agent process began."""
+    wishes: tuple[Wish, ...] = ()
+    """Those of its servers' deployments from before a restore, until the orders show that they were heard."""
 
 
 class Presence(StrEnum):

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from msgspec import json
 from msgspec.structs import replace
 
-from weightline.records.base import Data, OpenEnum
+from weightline.records.base import Data, OpenEnum, Stamp
 from weightline.records.limits import MAX_SPEC_BYTES
 from weightline.records.loads import Goal, Wanted
 from weightline.records.names import PART_MARK, copy_name, part_of, shown, version_of
@@ -281,6 +281,9 @@ class Start(Data, tag="start"):
     """The start for which it is being preempted. While it is `running`, that can still be called off."""
     launched_as: str | None = None
     """The lost start whose server it has adopted. It needs level 3."""
+    deployment_id: Stamp = ()
+    disowned: bool = False
+    """Its deployment has been deleted, so it is nothing to a later one of that name."""
 
     @property
     def server_id(self) -> str:

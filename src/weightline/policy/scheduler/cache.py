@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import is_guest, not_allowed, unknown_version
 from weightline.policy.state import CatalogState
+from weightline.records.base import Stamp
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, MirroredRecord
 from weightline.records.machines import Machine
 from weightline.records.names import part_of, version_of
@@ -37,6 +38,7 @@ class SchedulerCache:
         self.format = CATALOG_FORMAT
         self.revision = 0
         self.epoch = 0
+        self._stamps = 0
         self._listeners: dict[type, list[Callable[[Any, Any], None]]] = {k: [] for k in self.state.tables}
         self.end_listeners: list[Callable[[Start], None]] = []
         self._on_plain_starts: list[Callable[[Any, Any], None]] = []
@@ -54,6 +56,11 @@ class SchedulerCache:
         self.working_s = self.working_now_s
         self._committed_at = self.now
         self.generation, self.revision = generation, revision
+
+    def stamp(self) -> Stamp:
+        """For a decision that the next commit will hold."""
+        self._stamps += 1
+        return self.generation, self.revision + 1, self._stamps
 
     def listen(self, kind: type[R], listener: Callable[[R | None, R | None], None]) -> None:
         """The listener gets each record of this kind as it was and as it is, when it changes."""

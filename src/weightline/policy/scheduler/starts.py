@@ -190,6 +190,14 @@ class Starts:
         roster.give_up_unheard(self._cache, replica.name)
         return roster.refresh(self._cache, replica.name)
 
+    def disown(self, start: Start, drain_s: float) -> Start:
+        """Stops the replica of a deleted deployment, which had this drain period."""
+        state = self._cache.state
+        replica = state.replica_of(start)
+        for each in (*state.bookings(replica), replica) if replica.group else (replica,):
+            self._cache.write(replace(each, disowned=True))
+        return self.stop(state.starts[replica.name], drain_s)
+
     def _stop_one(self, start: Start, drain_s: float) -> Start:
         """A deployment's replica drains for that deployment's `drain_s`, whoever stops it."""
         cache = self._cache
@@ -197,7 +205,7 @@ class Starts:
             return cache.end(start, State.STOPPED, None)
         if start.rank and start.state is State.STOPPING:
             return start
-        if deployment := cache.state.deployments.get(start.deployment or ""):
+        if deployment := cache.state.deployment_of(start):
             drain_s = deployment.limits.drain_s
         elif start.deployment and start.drain_s is not None:
             # Its deployment was deleted, and the drain that began then goes on.
@@ -216,4 +224,7 @@ class Starts:
         cache = self._cache
         is_given = self.given_ids and deployment is None
         name = self.given_ids.popleft() if is_given else start_id(cache.now, cache.epoch, self._created)
-        return Start(name, spec, State.QUEUED, cache.now, deployment=deployment, owner=owner)
+        id = known.id if (known := cache.state.deployments.get(deployment or "")) else ()
+        return Start(
+            name, spec, State.QUEUED, cache.now, deployment=deployment, owner=owner, deployment_id=id
+        )

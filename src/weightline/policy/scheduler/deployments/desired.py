@@ -106,13 +106,13 @@ def _check_canary(cache: SchedulerCache, deployment: Deployment) -> None:
 
 def note_deletion(cache: SchedulerCache, name: str) -> None:
     earlier = [
-        each for each in cache.state.deleted_deployments.in_generation(cache.generation) if each != name
+        each for each in cache.state.deleted_deployments.in_generation(cache.generation).names if each != name
     ]
     cache.write(DeletedDeployments(cache.generation, (*earlier, name)[-DELETIONS_KEPT:]))
 
 
 def was_deleted(cache: SchedulerCache, name: str) -> bool:
-    deleted = cache.state.deleted_deployments.in_generation(cache.generation)
+    deleted = cache.state.deleted_deployments.in_generation(cache.generation).names
     return name in deleted and name not in cache.state.deployments
 
 
