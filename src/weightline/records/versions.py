@@ -68,6 +68,8 @@ class Claimant(Data):
     site: str = ""
     at: float = 0.0
     warm: int | None = None
+    team: str = ""
+    """The one that owned the name then. So whoever learns of the version also learns of its team."""
 
 
 class Version(Data, tag="version"):

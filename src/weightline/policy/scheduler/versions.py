@@ -12,6 +12,7 @@ from weightline.records.parts import copy_names, part_names
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.rulings import Ruling
 from weightline.records.starts import StartSpec
+from weightline.records.teams import Team
 from weightline.records.versions import MAX_DAMAGE, Archived, Damage, PurgedManifest, Version, named_in
 
 MAX_FILES_ARCHIVED_AT_ONCE = 50_000
@@ -21,6 +22,8 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
     manifest = command.manifest
     saved = cache.state.versions.get(manifest.version)
     if saved is None:
+        if (team := command.claimant.team) and team not in cache.state.teams and not cache.is_guest:
+            cache.write(Team(team))
         at = command.claimant.at if command.claimant.site else cache.now
         version = Version(manifest.version, manifest, command.gpus, at, command.warm, at, delta=command.delta)
         barred = not may_hold(cache.site, command.terms)
