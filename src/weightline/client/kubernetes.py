@@ -38,6 +38,9 @@ class KubernetesCalls:
         body = pods.NodesBody(groups=tuple(groups), dropped=tuple(dropped))
         self._write("PATCH", "/v1/kubernetes/nodes", pods.Described, body)
 
+    def describe_needs(self, needs: pods.PodNeeds) -> None:
+        self._write("PATCH", "/v1/kubernetes/nodes", pods.Described, pods.NodesBody(needs=needs))
+
     def steer(self, requests: Sequence[PodRequest], released: Sequence[str] = ()) -> PodStarts:
         body = pods.SteerBody(tuple(requests), tuple(released))
         return self._write("POST", "/v1/kubernetes/pods", PodStarts, body)

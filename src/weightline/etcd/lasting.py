@@ -99,8 +99,8 @@ def release_digest(deployment: Deployment | None) -> str:
     return blake3(json.encode((release, deployment.canary), order="sorted")).hexdigest(16)
 
 
-_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Retention)
-_Merging = TypeVar("_Merging", Ruling, Team, NamedToken)
+_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting)
+_Merging = TypeVar("_Merging", Ruling, Retention, Team, NamedToken)
 
 
 class Lasting(Data):
@@ -169,7 +169,7 @@ class Lasting(Data):
             claimants=self.claimants | newer.claimants,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
             rulings=_joined(self.rulings, newer.rulings),
-            retention=_latest(self.retention, newer.retention),
+            retention=_joined(self.retention, newer.retention),
             teams=_joined(self.teams, newer.teams),
             revoked_tokens=_joined(self.revoked_tokens, newer.revoked_tokens),
         )

@@ -19,7 +19,7 @@ from weightline.records.loads import Wanted
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.names import delta_name, is_delta, target_of, version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
-from weightline.records.pods import PodAccess, PodGroup
+from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.retention import LastUse, Retention
 from weightline.records.rulings import Consent, Fact, Ruling, Taken
 from weightline.records.sites import Invitation, Site
@@ -89,6 +89,7 @@ class CatalogState:
         self.demand: dict[str, Demand] = {}
         self._pod_access: dict[str, PodAccess] = {}
         self.pod_groups: dict[str, PodGroup] = {}
+        self._pod_needs: dict[str, PodNeeds] = {}
         self.rulings: dict[str, Ruling] = {}
         self.taken: dict[str, Taken] = {}
         self.tags: dict[str, list[str]] = {}
@@ -119,6 +120,7 @@ class CatalogState:
             Demand: self.demand,
             PodAccess: self._pod_access,
             PodGroup: self.pod_groups,
+            PodNeeds: self._pod_needs,
             Ruling: self.rulings,
             Taken: self.taken,
             Retention: self.retention,
@@ -166,6 +168,10 @@ class CatalogState:
     @property
     def pod_access(self) -> PodAccess:
         return next(iter(self._pod_access.values()), PodAccess())
+
+    @property
+    def pod_needs(self) -> PodNeeds:
+        return next(iter(self._pod_needs.values()), PodNeeds())
 
     @property
     def deleted_deployments(self) -> DeletedDeployments:

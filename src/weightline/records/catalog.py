@@ -10,7 +10,7 @@ from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.leases import Lease
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
-from weightline.records.pods import PodAccess, PodGroup
+from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, Reason
 from weightline.records.retention import LastUse, Retention
 from weightline.records.rulings import Consent, Ruling, Taken
@@ -59,6 +59,7 @@ MirroredRecord = (
     | Demand
     | PodAccess
     | PodGroup
+    | PodNeeds
     | Lease
     | Attachment
     | Binding

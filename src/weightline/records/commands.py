@@ -12,7 +12,7 @@ from weightline.records.deltas import Delta
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits, Wish
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
-from weightline.records.pods import PodAccess, PodGroup, PodRequest
+from weightline.records.pods import PodAccess, PodGroup, PodNeeds, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.retention import Retention
@@ -110,6 +110,7 @@ class SetRetention(Data, tag=True):
     name: str
     last: int
     used_within_s: float = 0.0
+    cluster: str = ""
 
 
 class SetTeam(Data, tag=True):
@@ -117,6 +118,7 @@ class SetTeam(Data, tag=True):
 
     name: str
     gpus: int | UnsetType | None = UNSET
+    cluster: str = ""
 
 
 class MakeToken(Data, tag=True):
@@ -287,6 +289,9 @@ class DescribeNodes(Data, tag=True):
     groups: tuple[PodGroup, ...] = ()
     dropped: tuple[str, ...] = ()
     """The names of groups to delete."""
+    needs: PodNeeds | None = None
+    question: str = ""
+    """A controller's, for `PodNeeds`. These two need format 4."""
 
 
 class AllowVersions(Data, tag=True):

@@ -14,6 +14,7 @@ from weightline.records.views import Body, Names, StartView, View
 
 MAX_PODS_A_CALL = 500
 MAX_NODES_A_CALL = 1_000
+MAX_NEEDED_VERSIONS = 5_000
 POD_RUNTIME = "(pod)"
 """The runtime in a Pod's start. Only Kubernetes nodes have it, and they have no other."""
 NOT_ALLOWED = "namespace_not_allowed"
@@ -64,6 +65,10 @@ class PodAccess(Data, tag="pod_access"):
             return Reason(Code.CATALOG_UNAVAILABLE, message, "allowances_unconfirmed")
         return self.refusal(owner.namespace, spec.versions)
 
+    def admits(self, version: str) -> bool:
+        """Whether the Pods of any namespace may mount it."""
+        return any(fnmatchcase(version, pattern) for some in self.allowed.values() for pattern in some)
+
     def refusal(self, namespace: str, versions: tuple[str, ...]) -> Reason | None:
         patterns = [
             each for key, some in self.allowed.items() if fnmatchcase(namespace, key) for each in some
@@ -76,6 +81,20 @@ class PodAccess(Data, tag="pod_access"):
                 )
                 return Reason(Code.FORBIDDEN, message, NOT_ALLOWED)
         return None
+
+
+class PodNeeds(Data, tag="pod_needs"):
+    """The versions that Pods name, with or without a start, as the gate controller says. There is one."""
+
+    named: tuple[str, ...] = ()
+    lately: tuple[str, ...] = ()
+    """Their last Pod has only just gone, and its workload may be about to make the next."""
+    question: str = ""
+    """Random for each time that the gate controller is asked to show that this list is up to date."""
+    asked_at: float = 0.0
+    answered: str = ""
+    """The question that it had read before it made the list."""
+    name: str = "pods"
 
 
 class AccessBody(Body):
@@ -93,6 +112,7 @@ class NodesBody(Body):
     nodes: Annotated[dict[str, Node], Meta(max_length=MAX_NODES_A_CALL)] = {}
     groups: Annotated[tuple[PodGroup, ...], Meta(max_length=MAX_NODES_A_CALL)] = ()
     dropped: Names = ()
+    needs: PodNeeds | None = None
 
 
 class Described(View):
@@ -130,7 +150,8 @@ class KubernetesView(View):
     `damaged_on` has the machine that reports each of them, `roomless` that of each Pod that waits for disk
     room, and `awaiting_repair` that of each Pod that waits for them to leave, all by UID.
     `with_gpus` lists the UIDs of the Pods on nodes whose starts count GPUs. `wrong_bytes` has, by machine,
-    the versions whose copies are known to be wrong, and not merely missing from its store.
+    the versions whose copies are known to be wrong, and not merely missing from its store. `needs` has the
+    versions that Pods name, or null until every controller has been upgraded.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -147,3 +168,4 @@ class KubernetesView(View):
     awaiting_repair: dict[str, str] = {}
     with_gpus: tuple[str, ...] = ()
     wrong_bytes: dict[str, tuple[str, ...]] = {}
+    needs: PodNeeds | None = None

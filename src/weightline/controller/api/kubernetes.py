@@ -17,6 +17,7 @@ from weightline.records.commands import (
     ForgetMachines,
     SteerPods,
 )
+from weightline.records.levels import LEVEL
 from weightline.records.limits import MAX_GPUS
 from weightline.records.names import check_name, copy_name
 from weightline.records.reasons import Code, WeightlineError
@@ -63,6 +64,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         awaiting_repair={uid: report.machine for report in reports for uid in report.awaiting_repair},
         with_gpus=tuple(uid for uid, start in starts.items() if start.spec.gpus and not is_steered(start)),
         wrong_bytes={report.machine: report.wrong_bytes for report in reports if report.wrong_bytes},
+        needs=state.pod_needs if api.core.catalog.format >= LEVEL else None,
     )
 
 
@@ -75,9 +77,9 @@ async def allow_versions(api: Api, body: pods.AccessBody, key: str | None) -> po
 
 @routes("PATCH /v1/kubernetes/nodes", "gate", Lane.WRITE)
 async def describe_nodes(api: Api, body: pods.NodesBody, key: str | None) -> pods.Described:
-    """Say how many GPUs these machines have for Pods, and which groups of Pods they suit."""
+    """Say how many GPUs these machines have for Pods, which groups they suit, and what versions Pods name."""
     _check_gpus(node.gpus for node in body.nodes.values())
-    await api.core.submit(DescribeNodes(body.nodes, body.groups, body.dropped), key)
+    await api.core.submit(DescribeNodes(body.nodes, body.groups, body.dropped, body.needs), key)
     machines = filter(None, map(api.state.machines.get, body.nodes))
     return pods.Described(tuple(machine.name for machine in machines if machine.spec.kubernetes))
 

@@ -47,6 +47,7 @@ def _parts(command: commands.Command) -> Iterator[tuple[str, object, int]]:
                 yield "a Pod's `spec`", pod.spec, MAX_PART_BYTES
         case commands.DescribeNodes():
             yield from (("a node", node, MAX_PART_BYTES) for node in command.nodes.values())
+            yield "`needs`", command.needs, MAX_PART_BYTES
         case commands.AllowVersions():
             yield "`allowed`", command.access, MAX_PART_BYTES
         case commands.RegisterAgent():

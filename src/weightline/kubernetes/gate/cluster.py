@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from weightline.kubernetes import objects
 from weightline.kubernetes.gate.constraints import Constraints, NodeFacts
+from weightline.kubernetes.gate.needs import NamedVersions
 from weightline.kubernetes.node import machine_name
 from weightline.kubernetes.pods import count_gpus, gpus_of, has_ended, owner_of, sources_of
 from weightline.records.machines import Node
@@ -38,6 +39,7 @@ class Cluster:
     def __init__(self) -> None:
         self.nodes: dict[str, NodeFacts] = {}
         """By the name of the machine."""
+        self.versions = NamedVersions()
         self.changed: set[str] = set()
         """Machines whose description may have changed. The reader empties it."""
         self.mounting: set[str] = set()

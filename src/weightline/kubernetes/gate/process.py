@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
+import time
 from pathlib import Path
 
 from lightkube import ALL_NS
@@ -108,11 +109,13 @@ class GateController:
 
     def _set_pod(self, pod: Pod) -> None:
         self._cluster.set_pod(pod)
+        self._cluster.versions.set_pod(pod, time.monotonic())
         self._steering.set_pod(pod)
         self._evictions.set_pod(pod)
 
     def _remove_pod(self, name: str, uid: str) -> None:
         self._cluster.remove_pod(uid)
+        self._cluster.versions.remove_pod(uid, time.monotonic())
         self._steering.remove_pod(uid)
         self._evictions.remove_pod(uid)
 

@@ -20,7 +20,7 @@ from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.steering import Steering
 from weightline.kubernetes.pods import ENROLLED_LABEL, MACHINE_LABEL, NOT_READY_TAINT, has_ended, owner_of
 from weightline.records.machines import Node
-from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
+from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView, PodAccess
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Owner
 
@@ -127,12 +127,20 @@ class Upkeep:
             await self._adopt(view, stale=writes != self._writes)
         self._steering.release_unexpected(view.unclaimed)
         self._cluster.drop_idle_groups(self._steering.groups)
+        await self._describe_needs(view)
         await self._find_startless_pods()
         await self._mark_replaced_nodes(view)
         await self._forget_orphans(view.unregistered)
         await self._free_gpus(view.with_gpus)
         await self._remove_taints(view)
         await self._evictions.evict(view)
+
+    async def _describe_needs(self, view: KubernetesView) -> None:
+        if view.needs:
+            access = PodAccess(self._settings().allowed_versions)
+            if (needs := self._cluster.versions.update(view.needs, access, time.monotonic())) != view.needs:
+                telling = asyncio.to_thread(self._calls.describe_needs, needs)
+                await _logging_failure("say which versions Pods name", telling)
 
     async def _free_gpus(self, uids: Sequence[str]) -> None:
         """An adoption or a restore brings back the GPUs of a start whose Pod has gone."""

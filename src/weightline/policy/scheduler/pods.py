@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.retention import note_use
 from weightline.policy.scheduler.starts import Starts
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ClaimPod, DescribeNodes
+from weightline.records.levels import LEVEL, require_format
 from weightline.records.machines import Machine, Node
 from weightline.records.pods import POD_RUNTIME, PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -87,6 +89,8 @@ class Pods:
 
         It ignores machines that have gone, or are not Kubernetes nodes.
         """
+        if command.needs or command.question:
+            self._note_needs(command)
         for group in command.groups:
             self._cache.write(group)
         for name in command.dropped:
@@ -96,6 +100,16 @@ class Pods:
             machine = self._cache.state.machines.get(name)
             if machine and machine.spec.kubernetes and machine.node != node:
                 self._cache.write(replace(machine, node=node))
+
+    def _note_needs(self, command: DescribeNodes) -> None:
+        cache, needs = self._cache, self._cache.state.pod_needs
+        require_format(cache.format, LEVEL, "a list of the versions that Pods name")
+        if told := command.needs:
+            note_use(cache, sorted(cache.state.versions.keys() & {*needs.named} - {*told.named}))
+            needs = replace(needs, named=told.named, lately=told.lately, answered=told.answered)
+        if command.question and needs.answered == needs.question:
+            needs = replace(needs, question=command.question, asked_at=cache.now)
+        cache.write(needs)
 
     def allow(self, access: PodAccess) -> None:
         """Ends the queued starts that it forbids. For the others, their nodes' orders forbid new mounts."""
