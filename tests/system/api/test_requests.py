@@ -44,6 +44,21 @@ def test_every_call_needs_a_token_of_its_role(cluster):
     assert Http(cluster, token=tokens["read"])("GET", "/v1/machines").status == 200
 
 
+def test_every_call_refuses_a_field_or_condition_that_it_would_not_honour(http):
+    conditional = {"set_deployment", "change_deployment", "roll_back", "promote", "delete_deployment"}
+    for route in ROUTES:
+        path, call = route.path.replace("{", "").replace("}", ""), route.handler.__name__
+        if call != "restore_catalog":
+            reply = http(route.method, path, {"no_such_field": True})
+            assert reply.refusal == (400, "bad_request"), call
+            assert "no_such_field" in reply.message or "takes no body" in reply.message, call
+        for header in ("If-Match", "If-None-Match", "If-Unmodified-Since") if route.method != "GET" else ():
+            if header != "If-Match" or call not in conditional:
+                assert f"does not honour {header}" in http(route.method, path, **{header: "*"}).message, call
+    for empty in (b"", b"{}", b" { }\n", b"null"):
+        assert http("GET", "/v1/machines", empty).status == 200
+
+
 def test_the_token_for_scraping_opens_only_metrics(cluster):
     [token] = config.load(tokens_file(cluster), config.Tokens).metrics
     scraper = Http(cluster, token=token)

@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from time import monotonic
 
-from aiohttp import web
+from aiohttp import StreamReader, web
 from msgspec import convert
 from msgspec.structs import asdict, replace
 
@@ -81,22 +81,24 @@ async def back_up_catalog(api: Api, request: web.Request) -> web.StreamResponse:
 
 
 @routes("POST /v1/catalog/restore", "admin", Lane.LONG)
-async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Request) -> views.NewGeneration:
+async def restore_catalog(
+    api: Api, query: views.RestoreQuery, upload: StreamReader, request: web.Request
+) -> views.NewGeneration:
     """Begin a new generation from the backup in the body. Servers keep running.
 
     Another cluster's backup needs `drill` or `take_over`.
     """
-    upload = api.core.replica.disk.folder / f"upload-{secrets.token_hex(4)}"
+    received = api.core.replica.disk.folder / f"upload-{secrets.token_hex(4)}"
     try:
-        with open(upload, "wb") as file:
-            async for block in request.content.iter_any():
+        with open(received, "wb") as file:
+            async for block in upload.iter_any():
                 await asyncio.to_thread(file.write, block)
         _check_still_admin(api, request)
     except BaseException as error:
         with suppress(OSError):
-            upload.unlink()
+            received.unlink()
         if isinstance(error, OSError) and error.errno in _DISK_ERRORS:
-            why = f"it cannot write to {upload.parent}: {error.strerror}"
+            why = f"it cannot write to {received.parent}: {error.strerror}"
             raise operations.cannot_restore(api.core.catalog, why) from None
         raise
 
@@ -104,13 +106,13 @@ async def restore_catalog(api: Api, query: views.RestoreQuery, request: web.Requ
         try:
             without = [name for name in query.without.split(",") if name]
             answered = query.answered.split(",") if query.probed or query.answered else None
-            versions, facts, lost_keys = await plan_restore(api.core, upload, query.drill, query.take_over)
+            versions, facts, lost_keys = await plan_restore(api.core, received, query.drill, query.take_over)
             await operations.restore(
-                api.core.catalog, upload, query.discard, without, answered, facts, lost_keys
+                api.core.catalog, received, query.discard, without, answered, facts, lost_keys
             )
             api.core.recovery.remember(facts)
         finally:
-            upload.unlink()
+            received.unlink()
         return await _recover_versions(api, versions)
 
     # Once begun, it must not end with the caller's connection.

@@ -1,6 +1,5 @@
 """Calls about deployments."""
 
-from aiohttp import web
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
@@ -23,6 +22,8 @@ from weightline.records.views import (
     ReleaseView,
     StartView,
 )
+
+IfMatch = tuple[str, ...] | None
 
 routes = Routes()
 
@@ -57,7 +58,7 @@ async def list_releases(api: Api, name: str) -> Page[ReleaseView]:
 
 @routes("PUT /v1/deployments/{name}", "start", Lane.WRITE)
 async def set_deployment(
-    api: Api, name: str, body: DeploymentBody, key: str | None, request: web.Request
+    api: Api, name: str, body: DeploymentBody, key: str | None, if_match: IfMatch
 ) -> DeploymentView:
     """Keep a number of replicas running. Changing the release begins a roll.
 
@@ -67,15 +68,13 @@ async def set_deployment(
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s, body.min_ready_s or None)
     limits.check()
     await _check_upgraded(api, body)
-    command = SetDeployment(
-        name, spec_of(body), body.replicas, limits, _if_match(request), body.canary, body.reload
-    )
+    command = SetDeployment(name, spec_of(body), body.replicas, limits, if_match, body.canary, body.reload)
     return await _write(api, command, body.key, key)
 
 
 @routes("PATCH /v1/deployments/{name}", "start", Lane.WRITE)
 async def change_deployment(
-    api: Api, name: str, query: PatchQuery, body: DeploymentPatch, key: str | None, request: web.Request
+    api: Api, name: str, query: PatchQuery, body: DeploymentPatch, key: str | None, if_match: IfMatch
 ) -> DeploymentView:
     """Change only the fields given. With `create`, a deployment that does not exist is made.
 
@@ -90,30 +89,30 @@ async def change_deployment(
         fields["params"] = {
             param: None if value is None else str(value) for param, value in body.params.items()
         }
-    command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, _if_match(request))
+    command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, if_match)
     return await _write(api, command, body.key, key)
 
 
 @routes("POST /v1/deployments/{name}/rollback", "start", Lane.WRITE)
-async def roll_back(api: Api, name: str, key: str | None, request: web.Request) -> DeploymentView:
+async def roll_back(api: Api, name: str, key: str | None, if_match: IfMatch) -> DeploymentView:
     """Roll to the latest earlier release that served. It honours If-Match."""
     await api.require_upgrade("`rollback`")
-    command = ChangeDeployment(name, DeploymentChanges(), if_match=_if_match(request), move="rollback")
+    command = ChangeDeployment(name, DeploymentChanges(), if_match=if_match, move="rollback")
     return await _write(api, command, None, key)
 
 
 @routes("POST /v1/deployments/{name}/promote", "start", Lane.WRITE)
-async def promote(api: Api, name: str, key: str | None, request: web.Request) -> DeploymentView:
+async def promote(api: Api, name: str, key: str | None, if_match: IfMatch) -> DeploymentView:
     """Move the other replicas to the canary's release. It honours If-Match."""
     await api.require_upgrade("`promote`")
-    command = ChangeDeployment(name, DeploymentChanges(), if_match=_if_match(request), move="promote")
+    command = ChangeDeployment(name, DeploymentChanges(), if_match=if_match, move="promote")
     return await _write(api, command, None, key)
 
 
 @routes("DELETE /v1/deployments/{name}", "start", Lane.WRITE)
-async def delete_deployment(api: Api, name: str, key: str | None, request: web.Request) -> Page[StartView]:
+async def delete_deployment(api: Api, name: str, key: str | None, if_match: IfMatch) -> Page[StartView]:
     """Remove a deployment, and return the replicas that this stops. It honours If-Match."""
-    outcome = await api.core.submit(DeleteDeployment(name, _if_match(request)), key)
+    outcome = await api.core.submit(DeleteDeployment(name, if_match), key)
     return Page(await api.pacer.collect(map(api.render.start, outcome.starts)))
 
 
@@ -145,14 +144,6 @@ async def _write(
         message = f"the deployment {command.name} was written, and has been deleted since"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
     return replace(api.render.deployment(written), settled=False)
-
-
-def _if_match(request: web.Request) -> tuple[str, ...] | None:
-    """The header's tags, whether or not they are quoted. A proxy that compresses marks them as weak."""
-    if "If-Match" not in request.headers:
-        return None
-    tags = ",".join(request.headers.getall("If-Match")).split(",")
-    return tuple(tag.strip().removeprefix("W/").strip('"') for tag in tags if tag.isascii())
 
 
 async def _check_name(api: Api, name: str) -> None:

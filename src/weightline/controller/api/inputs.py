@@ -21,6 +21,15 @@ _BOUNDS = {">=": "at least", ">": "above", "<=": "at most", "<": "below"}
 MAX_KEY_LENGTH = 256
 SITE, ALL_SITES = "site", "all"
 _EITHER_HEADER = 32 + zlib.MAX_WBITS
+_CONDITIONS = ("If-Match", "If-None-Match", "If-Unmodified-Since")
+_NO_FIELDS = re.compile(rb"\s*+(\{\s*+\}|null)?\s*+")
+
+
+def check_conditions(route: Route, request: web.Request) -> None:
+    """A write must not go ahead under a condition that it would not test."""
+    for header in _CONDITIONS if route.method != "GET" else ():
+        if header in request.headers and not (header == "If-Match" and "if_match" in route.takes):
+            raise WeightlineError(Code.BAD_REQUEST, f"{route.method} {route.path} does not honour {header}")
 
 
 async def read_arguments(route: Route, request: web.Request) -> dict[str, Any]:
@@ -33,6 +42,12 @@ async def read_arguments(route: Route, request: web.Request) -> dict[str, Any]:
         raise WeightlineError(Code.BAD_REQUEST, f"{route.method} {route.path} takes no query parameters")
     if "body" in route.takes:
         arguments["body"] = await read_body(request, route.takes["body"])
+    elif "upload" in route.takes:
+        arguments["upload"] = request.content
+    elif request.body_exists and not _NO_FIELDS.fullmatch(await _text_of(request, MAX_REQUEST_BYTES)):
+        raise _takes_no_body(route)
+    if "if_match" in route.takes:
+        arguments["if_match"] = _if_match(request)
     if "key" in route.takes:
         arguments["key"] = key = request.headers.get("Idempotency-Key") or None
         if key and not (len(key) <= MAX_KEY_LENGTH and key.isprintable()):
@@ -70,12 +85,36 @@ def read_query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
     return query
 
 
+def _if_match(request: web.Request) -> tuple[str, ...] | None:
+    """The header's tags, whether or not they are quoted. A proxy that compresses marks them as weak."""
+    if "If-Match" not in request.headers:
+        return None
+    tags = ",".join(request.headers.getall("If-Match")).split(",")
+    return tuple(tag.strip().removeprefix("W/").strip('"') for tag in tags if tag.isascii())
+
+
+def _takes_no_body(route: Route) -> WeightlineError:
+    parts = [f"{route.method} {route.path} takes no body"]
+    if query := route.takes.get("query"):
+        parts.append(f"its query takes {', '.join(query.__struct_encode_fields__)}")
+    if "key" in route.takes:
+        parts.append("a key goes in the header Idempotency-Key")
+    return WeightlineError(Code.BAD_REQUEST, "; ".join(parts))
+
+
 async def read_body(request: web.Request, kind: type[B], most_bytes: int = MAX_REQUEST_BYTES) -> B:
     try:
-        return msgspec.json.decode(await unpacked(request, most_bytes), type=kind)
+        return msgspec.json.decode(await _text_of(request, most_bytes), type=kind)
     except msgspec.ValidationError as error:
         raise _invalid("body", error, kind) from None
-    except (msgspec.DecodeError, UnicodeError, RecursionError, zlib.error, web.RequestPayloadError) as error:
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise WeightlineError(Code.BAD_REQUEST, f"the body is not valid JSON: {error}") from None
+
+
+async def _text_of(request: web.Request, most_bytes: int) -> bytes | bytearray:
+    try:
+        return await unpacked(request, most_bytes)
+    except (zlib.error, web.RequestPayloadError) as error:
         raise WeightlineError(Code.BAD_REQUEST, f"the body is not valid JSON: {error}") from None
     except HttpProcessingError:
         raise WeightlineError(Code.BAD_REQUEST, "the body's chunks are not valid HTTP") from None

@@ -38,6 +38,7 @@ class Lane(StrEnum):
 class Route:
     """After the Api, a handler may take its path's parameters, `query`, `body`, `key` and `request`.
 
+    One that honours If-Match takes `if_match`, and one whose body is not JSON takes that as `upload`.
     `backlog` is the number of calls of this lane that the same caller has in progress. `viewer` is given
     only for a team's token, so it needs a default.
     """

@@ -45,7 +45,7 @@ from weightline.controller.api.admission import Caller, ConcurrencyLimiter, Prog
 from weightline.controller.api.connections import Connection, Strangers
 from weightline.controller.api.context import Api
 from weightline.controller.api.errors import failure_response
-from weightline.controller.api.inputs import ALL_SITES, read_arguments, read_site
+from weightline.controller.api.inputs import ALL_SITES, check_conditions, read_arguments, read_site
 from weightline.controller.api.openapi import describe
 from weightline.controller.api.principals import forwarded_by, token_of
 from weightline.controller.api.replies import UnreadReplies
@@ -301,6 +301,7 @@ class _Front:
         route = self._route_for(request)
         until = asyncio.get_running_loop().time() + ANSWER_WITHIN_S - waited_s
         principal = await self._authorise(request, route)
+        check_conditions(route, request)
         site = read_site(request)
         site = None if site == self._api.render.site else site
         try:
