@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from importlib import import_module
@@ -196,7 +196,7 @@ class Bucket:
 
         await self._call(fetch_a_byte)
 
-    async def pages(self, folder: str, after: str | None = None) -> AsyncIterator[Sequence["ObjectMeta"]]:
+    async def pages(self, folder: str, after: str | None = None) -> AsyncGenerator[Sequence["ObjectMeta"]]:
         """Pages of objects in key order, each fetched when it is asked for. A server may ignore `after`.
 
         They may end early with no error, so only origin/listing.py can show that a key is absent.

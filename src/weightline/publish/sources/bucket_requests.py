@@ -26,25 +26,40 @@ _Method = Literal["GET", "DELETE"]
 
 
 async def list_any_keys(access: OriginAccess, folder: str) -> list["ObjectMeta"]:
-    """Lists a folder of an S3 or Google bucket, with the keys that are not valid paths."""
-    query = {"list-type": "2", "encoding-type": "url", "prefix": folder}
-    objects: list[ObjectMeta] = []
+    """Lists a folder of an S3 or Google bucket to its end, with the keys that are not valid paths.
+
+    obstore gives up at such a key, and takes any reply that has no continuation token for the last page.
+    """
+    first = {"encoding-type": "url", "prefix": folder}
+    onward = {"list-type": "2"}
+    objects: dict[str, ObjectMeta] = {}
+    places: set[str] = set()
     while True:
-        page = await _get(access, query)
+        page = await _get(access, first | onward)
+        if page.tag.rpartition("}")[2] != "ListBucketResult":
+            raise bad_file(access.url, "answers a listing with another page, as a gateway may; try again")
         decode = unquote_plus if page.findtext("{*}EncodingType") == "url" else str
+        key = ""
         for one in page.iterfind("{*}Contents"):
-            objects.append(
-                {
-                    "path": decode(one.findtext("{*}Key", "")),
-                    "size": int(one.findtext("{*}Size", "0")),
-                    "e_tag": one.findtext("{*}ETag"),
-                    "last_modified": datetime.fromisoformat(one.findtext("{*}LastModified", "")),
-                    "version": None,
-                }
-            )
-        if not (token := page.findtext("{*}NextContinuationToken")):
-            return objects
-        query["continuation-token"] = token
+            key = decode(one.findtext("{*}Key", ""))
+            objects[key] = {
+                "path": key,
+                "size": int(one.findtext("{*}Size", "0")),
+                "e_tag": one.findtext("{*}ETag"),
+                "last_modified": datetime.fromisoformat(one.findtext("{*}LastModified", "")),
+                "version": None,
+            }
+        if place := page.findtext("{*}NextContinuationToken", ""):
+            onward = {"list-type": "2", "continuation-token": place}
+        elif page.findtext("{*}IsTruncated", "").strip().lower() == "true":
+            # The server knows only the first version of the call.
+            place = decode(page.findtext("{*}NextMarker", "")) or key
+            onward = {"marker": place}
+        else:
+            return list(objects.values())
+        if not place or place in places:
+            raise bad_file(access.url, "says that its listing goes on, but does not give the rest")
+        places.add(place)
 
 
 async def check_google_versioning(access: OriginAccess) -> None:

@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import aclosing, contextmanager, suppress
 from itertools import compress
 from typing import TYPE_CHECKING
 
@@ -81,7 +81,8 @@ class Objects(Source):
 
     async def list_outside(self, folder: str) -> list[str]:
         with _unless_off_limits():
-            return [path for path in await self._bucket.sizes(folder) if path.startswith(f"{folder}/")]
+            paths = [meta["path"] for meta in await self._list(f"{folder}/")]
+            return [path for path in paths if path.startswith(f"{folder}/")]
         return []
 
     async def read_outside(self, path: str) -> bytes | None:
@@ -92,12 +93,15 @@ class Objects(Source):
     async def _list(self, folder: str) -> list["ObjectMeta"]:
         """Folder markers come without their last slash."""
         try:
-            return [meta async for page in self._bucket.pages(self._prefix) for meta in page]
+            async with aclosing(self._bucket.pages(folder.rstrip("/"))) as pages:
+                # Only an answer of Azure's own can end one of its listings.
+                if not self._bucket_url.startswith(("s3", "gs")):
+                    return [meta async for page in pages for meta in page]
+                # The first page tries the settings and credentials with which the files will be read.
+                with suppress(OddKey):
+                    await anext(pages, None)
         except Gone:
             return []
-        except OddKey:
-            if not self._bucket_url.startswith(("s3", "gs")):
-                raise
         objects = await bucket_requests.list_any_keys(self._bucket.access, folder)
         for meta in objects:
             meta["path"] = meta["path"] if meta["size"] else meta["path"].rstrip("/")
