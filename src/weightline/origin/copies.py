@@ -6,7 +6,6 @@ from itertools import groupby
 
 import msgspec
 
-from weightline.common.chunks import digest_of
 from weightline.origin import layout
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
 from weightline.origin.layout import FILES, FORMAT, Kind, ObjectLink, Record, StoredCopy, copies_in, data_key
@@ -104,9 +103,9 @@ class Copies:
     async def place(self, copy: StoredCopy) -> Place:
         if copy.kind is Kind.INLINE:
             return Place(self._bucket, copy.key)
-        if copy.kind is Kind.LINKED and copy.id not in self._links:
-            self._links[copy.id] = (await self._shared_record(copy)).link
-        if (link := self._links.get(copy.id)) is None:
+        if copy.kind is Kind.LINKED and copy.key not in self._links:
+            self._links[copy.key] = (await self._shared_record(copy)).link
+        if (link := self._links.get(copy.key)) is None:
             return Place(self._bucket, data_key(copy.id))
         where = (link.bucket_url, *sorted(link.settings.items()))
         if where not in self._linked_buckets:
@@ -116,10 +115,6 @@ class Copies:
     async def record(self, copy: StoredCopy) -> Record:
         if copy.kind is Kind.INLINE:
             return Record(bytes.fromhex(copy.hash))
-        try:
-            record = msgspec.msgpack.decode(await self._bucket.get(copy.key), type=Record)
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            record = None
-        if record is None or digest_of(record.chunk_list) != copy.digest:
+        if (record := Record.read(copy.digest, await self._bucket.get(copy.key))) is None:
             raise Gone("has a damaged chunk list")
         return record

@@ -74,7 +74,7 @@ class ObjectFiles:
         for made in (self._objects, self._drafts):
             made.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._scanned_as = self._objects.stat().st_mtime_ns
-        self._keys = sorted(self._keys_on_disk())
+        self._keys = sorted(self.keys_on_disk())
         # What an earlier process linked but never acknowledged is about to be listed, and so counted on.
         for synced in (self._objects, folder, folder.parent):
             sync(synced)
@@ -158,7 +158,7 @@ class ObjectFiles:
             if self.has(key):
                 del self._keys[bisect_left(self._keys, key)]
 
-    def _keys_on_disk(self) -> set[str]:
+    def keys_on_disk(self) -> set[str]:
         return {name.replace(",", "/") for name in os.listdir(self._objects)}
 
     def _take_in_strangers(self) -> None:
@@ -168,7 +168,7 @@ class ObjectFiles:
             return
         self._scan_at = math.inf
         try:
-            if strangers := self._keys_on_disk().difference(self._keys.copy()):
+            if strangers := self.keys_on_disk().difference(self._keys.copy()):
                 self._sync()
             for key in strangers:
                 with self._indexing:

@@ -25,7 +25,7 @@ from collections.abc import Iterable, Mapping
 from enum import StrEnum
 
 from blake3 import blake3
-from msgspec import DecodeError, json, structs
+from msgspec import DecodeError, json, msgpack, structs
 
 from weightline.common.chunks import digest_of
 from weightline.records.base import Data
@@ -53,6 +53,10 @@ _CHECKSUM = b',"checksum":"'
 _SAVER = ".by-"
 _MARK = "doomed"
 """Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
+_ID, _HASH, _COUNT = "[0-9a-f]{28}", "[0-9a-f]{64}", "[1-9][0-9]{0,17}"
+_COPY = re.compile(
+    rf"{FILES}/({_HASH})/(inline|linked|stored)\.({_ID})\.(0|{_COUNT})\.({_COUNT})\.((?:{_HASH})?)"
+)
 
 
 class Kind(StrEnum):
@@ -76,6 +80,16 @@ class Record(Data):
     chunk_list: bytes
     link: ObjectLink | None = None
     hints: tuple[str, ...] = ()
+
+    @classmethod
+    def read(cls, digest: str, content: bytes) -> "Record | None":
+        """None if it is damaged. A purge deletes the hints, so no other key passes for one."""
+        try:
+            record = msgpack.decode(content, type=cls)
+        except (DecodeError, UnicodeDecodeError):
+            return None
+        hints = tuple(filter(is_hint, record.hints))
+        return structs.replace(record, hints=hints) if digest_of(record.chunk_list) == digest else None
 
 
 class Claim(Data):
@@ -169,22 +183,21 @@ def marked_file(key: str) -> str | None:
     return sha256 if name.startswith(f"{_MARK}.") else None
 
 
+def copy_at(key: str) -> StoredCopy | None:
+    """None for a mark, and for a key that we did not make."""
+    if not (found := _COPY.fullmatch(key)):
+        return None
+    return StoredCopy(found[1], Kind(found[2]), found[3], int(found[4]), int(found[5]), found[6])
+
+
 def copies_in(sizes: Mapping[str, int]) -> dict[str, list[StoredCopy]]:
     """The copies in a listing of files/, by SHA-256. Fit copies come first, then our own, then the newest."""
-    doomed: set[str] = set()
     copies: dict[str, list[StoredCopy]] = {}
     for key in sorted(sizes):
-        sha256, _, name = key.removeprefix(f"{FILES}/").partition("/")
-        match name.split("."):
-            case [kind, copy_id] if kind == _MARK:
-                doomed.add(copy_id)
-            case [Kind.INLINE | Kind.LINKED | Kind.STORED as kind, copy_id, size, chunk_bytes, hashed]:
-                marked = copy_id in doomed
-                unfit = marked or (kind == Kind.INLINE and sizes[key] != int(size))
-                copy = StoredCopy(
-                    sha256, Kind(kind), copy_id, int(size), int(chunk_bytes), hashed, unfit, marked
-                )
-                copies.setdefault(sha256, []).append(copy)
+        if copy := copy_at(key):
+            marked = copy.mark_key in sizes
+            unfit = marked or (copy.kind is Kind.INLINE and sizes[key] != copy.bytes)
+            copies.setdefault(copy.sha256, []).append(structs.replace(copy, unfit=unfit, marked=marked))
     for found in copies.values():
         found.sort(key=lambda copy: (not copy.unfit, copy.kind is not Kind.LINKED, copy.id), reverse=True)
     return copies
@@ -201,6 +214,10 @@ def made_at(copy_id: str) -> float:
 
 def data_key(copy_id: str) -> str:
     return f"{DATA}/{copy_id}"
+
+
+def is_data(key: str) -> bool:
+    return bool(re.fullmatch(f"{DATA}/{_ID}", key))
 
 
 def data_mark_key(copy_id: str) -> str:
@@ -259,6 +276,10 @@ def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:
 
 def hint_key(fact: str) -> str:
     return f"{HINTS}/{_hashed(fact)}"
+
+
+def is_hint(key: str) -> bool:
+    return bool(re.fullmatch(f"{HINTS}/[0-9a-f]{{40}}", key))
 
 
 def _hashed(text: str) -> str:

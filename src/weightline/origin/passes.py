@@ -8,13 +8,13 @@ from collections import OrderedDict
 from collections.abc import Iterable
 
 from weightline.origin import layout
+from weightline.origin.disk import ObjectFiles
 from weightline.origin.machine_tokens import credential_in, machine_token
 from weightline.records.joining import DAY_S
 from weightline.records.teams import NamedToken
 
 REMEMBERED_UPLOADS = 100_000
-_WRITTEN = (f"{layout.FILES}/", f"{layout.DATA}/", f"{layout.HINTS}/")
-_READ = (*_WRITTEN, f"{layout.VERSIONS}/", layout.WITNESS)
+_READ = (f"{layout.FILES}/", f"{layout.DATA}/", f"{layout.HINTS}/", f"{layout.VERSIONS}/", layout.WITNESS)
 
 
 def holder_of(token: NamedToken) -> str:
@@ -33,23 +33,40 @@ def holder_in(offered: str, write_tokens: Iterable[str], now: float) -> str | No
 
 
 class PassRights:
-    """A pass adds files, and deletes only what it has itself just uploaded. Safe to share between threads."""
+    """A pass adds files, and deletes only its own uploads that no record names. Safe across threads."""
 
-    def __init__(self) -> None:
+    def __init__(self, keys: Iterable[str]) -> None:
+        """`keys` are those that the origin has."""
         self._uploader: OrderedDict[str, str] = OrderedDict()
+        copies = filter(None, map(layout.copy_at, keys))
+        self._recorded = {layout.data_key(copy.id) for copy in copies if copy.kind is layout.Kind.STORED}
         self._lock = threading.Lock()
 
     def allow(self, holder: str, method: str, key: str, exists: bool) -> bool:
-        """An empty key stands for a listing."""
+        """An empty key stands for a listing. A deletion must also go through `delete`."""
         if method in ("GET", "HEAD"):
             return not key or key.startswith(_READ)
-        if not key.startswith(_WRITTEN) or layout.is_mark(key):
-            return False
+        if not layout.is_data(key):
+            return method == "PUT" and (layout.is_hint(key) or layout.copy_at(key) is not None)
         with self._lock:
-            if method == "DELETE":
-                return not exists or self._uploader.get(key) == holder
-            if not exists and key.startswith(layout.DATA):
+            if key in self._recorded:
+                return False
+            if not exists and method != "DELETE":
                 self._uploader.setdefault(key, holder)
                 if len(self._uploader) > REMEMBERED_UPLOADS:
                     self._uploader.popitem(last=False)
         return True
+
+    def delete(self, holder: str, key: str, disk: ObjectFiles) -> bool:
+        """False if it is refused. No record can come between the decision and the deletion."""
+        with self._lock:
+            if key in self._recorded or self._uploader.get(key) != holder:
+                return not disk.has(key)
+            disk.delete(key)
+        return True
+
+    def note_record(self, copy: layout.StoredCopy) -> None:
+        """Call it before the record is checked or kept, whoever sends it."""
+        if copy.kind is layout.Kind.STORED:
+            with self._lock:
+                self._recorded.add(layout.data_key(copy.id))

@@ -22,9 +22,11 @@ from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import open_store
+from weightline.origin.layout import copy_at
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
 from weightline.origin.passes import PassRights, holder_in
+from weightline.origin.vetting import is_true
 from weightline.records.reasons import WeightlineError
 
 FAR_DELAY_S = (0.03, 0.1)
@@ -53,7 +55,7 @@ class StandIn:
         self._disk = open_store(Path(config.dir), Path(config.tokens_file).parent)
         self._bad_spots = BadSpots()
         self._uploads = MultipartUploads(self._disk)
-        self._pass_rights = PassRights()
+        self._pass_rights = PassRights(self._disk.keys_on_disk())
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = config.read_token_file
         self._far = config.far
@@ -65,8 +67,7 @@ class StandIn:
 
     def answer(self, request: Request) -> Reply | None:
         try:
-            self._authorise(request)
-            reply = self._route(request)
+            reply = self._route(request, self._authorise(request))
         except Refusal as refusal:
             reply = _error(refusal.status, str(refusal))
         except ConnectionError:
@@ -75,26 +76,27 @@ class StandIn:
             reply = _error(507, f"disk error at the origin: {error.strerror or error}")
         return reply
 
-    def _authorise(self, request: Request) -> None:
+    def _authorise(self, request: Request) -> str | None:
+        """Returns the holder, if the token is a publisher's pass."""
         token = request.headers.get("authorization", "").removeprefix("Bearer ")
         reads, of_metrics = request.command in ("GET", "HEAD"), request.path == "/metrics"
         if reads and not of_metrics and self._is_read_token(token):
-            return
+            return None
         try:
             role = self._tokens.role_of(token)
             holder = None if role else holder_in(token, self._tokens.admin_tokens(), time.time())
         except WeightlineError as error:
             raise Refusal(HTTPStatus.SERVICE_UNAVAILABLE, str(error)) from None
         if role == "admin" or (reads and of_metrics and role in ("metrics", "read", "start")):
-            return
+            return None
         if holder and not self._disk.has(revocation_key(holder)):
             key = request.path[1:].partition("/")[2]
             exists = bool(KEY.fullmatch(key)) and self._disk.has(key)
             if not of_metrics and self._pass_rights.allow(holder, request.command, key, exists):
-                return
+                return holder
         elif role is None and not self._is_read_token(token):
             raise Refusal(HTTPStatus.UNAUTHORIZED, "the token is not valid at the origin")
-        raise Refusal(HTTPStatus.FORBIDDEN, "this needs the admin token")
+        raise _forbidden()
 
     def _is_read_token(self, token: str) -> bool:
         """A standing token, or a machine's that has not been revoked.
@@ -109,7 +111,7 @@ class StandIn:
             return not self._disk.has(revocation_key(credential))
         return any(compare_digest(token.encode(errors="replace"), each.encode()) for each in known)
 
-    def _route(self, request: Request) -> Reply | None:
+    def _route(self, request: Request, holder: str | None) -> Reply | None:
         if request.path == "/metrics":
             return Reply(200, generate_latest(self._metrics), {"content-type": CONTENT_TYPE_LATEST})
         if self._far:
@@ -123,7 +125,10 @@ class StandIn:
             case "GET" | "HEAD", None:
                 return self._get(request, key)
             case "PUT", None:
-                return self._put(request, key)
+                return self._put(request, key, holder)
+            case "DELETE", None if holder:
+                if not self._pass_rights.delete(holder, key, self._disk):
+                    raise _forbidden()
             case "DELETE", None:
                 self._disk.delete(key)
             case "POST", None if "uploads" in request.query:
@@ -194,11 +199,15 @@ class StandIn:
         if (delay_s := max(not_before, self._limiter.reserve(count)) - time.monotonic()) > 0:
             time.sleep(delay_s)
 
-    def _put(self, request: Request, key: str) -> Reply:
+    def _put(self, request: Request, key: str, holder: str | None) -> Reply:
         draft = self._disk.draft()
         try:
             for at, block in self._blocks(request, 0):
                 draft.write(at, block)
+            if copy := copy_at(key):
+                self._pass_rights.note_record(copy)
+                if holder and not is_true(copy, draft, self._disk):
+                    raise Refusal(HTTPStatus.BAD_REQUEST, "the bytes do not have the hashes in the key")
             created = self._disk.keep(key, draft)
         finally:
             draft.discard()
@@ -266,7 +275,12 @@ def _xml(root: str, body: str, status: int = 200) -> Reply:
 
 
 def _error(status: int, message: str) -> Reply:
-    return _xml("Error", f"<Message>{message}</Message>", status)
+    code = "<Code>AccessDenied</Code>" if status == HTTPStatus.FORBIDDEN else ""
+    return _xml("Error", f"{code}<Message>{message}</Message>", status)
+
+
+def _forbidden() -> Refusal:
+    return Refusal(HTTPStatus.FORBIDDEN, "this needs the admin token")
 
 
 def _no_such_object() -> Refusal:

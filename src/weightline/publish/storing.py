@@ -11,7 +11,7 @@ import msgspec
 
 from weightline.common.chunks import MAX_CHUNK_BYTES, Buffer, chunk_bytes_for, digest_of
 from weightline.origin import layout
-from weightline.origin.errors import Gone, Passing, TooSlow
+from weightline.origin.errors import Denied, Gone, Passing, TooSlow
 from weightline.origin.layout import Kind, ObjectLink, Record, StoredCopy
 from weightline.origin.listing import exists
 from weightline.origin.store import Origin
@@ -34,6 +34,8 @@ _PARTS_AT_ONCE = 12
 _ATTEMPTS = 5
 _CLEAN_UP_S = 5.0
 _SILENCE_S = 120.0
+_SLOWEST_CHECK_BYTES_PER_S = 10e6
+"""The own origin reads a publisher's file before it accepts the record, and is silent meanwhile."""
 
 
 class Companion(Protocol):
@@ -212,8 +214,13 @@ class Storing:
             raise
         if twin is None:
             return await self._put_record(copy_id, file.bytes, hashes, hint), hashes
-        await together(self._bucket.delete(key), self._leave_hint(hint, hashes))
+        await together(self._drop_duplicate(key), self._leave_hint(hint, hashes))
         return twin, hashes
+
+    async def _drop_duplicate(self, key: str) -> None:
+        """An own origin that has restarted no longer knows whose it is, so a later purge clears it."""
+        with suppress(Denied):
+            await self._bucket.delete(key)
 
     async def _put_record(
         self, copy_id: str, size: int, hashes: Hashes, hint: str | None = None, link: ObjectLink | None = None
@@ -223,8 +230,18 @@ class Storing:
             hashes.sha256, kind, copy_id, size, chunk_bytes_for(size), digest_of(hashes.chunk_list)
         )
         record = msgspec.msgpack.encode(Record(hashes.chunk_list, link, (hint,) if hint else ()))
-        await together(self._bucket.put(copy.key, record), self._leave_hint(hint, hashes))
+        await together(self._put_patiently(copy, record), self._leave_hint(hint, hashes))
         return copy
+
+    async def _put_patiently(self, copy: StoredCopy, record: bytes) -> None:
+        give_up_at = time.monotonic() + copy.bytes / _SLOWEST_CHECK_BYTES_PER_S
+        while True:
+            try:
+                return await self._bucket.put(copy.key, record)
+            except TooSlow:
+                if time.monotonic() > give_up_at:
+                    raise
+                await self._await_origin()
 
     async def _leave_hint(self, hint: str | None, hashes: Hashes) -> None:
         if hint is not None:

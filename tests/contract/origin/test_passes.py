@@ -1,0 +1,115 @@
+"""A publisher's pass only adds bytes that match their hash, and a stray object harms nothing."""
+
+import time
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.support.origin.stand_in import noise, origin_in_loop, read_all, save, write_folder
+from weightline.common.config import OriginAccess
+from weightline.origin import layout
+from weightline.origin.errors import Denied, TooSlow
+from weightline.origin.layout import Kind, ObjectLink
+from weightline.origin.machine_tokens import machine_token
+from weightline.origin.store import Origin
+from weightline.publish.upload import upload
+from weightline.records.reasons import Code, WeightlineError
+
+SIZES = [1_000, 3_000_000, 20_000_000]
+
+
+def publisher(origin) -> Origin:
+    token = machine_token(origin.admin_token, f"{'a' * 32}-{int(time.time()) + 3600}")
+    return Origin(OriginAccess(url=origin.url), token=token)
+
+
+async def saved_copy(by: Origin, folder, size: int, version: str = "m:1"):
+    manifest = await save(by, version, write_folder(folder / version, {"w": noise(size)}))
+    [[copy]] = (await by.copies.find([manifest.files[0].sha256])).values()
+    return manifest, copy
+
+
+@pytest.mark.parametrize("size", SIZES[1:])
+async def test_its_uploader_cannot_delete_a_recorded_file(origin, tmp_path, size):
+    await upload(write_folder(tmp_path / "own", {"w": noise(size)}), publisher(origin))
+    manifest, copy = await saved_copy(origin.writer(), tmp_path, size)
+    for key in layout.data_key(copy.id), copy.key:
+        with pytest.raises(Denied):
+            await publisher(origin).bucket.delete(key)
+    assert await read_all(origin.reader(), manifest.files) == {"w": noise(size)}
+
+
+async def test_a_lost_file_cannot_be_replaced_by_other_bytes_even_after_a_restart(tmp_path):
+    async with origin_in_loop(tmp_path / "origin") as origin:
+        _, copy = await saved_copy(origin.writer(), tmp_path, SIZES[1])
+        await origin.writer().bucket.delete(layout.data_key(copy.id))
+    async with origin_in_loop(tmp_path / "origin") as origin:
+        with pytest.raises(Denied):
+            await publisher(origin).bucket.put(layout.data_key(copy.id), noise(SIZES[1], "other"))
+
+
+@pytest.mark.parametrize("size", SIZES)
+async def test_a_copy_with_other_bytes_than_its_hash_is_refused(origin, tmp_path, size):
+    manifest, copy = await saved_copy(origin.writer(), tmp_path, size)
+    bucket, false, content = publisher(origin).bucket, replace(copy, id=layout.new_id()), noise(size, "other")
+    if copy.kind is Kind.STORED:
+        await bucket.put(layout.data_key(false.id), content)
+        content = await bucket.get(copy.key)
+    with pytest.raises(WeightlineError, match="do not have the hashes"):
+        await bucket.put(false.key, content)
+    assert await read_all(origin.reader(), manifest.files) == {"w": noise(size)}
+
+
+async def test_a_publisher_waits_while_the_origin_reads_a_large_file(origin, tmp_path, monkeypatch):
+    by, slow = publisher(origin), [TooSlow(Code.ORIGIN_UNAVAILABLE, "it does not answer")] * 3
+    put = by.bucket.put
+
+    async def put_after_timeouts(key, data):
+        if key.startswith(layout.FILES) and slow:
+            raise slow.pop()
+        await put(key, data)
+
+    monkeypatch.setattr(by.bucket, "put", put_after_timeouts)
+    monkeypatch.setattr("weightline.publish.storing._SLOWEST_CHECK_BYTES_PER_S", 1e5)
+    await upload(write_folder(tmp_path / "own", {"w": noise(SIZES[2])}), by)
+    assert len(origin.objects("data")) == 1
+
+
+ODD_NAMES = [
+    f"inline.{'1' * 28}..65536.{'b' * 64}",
+    f"inline.{'1' * 28}.1.x.{'b' * 64}",
+    f"inline.{'f' * 28}.1.0.{'b' * 64}",
+    f"inline.{'f' * 28}.1.65536.xyz",
+    f"stored.late.1.65536.{'b' * 64}",
+    "notes.txt",
+]
+
+
+@pytest.mark.parametrize("name", ODD_NAMES)
+async def test_an_oddly_named_object_is_refused_and_harms_nothing_if_it_is_there(origin, tmp_path, name):
+    admin = origin.writer()
+    manifest, copy = await saved_copy(admin, tmp_path, SIZES[0])
+    other, _ = await saved_copy(admin, tmp_path, 10, "other:1")
+    for sha256 in copy.sha256, "a" * 64:
+        with pytest.raises(Denied):
+            await publisher(origin).bucket.put(f"{layout.FILES}/{sha256}/{name}", b"x")
+        await admin.bucket.put(f"{layout.FILES}/{sha256}/{name}", b"x")
+    assert await admin.purge(other, [manifest]) == 10
+    assert await read_all(origin.reader(), manifest.files) == {"w": noise(SIZES[0])}
+    assert (await saved_copy(admin, tmp_path, SIZES[0], "m:2"))[0].files == manifest.files
+
+
+async def test_a_record_cannot_make_a_purge_delete_another_object(origin, tmp_path):
+    admin = origin.writer()
+    kept, kept_copy = await saved_copy(admin, tmp_path, SIZES[1])
+    purged, copy = await saved_copy(admin, tmp_path, SIZES[1] + 1, "old:1")
+    record = replace(
+        await admin.copies.record(copy),
+        link=ObjectLink("s3://b", "k", "1"),
+        hints=(layout.data_key(kept_copy.id),),
+    )
+    link = replace(copy, kind=Kind.LINKED, id=layout.new_id())
+    await admin.bucket.put(link.key, msgspec.msgpack.encode(record))
+    await admin.purge(purged, [kept])
+    assert await read_all(origin.reader(), kept.files) == {"w": noise(SIZES[1])}
