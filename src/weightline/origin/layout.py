@@ -5,11 +5,13 @@
     data/ID             the bytes of a copy, unless they fit in one chunk
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
     versions/VERSION    the manifest and terms that own a name, for ever, and the list of its delta files
+    versions/*.spare    a second copy of that, written once the name is settled
     versions/*.purged   the version of that name has been purged
     versions/*.purging  its purge has begun and not ended, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
     catalogs/ID/...     that cluster's lists of what a restore must not undo
     fleets/ID/...       the site that owns each name in that fleet, and a trace of each invitation
+    fleets/ID/guests/   each guest's lists of what a restore must not undo
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
     hints/HASH          shortcuts for publishers; losing one costs only time
     witness             an empty object that sorts last, and so shows that a listing is whole
@@ -50,6 +52,7 @@ ABANDONED_S = 7 * 24 * 3600
 """An interrupted publish can be resumed for this long."""
 
 _CHECKSUM = b',"checksum":"'
+_SPARE = ".spare"
 _SAVER = ".by-"
 _MARK = "doomed"
 """Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
@@ -104,16 +107,16 @@ class Claim(Data):
     site: str = ""
     at: float = 0.0
     delta: Delta | None = None
+    team: str = ""
 
     @classmethod
     def of(cls, version: Version) -> "Claim":
         by = version.claimant
-        return cls(
-            version.manifest, version.gpus, by.warm, by.cluster, version.terms, by.site, by.at, version.delta
-        )
+        settled = version.manifest, version.gpus, by.warm, by.cluster, version.terms
+        return cls(*settled, by.site, by.at, version.delta, by.team)
 
     def to_save(self, warm: int | None, retired: bool = False, purged: bool = False) -> SaveVersion:
-        by = Claimant(self.cluster, self.site, self.at, self.warm)
+        by = Claimant(self.cluster, self.site, self.at, self.warm, self.team)
         return SaveVersion(self.manifest, self.gpus, warm, purged, retired, self.terms, by, self.delta)
 
     @property
@@ -250,6 +253,15 @@ def name_hash_in(key: str) -> str:
 
 def version_key(version: str) -> str:
     return f"{VERSIONS}/{_hashed(version)}.json"
+
+
+def spare_key(claim_key: str) -> str:
+    return claim_key.removesuffix(".json") + _SPARE
+
+
+def claims_in(keys: Iterable[str]) -> set[str]:
+    """The keys of the claims of which a listing of versions/ has either copy."""
+    return {f"{key.rpartition('.')[0]}.json" for key in keys if key.endswith((".json", _SPARE))}
 
 
 def purged_key(version: str) -> str:

@@ -22,7 +22,7 @@ from weightline.records.parts import copy_names, part_manifests, part_names, par
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.retention import LastUse, Retention
 from weightline.records.rulings import Consent, Fact, Ruling, Taken
-from weightline.records.sites import Invitation, Site
+from weightline.records.sites import Invitation, Site, Standing
 from weightline.records.starts import Start
 from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Version
@@ -103,6 +103,7 @@ class CatalogState:
         self.custody: dict[str, Custody] = {}
         self.sites: dict[str, Site] = {}
         self.invitations: dict[str, Invitation] = {}
+        self.standings: dict[str, Standing] = {}
         self.remote_starts: dict[str, RemoteStart] = {}
         self.splits: dict[str, Split] = {}
         self.dealings: dict[str, Dealings] = {}
@@ -132,6 +133,7 @@ class CatalogState:
             Custody: self.custody,
             Site: self.sites,
             Invitation: self.invitations,
+            Standing: self.standings,
             RemoteStart: self.remote_starts,
             Split: self.splits,
             Dealings: self.dealings,

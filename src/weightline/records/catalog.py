@@ -14,7 +14,7 @@ from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, Reason
 from weightline.records.retention import LastUse, Retention
 from weightline.records.rulings import Consent, Ruling, Taken
-from weightline.records.sites import Invitation, Site
+from weightline.records.sites import Invitation, Site, Standing
 from weightline.records.starts import EndedStart, Request, Start
 from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import PurgedManifest, Version
@@ -71,6 +71,7 @@ MirroredRecord = (
     | Consent
     | Site
     | Invitation
+    | Standing
     | RemoteStart
     | Split
     | Dealings

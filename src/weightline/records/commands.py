@@ -129,6 +129,9 @@ class MakeToken(Data, tag=True):
 
 class RevokeToken(Data, tag=True):
     principal: str
+    """`EVERY_TOKEN` also voids the invitations, and needs format 4."""
+    scope: str = ""
+    cluster: str = ""
 
 
 class NoteCleared(Data, tag=True):

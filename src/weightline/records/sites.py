@@ -61,6 +61,20 @@ class Invitation(Data, tag="invitation"):
     """The site that has taken it up."""
 
 
+Bench = tuple[str, ...]
+"""The seats of a fleet's trusted sites, the senior first. No two tenures of a site have the same seat."""
+
+
+class Standing(Data, tag="standing"):
+    """What this site's word on names is worth. It is void under another seat or generation."""
+
+    name: str
+    """The site's seat."""
+    generation: int
+    benches: tuple[Bench, ...]
+    """It has every name that was saved before the first, and has told other sites that it knows the rest."""
+
+
 def is_address(text: str) -> bool:
     return bool((found := _ADDRESS.fullmatch(text)) and 0 < int(found[1]) < 65_536)
 
