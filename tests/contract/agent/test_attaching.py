@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from tests.support.agent.confined import either_user, home, needs_root, shell
-from tests.support.agent.launcher import Launcher, launcher
+from tests.support.agent.launcher import Launcher, launcher, until
+from weightline.policy.agent.events import PrivateCopyFreed
 from weightline.records.loads import MAIN, Wanted
 from weightline.records.reasons import WeightlineError
 
@@ -153,6 +154,56 @@ async def test_what_cannot_be_attached_says_why(home):
                 await agent.attach(await agent.run(runtime), version)
 
 
+@pytest.mark.parametrize(("propagation", "folder"), [("private", f"{MODELS}/m@1"), ("slave", "own")])
+async def test_a_wrappers_own_mount_of_a_private_copy_stays_whole_after_the_write_back(
+    home, propagation, folder
+):
+    unshare = "unshare", "-Um", "--keep-caps", f"--propagation={propagation}"
+    wrapper = *unshare, "sh", "-ec", f'mkdir own; mount --bind {MODELS}/m@1 own; exec "$0" "$@"'
+    async with launcher(home, obedient(home, *wrapper) | {"plain": shell("true")}) as agent:
+        agent.stage_copy("m:1", w="weights")
+        start, plain = await agent.run("r"), await agent.run("plain")
+        await ask(agent, start, f"(held := os.open('{folder}/w', os.O_PATH))")
+        agent.commit_copy("m:1")
+        await agent.next(plain, PrivateCopyFreed)
+        freed = asyncio.create_task(agent.next(start, PrivateCopyFreed))
+        assert await stays_pending(freed)
+        freed.cancel()
+        assert await ask(agent, start, f"open('{folder}/w').read()") == "weights"
+        assert await ask(agent, start, "open(f'/proc/self/fd/{held}').read()") == "weights"
+
+
+async def test_an_early_server_gives_up_its_copy_although_the_store_lies_in_an_exposed_folder(home):
+    async with (
+        launcher(home, {"r": shell("true", expose=[str(home)], **HOOKS)}) as agent,
+        asyncio.timeout(60),
+    ):
+        agent.stage_copy("m:1", w="weights")
+        start = await agent.run("r")
+        agent.commit_copy("m:1")
+        await take(agent, start, "m:1")
+        assert os.listdir(f"/proc/{agent.server(start).pid}/root{MODELS}") == ["m@2"]
+
+
+@pytest.mark.parametrize("opens_it", ["in memory", "on the disk"])
+async def test_an_early_attachment_stays_whole_while_one_of_its_files_is_open(home, opens_it):
+    async with launcher(home, obedient(home)) as agent:
+        agent.stage_copy("later:1", a="first", w="weights")
+        folder = await agent.attach(start := await agent.run("r"), "later:1")
+        seen, disk = Path(f"/proc/{agent.server(start).pid}/root{folder}/a"), agent.root.stat().st_dev
+        assert seen.stat().st_dev != disk
+        assert await ask(agent, start, f"open('{folder}/w', 'a')") == "Read-only file system"
+        if opens_it == "on the disk":
+            agent.commit_copy("later:1")
+            await until(lambda: seen.stat().st_dev == disk)
+        await ask(agent, start, f"(file := open('{folder}/a')).name")
+        detaching = asyncio.create_task(agent.detach(start, "later:1"))
+        assert await stays_pending(detaching)
+        assert await ask(agent, start, f"open('{folder}/w').read(), file.close()") == "('weights', None)"
+        await detaching
+        await agent.next(start, PrivateCopyFreed)
+
+
 @needs_root
 @either_user
 def test_an_early_server_gets_its_private_folder_then_the_disks_files_and_can_give_both_up(home, user):
@@ -171,18 +222,18 @@ if child := os.fork():
 paths, file = (f"{store}/mine", f"{store}/committed"), f"{MODELS}/m/w"
 private = private_copy.PrivateCopy(*paths, [("w", 5, 8, digest_of(hash_chunks(b"open\\n", 8)))])
 mounting.begin_mounts()
-private.make()
-begun, go = os.pipe(), os.pipe()
+in_memory = private.make()
+begun, go, disk = os.pipe(), os.pipe(), os.stat(store).st_dev
 def show():
     print(open(file).read().strip(), os.access(file, os.W_OK), flush=True)
     os.write(begun[1], b".")
 if not (server := os.fork()):
     nothing = dict.fromkeys(("own", "secrets", "named", "expose", "has_daemon"), [])
     binds = [(paths, f"{MODELS}/m", False)]
-    confinement.confine(Exposure(store=store, binds=binds, scratch_bytes=10**6, **nothing), {})
+    confinement.confine(Exposure(store=store, binds=binds, scratch_bytes=10**6, **nothing), {}, in_memory)
     os.write(begun[1], b".")
-    print(os.stat(file).st_dev == os.stat(f"{MODELS}/m").st_dev, flush=True)
-    while os.stat(file).st_dev == os.stat(f"{MODELS}/m").st_dev:
+    print(os.stat(file).st_dev != disk, flush=True)
+    while os.stat(file).st_dev != disk:
         time.sleep(0.01)
     show()
     os.read(go[0], 1)
@@ -191,12 +242,8 @@ if not (server := os.fork()):
 os.read(begun[0], 1)
 private.give_up_once_committed(lambda **notes: None)
 os.read(begun[0], 1)
-while not private._covered:
-    time.sleep(0.01)
-private.withdraw()
 view.detach("m", "copies/m", None)
-private.close()
-view.attach("m", paths[1])
+view.attach("m", paths[1:])
 os.write(go[1], b".")
 os.waitpid(server, 0)
 """

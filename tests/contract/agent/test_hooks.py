@@ -170,10 +170,10 @@ async def test_a_copy_that_the_disk_lacks_so_far_is_given_as_a_private_one(home,
                 assert seen.read_text() == "weights" and not seen.samefile(staged / "w")
                 if ending == "committed":
                     staged = staged.rename(agent.root / "copies/b@1")
-                    await until(lambda on_disk=staged / "w": seen.samefile(on_disk))
+                    assert seen.read_text() == "weights" and not seen.samefile(staged / "w"), "it is mapped"
                 assert not os.access(seen, os.W_OK)
                 await agent.move(start, replace(wanted, goal=Goal.GONE))
-            assert "b@1" not in mounts.read_text()
+            assert "b@1" not in mounts.read_text() and " private-" not in mounts.read_text()
             shutil.rmtree(staged)
 
 

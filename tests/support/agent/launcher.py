@@ -16,11 +16,12 @@ from weightline.agent.launcher.keeper_record import MODELS
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
+from weightline.common.chunks import digest_of, hash_chunks
 from weightline.common.config import AgentConfig
 from weightline.policy.agent import actions, events, layout
 from weightline.records.loads import Goal, Load, Step, Wanted
 from weightline.records.machines import copy_folder
-from weightline.records.manifests import Manifest
+from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
@@ -36,6 +37,7 @@ class Launcher:
         self.events: list[events.Event] = []
         self._starts: dict[str, Start] = {}
         self._unconfirmed: set[str] = set()
+        self._staged: dict[str, Manifest] = {}
         (self.root / layout.LOGS).mkdir(parents=True, exist_ok=True)
         table = {
             "name": "m0",
@@ -63,6 +65,18 @@ class Launcher:
             (folder / name).write_text(text)
         return folder
 
+    def stage_copy(self, version: str, **files: str) -> None:
+        """As a fetch leaves it, before the write-back."""
+        (staged := self.root / layout.staged_path(version)).parent.mkdir(exist_ok=True)
+        self.add_copy(version, **files).rename(staged)
+        digests = {name: digest_of(hash_chunks(text.encode(), 4096)) for name, text in files.items()}
+        entries = (FileEntry(name, len(files[name]), "", 4096, digest) for name, digest in digests.items())
+        self._staged[version] = Manifest(1, version, tuple(entries))
+
+    def commit_copy(self, version: str) -> None:
+        del self._staged[version]
+        (self.root / layout.staged_path(version)).rename(self.root / layout.copy_path(version))
+
     def launch(
         self,
         runtime: str,
@@ -74,7 +88,8 @@ class Launcher:
         **spec: Any,
     ) -> str:
         name = f"s-{time.time_ns():x}"
-        self.add_copy(version)
+        if version not in self._staged:
+            self.add_copy(version)
         wanted = StartSpec(version, len(gpus), runtime, **spec)
         start = Start(
             name, wanted, State.PLACED, 0.0, gpus=gpus, deployment=deployment, cache_from=cache_from
@@ -99,7 +114,8 @@ class Launcher:
         await self.next(start, events.ServerExited)
 
     async def move(self, start: str, wanted: Wanted, unconfirmed: bool = False) -> Load | None:
-        self.servers.move_load(actions.MoveLoad(start, wanted, unconfirmed))
+        staged = self._staged.get(wanted.version)
+        self.servers.move_load(actions.MoveLoad(start, wanted, unconfirmed, None, bool(staged)), staged)
         return await self.moved(start, wanted)
 
     async def moved(self, start: str, wanted: Wanted) -> Load | None:
@@ -148,9 +164,9 @@ class Launcher:
             self.events.append(events.ServerExited(event.start_id, event.failure))
         elif isinstance(event, events.LaunchPrepared):
             start = self._starts[event.start_id]
-            self.servers.launch(
-                start, Manifest(1, start.spec.version, ()), False, start.name in self._unconfirmed
-            )
+            staged = self._staged.get(start.spec.version)
+            manifest = staged or Manifest(1, start.spec.version, ())
+            self.servers.launch(start, manifest, bool(staged), start.name in self._unconfirmed)
         if getattr(event, "fatal", False):
             self.servers.stop(event.start_id)
 

@@ -265,13 +265,12 @@ def test_an_early_server_reads_none_of_the_file_systems_pages_until_the_commit(m
         file.write(bytes(4096))  # As a corrupt file system does to a page that it cannot write.
         assert sha256_of_files(view) == sha256_of_files(machine.source)
         os.pwrite(file.fileno(), (machine.source / "weights").read_bytes()[:4096], 0)
-    memory = Path(f"/proc/self/fd/{os.open(view / 'weights', os.O_PATH)}")
     with open(view / "weights", "rb") as private:
         machine.slow.unlink()
-        eventually(lambda: (view / "weights").stat().st_dev == machine.disk.folder.stat().st_dev)
-        time.sleep(2.5 * private_copy._FREE_EVERY_S)  # A file that is open must outlast the freeing.
+        eventually(machine.is_listed)
+        time.sleep(2.5 * private_copy._LATE_POLL_S)  # A file that is open must outlast the freeing.
         assert private.read() == (machine.source / "weights").read_bytes()
-    eventually(lambda: not memory.stat().st_blocks)
+    eventually(lambda: (view / "weights").stat().st_dev == machine.disk.folder.stat().st_dev)
     with pytest.raises(OSError, match="Read-only"):
         open(view / "weights", "r+b").close()
     assert sha256_of_files(view) == sha256_of_files(machine.source)

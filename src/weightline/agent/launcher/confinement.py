@@ -49,13 +49,13 @@ def begin_pid_namespace() -> None:
             file.write(text.encode())
 
 
-def confine(exposure: Exposure, environment: dict[str, str]) -> view.Upkeep:
+def confine(exposure: Exposure, environment: dict[str, str], private_copy: str | None = None) -> view.Upkeep:
     """Applies to this process, which is in the new PID namespace, and all that it starts. Raises OSError.
 
     Its parent has called `begin_mounts`, and stays in those mounts.
     """
     mask = os.umask(0o022)  # A server that gives up root must still reach its folders.
-    upkeep = view.Builder(exposure, environment).build()
+    upkeep = view.Builder(exposure, environment, private_copy).build()
     os.umask(mask)
     enter(upkeep)
     return upkeep

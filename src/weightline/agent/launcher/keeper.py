@@ -135,6 +135,7 @@ class _Parent:
         self._kill_at: float | None = None
         self._failure = b""
         self._private: PrivateCopy | None = None
+        self._private_folder: str | None = None
         self._hold: Hold | None = None
         self._is_paused = False
         self._root: Upkeep | None = None
@@ -150,7 +151,7 @@ class _Parent:
             try:
                 self._private = PrivateCopy(*self._launch_spec.private_copy)
                 mounting.begin_mounts()
-                self._private.make()
+                self._private_folder = self._private.make()
             except OSError as error:
                 output = f"cannot copy its files to memory: {error.strerror}\n".encode(errors="replace")
                 write_error = error.strerror if error.errno == errno.EIO else None
@@ -206,7 +207,7 @@ class _Parent:
         if self._root:
             confinement.enter(self._root)
         elif spec.exposure:
-            root = confinement.confine(Exposure(**spec.exposure), spec.environment)
+            root = confinement.confine(Exposure(**spec.exposure), spec.environment, self._private_folder)
             os.write(self._upkeep, marshal.dumps(root))
 
     def _heed_agent(self) -> None:
@@ -228,7 +229,7 @@ class _Parent:
             return _become(call["command"], environment, (call["stdin"], output, output), self._confine)
 
         self._hooks = HookCaller(become, self._stderr)
-        mounts = Mounts(self._root[2] if self._root else None, self._private, self._note)
+        mounts = Mounts(self._root[2] if self._root else None, self._note)
         self._loader = Loader(self._launch_spec, mounts, self._hooks, self._record, self._note)
         self._loader.run()
 

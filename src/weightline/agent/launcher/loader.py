@@ -20,7 +20,6 @@ if TYPE_CHECKING:
     from weightline.agent.launcher.checksum import Entry
     from weightline.agent.launcher.hook_calls import HookCaller
     from weightline.agent.launcher.keeper_record import Key, LaunchSpec, Mount, Notes
-    from weightline.agent.launcher.private_copy import PrivateCopy
 
 _RETRY_S = 0.02
 """Nothing tells when the last file of a copy is closed."""
@@ -30,42 +29,31 @@ _LATE_RETRY_S = 0.5
 class Mounts:
     """The copies in a server's root. A server that is not confined reads them where they lie."""
 
-    def __init__(
-        self, twins: dict[str, str] | None, private: "PrivateCopy | None", tell: "Callable[..., None]"
-    ) -> None:
+    def __init__(self, twins: dict[str, str] | None, tell: "Callable[..., None]") -> None:
         self._tell = tell
         self._twins = twins
-        self._private = {private.committed: private} if private else {}
 
     def add(self, copy: "Mount", unwritten: "tuple[str, list[Entry]] | None" = None) -> None:
         """Raises OSError."""
-        if self._twins is None:
+        name, folder = copy
+        if self._twins is None or view.has(name):
             return
-        if copy[1] in self._private and self._private[copy[1]].is_withdrawn:
-            raise OSError(errno.EBUSY, "it has yet to let go of an earlier mount of that copy")
-        if not unwritten or view.has(copy[0]):
-            view.attach(*copy)
+        if not unwritten:
+            view.attach(name, (folder,))
             return
         from weightline.agent.launcher.private_copy import PrivateCopy
 
-        private = PrivateCopy(unwritten[0], copy[1], unwritten[1])
+        private = PrivateCopy(unwritten[0], folder, unwritten[1])
+        in_memory = private.make()
         try:
-            private.make()
-            view.attach(copy[0], private.folder)
-        except OSError:
-            private.close()
-            raise
-        self._private[copy[1]] = private
-        private.give_up_once_committed(self._tell)
+            view.attach(name, (unwritten[0], folder), in_memory)
+        finally:
+            private.give_up_once_committed(self._tell)
 
     def remove(self, copy: "Mount") -> None:
         """Raises EBUSY while the server has any of its files."""
-        if private := self._private.get(copy[1]):
-            private.withdraw()
         if self._twins is not None:
             view.detach(*copy, self._twins.get(copy[1]))
-        if private:
-            self._private.pop(copy[1]).close()
 
 
 class Loader:

@@ -1,7 +1,9 @@
 """A server's own copy, in memory, of files that have not reached the disk yet. It runs in the keeper.
 
 A file system whose write fails may drop the page, and a corrupt one zeroes even a locked page. So the server
-reads none of its pages: the folder is copied to a tmpfs that is mounted over it, and hashed there.
+reads none of its pages: the folder is copied to a tmpfs, hashed there, and mounted on top of the disk's.
+After the commit that mount is taken off, once nothing in it is open. Its files are never changed, and the
+kernel frees them with their last mount, which may be one that a wrapper has made its own.
 """
 
 import _thread
@@ -11,7 +13,7 @@ import os
 import time
 
 from weightline.agent import kernel
-from weightline.agent.launcher import mounting
+from weightline.agent.launcher import mounting, view
 from weightline.common.chunks import digest_of, hash_chunks
 
 TYPE_CHECKING = False
@@ -25,114 +27,70 @@ _THREADS = 8
 _PIECE_BYTES = 8 * 1024 * 1024
 """Whole chunks, and whole huge pages."""
 _POLL_S = 0.2
-_FREE_EVERY_S = 2.0
-"""By then, any `open` that found a private file before it was covered has returned."""
+_LATE_POLL_S = 2.0
+"""Nothing tells when the last file is closed."""
+WORKBENCH = "/proc/fs"
+"""Where it is made. Every machine has this folder, and no mount on it reaches a server."""
 
 
 class PrivateCopy:
-    """Mounted among the mounts of the server's parent, from which the server's root is made."""
+    """Made among the mounts of the server's parent, from which the server's root is made. One at a time."""
 
     def __init__(self, staged: str, committed: str, files: "list[Entry]") -> None:
-        self._staged, self.committed, self._files = staged, committed, files
-        self._covered: list[Entry] = []
-        """The private files that the disk's are mounted on."""
-        self._covering = _thread.allocate_lock()
-        self.is_withdrawn = False
-        self._folder = self._memory = -1
-        """The staged folder, read-only, and the tmpfs on top of it. Both follow the folder's rename."""
+        self._paths, self._files = (staged, committed), files
+        self._source = f"private-{time.monotonic_ns()}"
+        """What every table of mounts calls it."""
+        self._folder = -1
+        """The staged folder, through its rename."""
 
-    @property
-    def folder(self) -> str:
-        return f"/proc/self/fd/{self._memory}" if self._memory >= 0 else self.committed
+    def make(self) -> str | None:
+        """Returns where it is mounted. A copy that is already committed needs none.
 
-    def make(self) -> None:
-        """Raises OSError, with EIO if the bytes were wrong. A copy that is already committed needs none."""
-        if os.path.isdir(self.committed) and not os.path.islink(self.committed):
-            return
-        place = f"/proc/self/fd/{self._open()}"
-        mounting.mount(place, place, None, mounting.BIND)
-        self._folder = self._open()
-        mounting.mount(None, disk := f"/proc/self/fd/{self._folder}", None, mounting.PRIVATE)
-        mounting.make_read_only(disk)
+        Raises OSError, with EIO if the bytes were wrong.
+        """
+        if os.path.isdir(committed := self._paths[1]) and not os.path.islink(committed):
+            return None
         # It has no limit. Huge pages fill several times as fast, where the kernel has them.
         huge = ",huge=within_size" if os.path.isdir("/sys/kernel/mm/transparent_hugepage") else ""
-        mounting.mount("private", disk, "tmpfs", mounting.NOSUID | mounting.NODEV, f"size=0{huge}")
-        self._memory = self._open()
-        mounting.mount(None, memory := f"/proc/self/fd/{self._memory}", None, mounting.SHARED)
-        # A file system that has shut down fails even a look at a folder, so those are copied too.
-        for parent, _, _ in os.walk(disk):
-            os.makedirs(folder := memory + parent.removeprefix(disk), exist_ok=True)
-            os.chmod(folder, 0o755)
-        _copy([_File(self._on_disk(entry), self._in_memory(entry), entry) for entry in self._files])
+        mounting.mount(self._source, WORKBENCH, "tmpfs", mounting.NOSUID | mounting.NODEV, f"size=0{huge}")
+        try:
+            self._folder = view.open_folder(self._paths)
+            # A file system that has shut down fails even a look at a folder, so those are copied too.
+            for parent, _, _ in os.walk(disk := f"/proc/self/fd/{self._folder}"):
+                os.makedirs(folder := WORKBENCH + parent.removeprefix(disk), exist_ok=True)
+                os.chmod(folder, 0o755)
+            _copy([_File(f"{disk}/{entry[0]}", f"{WORKBENCH}/{entry[0]}", entry) for entry in self._files])
+        except OSError:
+            mounting.detach(WORKBENCH)
+            if self._folder >= 0:
+                os.close(self._folder)
+            raise
+        return WORKBENCH
 
     def give_up_once_committed(self, tell: "Callable[..., None]") -> None:
-        """The server then finds the disk's files, and the memory is freed as it closes the private ones."""
+        """Call it once the server has been given it, or could not be."""
         if self._folder >= 0:
+            mounting.detach(WORKBENCH)
             try:
                 _thread.start_new_thread(self._give_up, (tell,))
             except RuntimeError:
                 return  # The memory is freed when the server ends.
 
-    def withdraw(self) -> None:
-        """Allows the server's mounts of it to be taken away. Raises EBUSY until it can."""
-        with self._covering:
-            self.is_withdrawn = self._folder >= 0
-        while self._covered:
-            mounting.unmount(path := self._in_memory(self._covered[-1]))
-            os.unlink(path)
-            self._covered.pop()
-
-    def close(self) -> None:
-        """Once those have gone, leaves the folder as the disk has it, for whoever mounts it next."""
-        for descriptor in (each for each in (self._memory, self._folder) if each >= 0):
-            mounting.detach(f"/proc/self/fd/{descriptor}")
-            os.close(descriptor)
-
     def _give_up(self, tell: "Callable[..., None]") -> None:
-        """The folder stays, since the server may have it open."""
-        while not (self.is_withdrawn or self._is_committed()):
+        while not self._is_committed() and view.is_mounted(self._source):
             time.sleep(_POLL_S)
-        with self._covering:
-            if self.is_withdrawn:
-                return
-            private = [os.open(self._in_memory(entry), os.O_RDWR) for entry in self._files]
-            for entry in self._files:
-                mounting.mount(self._on_disk(entry), self._in_memory(entry), None, mounting.BIND)
-                self._covered.append(entry)
-        while private:
-            time.sleep(_FREE_EVERY_S)
-            private = [descriptor for descriptor in private if not _free(descriptor)]
-        tell(freed=os.path.basename(self.committed))
-
-    def _open(self) -> int:
-        """Opens what is on top of the folder, which may be renamed at any moment."""
-        try:
-            return os.open(self._staged, os.O_RDONLY | os.O_DIRECTORY)
-        except OSError:
-            return os.open(self.committed, os.O_RDONLY | os.O_DIRECTORY)
+        os.close(self._folder)
+        view.take_off(self._source)
+        while view.is_mounted(self._source):
+            time.sleep(_LATE_POLL_S)
+            view.take_off(self._source)
+        tell(freed=os.path.basename(self._paths[1]))
 
     def _is_committed(self) -> bool:
         try:
-            return os.path.samestat(os.lstat(self.committed), os.fstat(self._memory))
+            return os.path.samestat(os.lstat(self._paths[1]), os.fstat(self._folder))
         except OSError:
             return False
-
-    def _on_disk(self, entry: "Entry") -> str:
-        return f"/proc/self/fd/{self._folder}/{entry[0]}"
-
-    def _in_memory(self, entry: "Entry") -> str:
-        return f"/proc/self/fd/{self._memory}/{entry[0]}"
-
-
-def _free(descriptor: int) -> bool:
-    """Empties and closes a covered file, if nobody else has it open or mapped. Only then is a lease given."""
-    try:
-        kernel.take_lease(descriptor, kernel.WRITE_LEASE)
-    except OSError:
-        return False
-    os.ftruncate(descriptor, 0)
-    os.close(descriptor)
-    return True
 
 
 class _File:

@@ -4,6 +4,7 @@ It is put together at STAGE, in the mounts of the server's parent, which keeps t
 server's own mounts follow those. So the parent can add a copy later, or take one away, by mounting at STAGE.
 """
 
+import _thread
 import errno
 import os
 import stat
@@ -11,7 +12,7 @@ import stat
 from weightline.agent.launcher import mounting, wrappers
 from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
 from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
-from weightline.agent.launcher.mount_table import COVER, within
+from weightline.agent.launcher.mount_table import COVER, mounts, within
 from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, RDONLY, REC, SHARED, mount
 
 STAGE = "/proc/sys"
@@ -31,6 +32,9 @@ _DEVICE_LINKS = {"/dev/ptmx": "pts/ptmx", "/dev/fd": "/proc/self/fd"} | {
     f"/dev/{name}": f"/proc/self/fd/{number}" for number, name in enumerate(("stdin", "stdout", "stderr"))
 }
 
+_unmounting = _thread.allocate_lock()
+"""A place can have two mounts, and a path names whichever is on top."""
+
 Upkeep = tuple[list[str], list[str], dict[str, str], list[str]]
 """What is covered, the single files that are shown, where each copy is mounted besides under MODELS, and the
 mounts that are writable at STAGE and must not be for the server.
@@ -40,8 +44,12 @@ mounts that are writable at STAGE and must not be for the server.
 class Builder:
     """Puts one root together. Its methods raise OSError."""
 
-    def __init__(self, exposure: Exposure, environment: dict[str, str]) -> None:
+    def __init__(
+        self, exposure: Exposure, environment: dict[str, str], private_copy: str | None = None
+    ) -> None:
+        """`private_copy` is the folder that goes on top of the staged copy."""
         self._exposure = exposure
+        self._private_copy = private_copy
         self._allowed = allowed = AllowList(exposure, environment)
         self._store = allowed.real(exposure.store)
         usual = *TEMPORARY, environment.get("TMPDIR", ""), environment.get("HOME", "")
@@ -129,41 +137,61 @@ class Builder:
             (os.rmdir if is_folder else os.unlink)(target)
 
     def _bind(self, paths: tuple[str, ...], target: str, writable: bool) -> None:
-        source = _open_folder(paths)
-        # The files of a staged copy are mounts themselves.
-        mount(f"/proc/self/fd/{source}", self._make_folder(target), None, BIND | REC * (len(paths) > 1))
-        os.close(source)
-        if not writable:
-            mounting.make_read_only(STAGE + target)
+        os.close(_bind(paths, self._make_folder(target), writable))
+        if self._private_copy and paths[1:]:
+            os.close(_bind((self._private_copy,), STAGE + target))
 
 
 def has(name: str) -> bool:
     return os.path.ismount(f"{STAGE}{MODELS}/{name}")
 
 
-def attach(name: str, folder: str) -> None:
-    """Shows a copy to the running server under MODELS, read-only from its first instant. Raises OSError."""
-    if has(name):
-        return
+def attach(name: str, paths: tuple[str, ...], private_copy: str | None = None) -> None:
+    """Shows a copy to the running server under MODELS. Raises OSError.
+
+    From its first instant it is read-only, and has any private copy on top.
+    """
     target = f"{STAGE}{MODELS}/{name}"
-    mount(folder, _ASIDE, None, BIND)
+    layers = [_bind(paths, _ASIDE)]
     try:
-        mounting.make_read_only(_ASIDE)
+        if private_copy:
+            layers.append(_bind((private_copy,), _ASIDE))
         os.makedirs(target, exist_ok=True)  # A detach that waits for a wrapper leaves it.
         try:
-            mount(_ASIDE, target, None, BIND)
+            mount(f"/proc/self/fd/{layers[0]}", target, None, BIND | REC)
         except OSError:
             os.rmdir(target)
             raise
     finally:
-        mounting.detach(_ASIDE)
+        for layer in layers:
+            os.close(layer)
+            mounting.detach(_ASIDE)
+
+
+def take_off(source: str) -> None:
+    """Unmounts a private copy wherever nothing in it is in use. The disk's folder shows in the same step."""
+    with _unmounting:
+        for place in [each.point for each in mounts() if each.source == source]:
+            try:
+                mounting.unmount(place)
+            except OSError:
+                continue
+
+
+def is_mounted(source: str) -> bool:
+    """For the server, or in any namespace of a wrapper's."""
+    sign = f" {source} ".encode()
+    tables = map(wrappers.mount_table_of, wrappers.one_process_in_each(_PROC))
+    return sign in wrappers.mount_table_of("/proc/self") or any(sign in table for table in tables)
 
 
 def detach(name: str, folder: str, twin: str | None) -> None:
     """Raises EBUSY while a process of the server has any of the copy's files open or mapped."""
     places = [STAGE + path for path in (f"{MODELS}/{name}", twin) if path and os.path.isdir(STAGE + path)]
-    for place in filter(os.path.ismount, places):
-        mounting.unmount(place)
+    with _unmounting:
+        for place in places:
+            while os.path.ismount(place):
+                mounting.unmount(place)
     # A mount that a wrapper has made, or made private, stays. Its files may be open while it does.
     within_store = "/".join(folder.split("/")[-2:])
     signs = [os.fsencode(each) for each in (f"{MODELS}/{name} ", f"/{within_store} ", f"/{within_store}/")]
@@ -227,10 +255,26 @@ def _identity(path: str) -> tuple[int, int] | None:
     return None if stat.S_ISLNK(status.st_mode) else (status.st_dev, status.st_ino)
 
 
-def _open_folder(paths: tuple[str, ...]) -> int:
+def _bind(paths: tuple[str, ...], target: str, writable: bool = False) -> int:
+    """Returns a descriptor of the new mount."""
+    source = open_folder(paths)
+    try:
+        mount(f"/proc/self/fd/{source}", target, None, BIND)
+    finally:
+        os.close(source)
+    try:
+        if not writable:
+            mounting.make_read_only(target)
+        return open_folder((target,))
+    except OSError:
+        mounting.detach(target)
+        raise
+
+
+def open_folder(paths: tuple[str, ...]) -> int:
     try:
         return os.open(paths[0], os.O_PATH | os.O_DIRECTORY)
     except OSError as error:
         if paths[1:]:
-            return _open_folder(paths[1:])
+            return open_folder(paths[1:])
         raise OSError(error.errno, f"{paths[0]}: {error.strerror}") from None
