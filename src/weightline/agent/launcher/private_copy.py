@@ -12,7 +12,6 @@ import mmap
 import os
 import time
 
-from weightline.agent import kernel
 from weightline.agent.launcher import mounting, view
 from weightline.common.chunks import digest_of, hash_chunks
 
