@@ -214,12 +214,15 @@ def purge(
         print_json(purged)
     elif purged.spared_for:
         print(
-            f"Purged {purged.version} here. Its files stay at the origin until the other clusters that have "
-            f"it purge it too: {', '.join(purged.spared_for)}. If those are gone for good, add --force."
+            f"Purged {purged.version} here. Its files stay at the origin until the other clusters that may "
+            f"have it purge it too, or are upgraded and lack it: {', '.join(purged.spared_for)}. "
+            "If those are gone for good, add --force."
         )
     else:
         print(f"Purged {purged.version}: {format_bytes(purged.freed_bytes)} freed at the origin.")
     tell_of_unheard(purged.unheard)
+    if purged.unheard:
+        print("Any file that they may need was left, so purge again once they are back.", file=sys.stderr)
 
 
 @contextmanager

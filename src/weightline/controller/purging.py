@@ -2,12 +2,15 @@
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
+from functools import partial
+from itertools import compress
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
 from weightline.etcd.lasting import Lasting
+from weightline.origin import neighbours
 from weightline.origin.tasks import in_parallel
 from weightline.policy.scheduler.versions import require_retired
 from weightline.policy.sites.membership import news_in, own_site
@@ -146,13 +149,19 @@ async def _other_users(
     """Force overrules all but a fleet from which this site was removed."""
     if ((me := core.sites.me) is None and force) or not versions:
         return dict.fromkeys(versions, ())
+    facts = await neighbours.read(core.origin.bucket)
+    revived = facts[neighbours.OUTLIVED]
     own = core.recovery.saver_ids().union(consenting)
+    own -= {cluster for cluster, heirs in revived.items() if heirs & own}
     savers = dict(zip(versions, await in_parallel(core.origin.savers_of, versions), strict=True))
     lists = await core.recovery.lists_at_origin(but=own)
+    if unnoted := lists.keys() - facts[neighbours.NOTED].keys() - _lost(lists, revived):
+        doubts = await in_parallel(partial(neighbours.may_lack_notes, core.origin), versions)
+        savers |= {version: savers[version] | unnoted for version in compress(versions, doubts)}
     fleet = former_fleet(me, lists) if me else {}
 
     def users_beside(version: str) -> tuple[str, ...]:
-        users = set(users_of(version, savers[version], lists, own))
+        users = set(users_of(version, savers[version], lists, own, revived))
         if fleet and core.catalog.state.versions[version].claimant.site:
             # It is the fleet's, even if no other site has used it yet.
             rulings = filter(None, (each.rulings.get(version) for each in fleet.values()))
@@ -174,9 +183,19 @@ def former_fleet(me: Site, lists: Mapping[str, Lasting]) -> dict[str, Lasting]:
     }
 
 
-def users_of(version: str, savers: set[str], lists: Mapping[str, Lasting], own: set[str]) -> tuple[str, ...]:
-    """The other clusters that have saved or inherited it, have not purged it, and were not taken over."""
+def users_of(
+    version: str,
+    savers: set[str],
+    lists: Mapping[str, Lasting],
+    own: set[str],
+    revived: Mapping[str, set[str]] = {},
+) -> tuple[str, ...]:
+    """The other clusters that have saved or inherited it, have not purged it, and are not lost."""
     heirs = {name for name, each in lists.items() if savers & {"", *each.predecessors}}
     done = {name for name, each in lists.items() if version in each.purged}
-    lost = {name for each in lists.values() for name in each.predecessors}
-    return tuple(sorted((savers | heirs) - done - lost - own))
+    return tuple(sorted((savers | heirs) - done - _lost(lists, revived) - own))
+
+
+def _lost(lists: Mapping[str, Lasting], revived: Mapping[str, set[str]]) -> set[str]:
+    """Those that were taken over, and have not been at work since."""
+    return {name for each in lists.values() for name in each.predecessors} - revived.keys()

@@ -43,6 +43,11 @@ class Shelf:
         hashed, entries = _hash(name.encode()), set[bytes]().union(*whole)
         return tuple(sorted(entry[_HASH_BYTES:].hex() for entry in entries if entry.startswith(hashed)))
 
+    async def has_only(self, names: Iterable[str]) -> bool:
+        """Whether it shows every other name to be free."""
+        whole, hashes = self._whole(await self._read()), {_hash(name.encode()) for name in names}
+        return bool(whole) and all(entry[:_HASH_BYTES] in hashes for entries in whole for entry in entries)
+
     async def enter(self, names: Iterable[Taken], are_all: bool = False) -> bool:
         """False if the shelf is lost. It is begun anew only if these `are_all` that belong on it."""
         wanted = {_hash(each.name.encode()) + bytes.fromhex(one) for each in names for one in each.contents}

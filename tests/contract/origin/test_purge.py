@@ -12,6 +12,8 @@ import pytest
 from tests.support.origin.pauses import Pauses
 from tests.support.origin.stand_in import listing, noise, read_all, save, write_folder
 from weightline.controller.purging import delete_files
+from weightline.etcd.lasting import Lasting
+from weightline.origin import neighbours
 from weightline.origin.layout import Claim
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
@@ -77,8 +79,8 @@ async def test_another_clusters_files_are_not_even_marked(origin, tmp_path):
     assert [copy.marked for copies in found.values() for copy in copies] == [False, False]
 
 
-def purge_in_cluster(name: str, writer, manifest):
-    recovery = AsyncMock(saver_ids=lambda: {"", name}, lists_at_origin=AsyncMock(return_value={}))
+def purge_in_cluster(name: str, writer, manifest, **lists: Lasting):
+    recovery = AsyncMock(saver_ids=lambda: {"", name}, lists_at_origin=AsyncMock(return_value=lists))
     core = SimpleNamespace(origin=writer, recovery=recovery, now=time.time, sites=SimpleNamespace(me=None))
     return delete_files(core, manifest, [], force=False)
 
@@ -113,6 +115,20 @@ async def test_the_audit_notes_a_version_that_two_clusters_saved_under_the_last_
     ).manifest
     await writer.mend_claim(Claim(manifest, 1), "second")
     assert (await purge_in_cluster("first", writer, manifest)).spared_for == ("second",)
+
+
+@pytest.mark.parametrize(("at", "saves", "may_have_it"), [(0, 1, True), (1, 2, True), (1, 1, False)])
+async def test_a_missing_note_counts_only_once_the_neighbour_has_written_all_of_its_own(
+    origin, tmp_path, at, saves, may_have_it
+):
+    writer = origin.writer()
+    files = listing(await upload(write_folder(tmp_path / "m", {"w": b"w"}), writer))
+    manifest, *_ = [await writer.complete_manifest("m:1", files) for _ in range(saves)]
+    await writer.claim(Claim(manifest, 1, cluster="first", at=at))
+    purged = await purge_in_cluster("first", writer, manifest, second=Lasting("second"))
+    assert purged.spared_for == ("second",) * may_have_it
+    await writer.bucket.put(neighbours.key_of("second", neighbours.NOTED), b"")
+    assert not (await purge_in_cluster("first", writer, manifest, second=Lasting("second"))).spared_for
 
 
 @pytest.mark.parametrize("requests", range(1, 15, 2))

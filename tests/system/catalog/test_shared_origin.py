@@ -21,6 +21,7 @@ from tests.support.clusters.restoring import (
 )
 from weightline.controller.purging import users_of
 from weightline.etcd.lasting import Lasting
+from weightline.origin.neighbours import OUTLIVED
 from weightline.records.reasons import WeightlineError
 from weightline.records.views import Purged
 
@@ -136,6 +137,8 @@ def test_a_restore_keeps_what_was_saved_under_an_interim_id() -> None:
 
 
 def test_a_lost_cluster_that_comes_back_takes_nothing_from_its_heir(production: RealCluster) -> None:
+    """Nor does the heir take anything from it."""
+    publish(production, "both:1")
     with standby_of(production, "write") as heir:
         restore_over(heir, production.root / "first", "--take-over")
         backup = back_up(heir, "own")
@@ -143,8 +146,10 @@ def test_a_lost_cluster_that_comes_back_takes_nothing_from_its_heir(production: 
         eventually(lambda: listed_at_origin(production, r'"purged":\["later:1"'))
         heir.run("catalog", "recover-versions")
         restore_over(heir, backup)
-        assert shown(heir)[1] == UNTOUCHED[1]
+        assert shown(heir)[1] == UNTOUCHED[1] | {"both:1": False}
         assert purge(heir, "later:1") == Purged("later:1", 1000)
+        eventually(lambda: any((production.root / "origin").rglob(f"*{OUTLIVED}*")))
+        assert purge(heir, "both:1").spared_for == (id_of(production),)
 
 
 def lists(**each: Lasting) -> dict[str, Lasting]:

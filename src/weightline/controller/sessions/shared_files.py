@@ -2,10 +2,12 @@
 
 import asyncio
 from array import array
+from functools import cache, partial
 
 from weightline.controller.sessions.holders import FileUses, Holders
+from weightline.origin.register import SHELVES, Shelf, shelf_of
 from weightline.origin.store import Origin
-from weightline.origin.tasks import SharedCalls
+from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import WeightlineError
@@ -26,6 +28,7 @@ class SharedFiles:
         self._catalog = sites.home.catalog
         self._holders = holders
         self._origin = origin
+        self._shelves = cache(partial(Shelf, origin.bucket))
         self._asking = SharedCalls(self._ask)
         self._claimed: dict[str, array[int]] = {}
         """Eight bytes for each file of the claims that have been read, since a collision only spares one."""
@@ -58,12 +61,22 @@ class SharedFiles:
                     () if each.purged and await self._origin.is_purged(manifest.version) else manifest.files
                 )
                 self._claimed[manifest.version] = array("q", (hash(file.sha256) for file in files))
-        if not due <= self._claimed.keys():
+        if not (due <= self._claimed.keys() and await self._are_all_names(settled | self._claimed.keys())):
             return hashes
         free = set(map(hash, hashes))
         for name in self._claimed.keys() - settled:
             free.difference_update(self._claimed[name])
         return frozenset(sha256 for sha256 in hashes if hash(sha256) not in free)
+
+    async def _are_all_names(self, names: set[str]) -> bool:
+        """The fleet's register also has those of which this site has never heard."""
+        by_shelf: list[list[str]] = [[] for _ in range(SHELVES)]
+        for name in names:
+            by_shelf[shelf_of(name)].append(name)
+        fleet = self._sites.me.fleet if self._sites.me else ""
+        return all(
+            await in_parallel(lambda at: self._shelves(fleet, at).has_only(by_shelf[at]), range(SHELVES))
+        )
 
     async def _answer(self, sender: Site, hashes: frozenset[str]) -> FileUses:
         await self._catalog.barrier()

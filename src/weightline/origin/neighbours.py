@@ -1,0 +1,38 @@
+"""What separate clusters on one origin tell each other, so that none purges what another needs.
+
+Each fact is an empty object in the folder of the cluster that it is about, and is never taken back.
+"""
+
+from collections import defaultdict
+
+from weightline.origin import layout
+from weightline.origin.bucket import Bucket
+from weightline.origin.listing import whole_sizes
+from weightline.origin.store import Origin
+
+CLUSTERS = f"{layout.FORMAT}/clusters"
+NOTED = "noted"
+"""Each version that it has is shown as its own by a claim or a note. Release 0.6.0 left no notes."""
+TAKEN_OVER = "taken-over-by"
+OUTLIVED = "at-work-after"
+"""The id of its heir follows each of these two."""
+
+
+def key_of(cluster: str, fact: str, heir: str = "") -> str:
+    return f"{CLUSTERS}/{cluster}/{fact}{'.' * bool(heir)}{heir}"
+
+
+async def read(bucket: Bucket, cluster: str = "") -> defaultdict[str, dict[str, set[str]]]:
+    """By fact, the clusters of which it holds, each with the heirs that it names. Of one cluster, or all."""
+    facts = defaultdict[str, dict[str, set[str]]](dict)
+    for key in await whole_sizes(bucket, f"{CLUSTERS}/{cluster}" if cluster else CLUSTERS):
+        about, _, name = key.removeprefix(f"{CLUSTERS}/").partition("/")
+        fact, _, heir = name.partition(".")
+        facts[fact].setdefault(about, set()).add(heir)
+    return facts
+
+
+async def may_lack_notes(origin: Origin, version: str) -> bool:
+    """Whether a cluster of 0.6.0 may have saved it too. Even that release left a hold with each save."""
+    claim = await origin.claim_of(version)
+    return not (claim and claim.at) or len(await whole_sizes(origin.bucket, layout.holds_folder(version))) > 1
