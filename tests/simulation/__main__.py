@@ -33,6 +33,7 @@ from tests.support.simulation.small_rolls import simulate_small_roll
 from tests.support.simulation.storms import simulate_storms
 from tests.support.simulation.summaries import simulate_summaries
 from tests.support.simulation.teams import simulate_teams
+from tests.support.simulation.upheavals import simulate_upheavals
 from tests.support.simulation.world import simulate
 
 
@@ -58,6 +59,7 @@ def main() -> None:
         ("--set-back", simulate_set_back, "simulate an origin that is restored while sites are apart"),
         ("--summaries", simulate_summaries, "simulate what sites hear of each other as leaders change"),
         ("--retention", simulate_retention, "simulate a stream of releases under a rule of retain"),
+        ("--upheavals", simulate_upheavals, "simulate a rule of retain through restores, joins and removals"),
         ("--teams", simulate_teams, "simulate sites that make teams, and make and revoke tokens"),
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),

@@ -17,6 +17,7 @@ from weightline.controller.leader.audit import Audit
 from weightline.controller.leader.leadership import Leadership
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
+from weightline.controller.neighbours import keep_telling_neighbours
 from weightline.controller.origin_probe import OriginProbe
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.controller.recovery import Recovery
@@ -55,6 +56,7 @@ from weightline.sites.messages import AboutSites
 from weightline.sites.names import SharedNames
 from weightline.sites.proofs import Proofs
 from weightline.sites.rulings import Hearsay
+from weightline.sites.survey import Survey
 
 Subscriber = Callable[[list[Transition], list[Start], int], None]
 
@@ -141,8 +143,15 @@ class Core:
         self.names = SharedNames(
             self.sites, self.origin, self._hearsay, self.recovery.lists_at_origin, self.recovery.secure
         )
-        self.consents = Consents(self.sites, self.recovery.secure, self.await_fleet, self.recovery.saver_ids)
+        self.survey = Survey(self.sites, self.recovery.lists_at_origin)
         self.retainer = Retainer(self)
+        self.consents = Consents(
+            self.sites,
+            self.recovery.secure,
+            self.await_fleet,
+            self.recovery.saver_ids,
+            self.retainer.hear_gate,
+        )
         for_guests = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         proofs = Proofs(self.sites, self.names, for_guests, self.audit.look_into)
         self._sessions.on_visited = Visitors(
@@ -177,6 +186,7 @@ class Core:
             tasks.create_task(self.run_scheduling())
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.audit.run())
+            tasks.create_task(keep_telling_neighbours(self))
             tasks.create_task(self.departures.see_off(lambda: self.leader() == self.config.name, self.now))
             tasks.create_task(self._origin_probe.run())
             tasks.create_task(

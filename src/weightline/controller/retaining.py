@@ -14,15 +14,18 @@ from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import whole_sizes
 from weightline.origin.tasks import in_parallel
-from weightline.policy.retention import Tag, judge, reason_to_keep, tags_in
+from weightline.policy.retention import GATE_IS_SILENT, GATE_S, Tag, judge, reason_to_keep, tags_in
 from weightline.policy.sites.places import is_guest
+from weightline.policy.sites.upheavals import Account, informed
 from weightline.records.catalog import STILL_RECOVERING
-from weightline.records.commands import NoteCleared
+from weightline.records.commands import DescribeNodes, NoteCleared
+from weightline.records.levels import LEVEL, require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention, RetentionView
 from weightline.records.versions import Version
 from weightline.sites import Call
 from weightline.sites.peers import ask_each, listed, nearest_trusted
+from weightline.sites.survey import Subjects
 
 if TYPE_CHECKING:
     from weightline.controller.core import Core
@@ -33,10 +36,12 @@ REST = (9.0, 600.0)
 RECHECK_S = 3600.0
 MOST_AT_ONCE = 64
 ANSWER_S = 3.0
+GATE_POLL_S = 0.05
 SAVE_S = 3.0
 """A version that was committed longer than this after its claim was written may have been saved again."""
 
-TAGS = Call("tags", list[str], list[Tag])
+TAGS = Call("tags_and_needs", list[str], list[Tag])
+"""Release 0.7.0 knows too little of what is needed, so it neither answers this nor gets an answer."""
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +65,8 @@ class Retainer:
             began, rest_s = core.monotonic(), 0.0
             if self._state.retention and leads() and not core.recovery.is_drill:
                 try:
-                    if any(view.purged for view in await self.apply(self._own_rules())):
+                    crowded = list(filter(self._to_look_at, self._own_rules()))
+                    if any(view.purged for view in await self.apply(crowded)):
                         # One slow turn may have met an outage or a backlog.
                         took_s.append(core.monotonic() - began)
                         rest_s = min(times * min(took_s), longest_s)
@@ -72,14 +78,14 @@ class Retainer:
     async def apply(self, rules: Sequence[Retention]) -> list[RetentionView]:
         """All that these rules let go shares one purge at the origin."""
         async with self._turn:
-            views = list(await self.look(rules))
-            for index, (rule, view) in enumerate(zip(rules, views, strict=True)):
+            views = []
+            for rule, view in await self._look(rules):
                 for first in range(0, 0 if view.problem else len(view.due), MOST_AT_ONCE):
                     some = view.due[first : first + MOST_AT_ONCE]
                     problems = await asyncio.gather(*(self._withdraw(name, rule) for name in some))
                     view = replace(view, problem=next(filter(None, problems), view.problem))
                 gone = {n: None for n in view.due if (known := self._state.versions.get(n)) and known.purged}
-                views[index] = replace(view, purged=(*gone,), due=tuple(n for n in view.due if n not in gone))
+                views.append(replace(view, purged=(*gone,), due=tuple(n for n in view.due if n not in gone)))
             ruled = (name for model in self._state.retention for name in self._state.tags.get(model, ()))
             if uncleared := [
                 each for each in map(self._state.versions.get, ruled) if each and each.uncleared
@@ -90,19 +96,62 @@ class Retainer:
                     await self._core.submit(NoteCleared(tuple(names)))
             return views
 
-    async def look(self, rules: Sequence[Retention]) -> Sequence[RetentionView]:
-        """One question to each site serves all the rules."""
+    async def look(self, rules: Sequence[Retention], as_new: bool = False) -> list[RetentionView]:
+        """`as_new` says what they would do if they were set now."""
+        return [view for _, view in await self._look(rules, as_new)]
+
+    async def hear_gate(self, version: str) -> None:
+        """Returns once the gate controller has said anew which versions Pods name, if any may name this."""
+        core, state = self._core, self._state
+        if not state.pod_access.admits(version):
+            return
+        await core.barrier()
+        earlier, fresh, until = state.pod_needs.question, set[str](), core.monotonic() + GATE_S
+        while True:
+            needs = state.pod_needs
+            fresh |= {needs.question} - {earlier}
+            if needs.answered in fresh:
+                return
+            if core.monotonic() > until:
+                raise WeightlineError(
+                    Code.CONFLICT, f"{version} stays, since {GATE_IS_SILENT}", "version_in_use"
+                )
+            if needs.answered == needs.question:
+                require_format(core.catalog.format, LEVEL, "a rule for versions that Pods may mount")
+                await core.submit(DescribeNodes({}, question=core.sites.home.rng.randbytes(8).hex()))
+            await asyncio.sleep(GATE_POLL_S)
+
+    async def _look(
+        self, rules: Sequence[Retention], as_new: bool = False
+    ) -> list[tuple[Retention, RetentionView]]:
+        """Gives each rule as it is once it has heard of every upheaval. One turn of questions serves all."""
         sites, peers = self._core.sites, nearest_trusted(self._core.sites)
-        names = [name for rule in rules for name in self._to_look_at(rule)]
+        crowded = {rule.name: names for rule in rules if (names := self._to_look_at(rule))}
         by_rule = defaultdict[str, dict[str, list[Tag]]](dict)
         answers: dict[str, list[Tag]] = {}
-        if names:
-            answers, _ = await ask_each(sites, filter(sites.is_reachable, peers), TAGS, names, ANSWER_S)
+        accounts: dict[str, Account] = {}
+        failures: dict[str, WeightlineError] = {}
+        if names := [name for some in crowded.values() for name in some]:
+            accounts, (answers, failures) = await asyncio.gather(
+                self._core.survey.ask(Subjects(tuple(crowded)), ANSWER_S),
+                ask_each(sites, filter(sites.is_reachable, peers), TAGS, names, ANSWER_S),
+            )
             for site, tags in [("", await self._own_tags(names)), *sorted(answers.items())]:
                 for tag in tags:
                     by_rule[tag.name.rpartition(":")[0]].setdefault(site, []).append(tag)
-        silent = {*peers} - answers.keys()
-        return await asyncio.gather(*(self._view(rule, by_rule[rule.name], silent) for rule in rules))
+        problem = None
+        if old := [site for site, error in failures.items() if error.reason.cause == "upgrade_unfinished"]:
+            problem = f"nothing goes before the upgrade of {listed(old)}"
+        elif silent := {*peers} - (answers.keys() & accounts.keys()):
+            problem = f"nothing goes until {listed(silent)} can be asked"
+        looks = await asyncio.gather(
+            *(self._view(each, by_rule[each.name], accounts, as_new) for each in rules)
+        )
+        if not as_new:
+            await self._core.survey.record([rule for rule, _ in looks])
+        return [
+            (rule, replace(view, problem=problem) if rule.name in crowded else view) for rule, view in looks
+        ]
 
     async def _recheck(self, rules: list[Retention]) -> None:
         """Finds the purges that never ended at the origin, and whose mark a restore of some site has lost."""
@@ -138,37 +187,45 @@ class Retainer:
         first = min([own, *others])
         return [r for r in rules if (r.site if r.site in (own, *others) else first) == own]
 
-    async def _view(self, rule: Retention, by_site: dict[str, list[Tag]], silent: set[str]) -> RetentionView:
+    async def _view(
+        self, rule: Retention, by_site: dict[str, list[Tag]], accounts: dict[str, Account], as_new: bool
+    ) -> tuple[Retention, RetentionView]:
         older = judge(rule, by_site)
-        admitted = {t.name: t.guests for tags in by_site.values() for t in tags if older.get(t.name) == ""}
-        older |= await self._needed_by_guests(rule, admitted)
-        is_held_up = silent and (by_site or self._to_look_at(rule))
-        return RetentionView(
+        tags = (tag for some in by_site.values() for tag in some)
+        admitted = {tag.name: tag.guests for tag in tags if tag.guests and older.get(tag.name) == ""}
+        needed, of_guests = await self._ask_guests(rule, admitted)
+        if by_site and not as_new:
+            rule = informed(rule, self._state.sites, accounts | of_guests)
+        older = judge(rule, by_site) | needed
+        return rule, RetentionView(
             rule.name,
             rule.last,
             rule.used_within_s or None,
             due=tuple(name for name, reason in older.items() if not reason),
             spared={name: reason for name, reason in older.items() if reason},
-            problem=f"nothing goes until {listed(silent)} can be asked" if is_held_up else None,
         )
 
-    async def _needed_by_guests(
+    async def _ask_guests(
         self, rule: Retention, admitted: dict[str, tuple[str, ...]]
-    ) -> dict[str, str]:
-        """A guest's word can only keep a version that admits it."""
-        sites, reasons = self._core.sites, dict[str, str]()
+    ) -> tuple[dict[str, str], dict[str, Account]]:
+        """Why they keep any of these, and their accounts. A guest can only keep a version that admits it."""
+        sites, reasons, accounts = self._core.sites, dict[str, str](), dict[str, Account]()
 
         async def ask(guest: str) -> None:
             names = [name for name, guests in admitted.items() if guest in guests]
-            answers, _ = await ask_each(sites, [guest], TAGS, names, ANSWER_S / 2)
+            account, (answers, _) = await asyncio.gather(
+                self._core.survey.ask_guests([guest]), ask_each(sites, [guest], TAGS, names, ANSWER_S / 2)
+            )
+            accounts.update(account)
             for tag in answers.get(guest, ()):
-                if tag.name in names and reason_to_keep(rule, tag):
+                if tag.name in names and reason_to_keep(replace(rule, upheavals=()), tag):
                     reasons[tag.name] = f"the guest {guest} needs it"
-            if not answers:
+            if not (answers and account):
                 reasons.update(dict.fromkeys(names, f"the guest {guest} cannot be asked"))
 
-        await asyncio.gather(*map(ask, sorted(set[str]().union(*admitted.values()) & sites.others().keys())))
-        return reasons
+        guests = {name for name, site in sites.others().items() if site.guest}
+        await asyncio.gather(*map(ask, sorted(set[str]().union(*admitted.values()) & guests)))
+        return reasons, accounts
 
     async def _own_tags(self, names: list[str]) -> list[Tag]:
         core = self._core
@@ -185,7 +242,7 @@ class Retainer:
         # An earlier release's restore saved them again in any order, and left no other trace of that.
         late = {v.name for v in undated if v.published_at > self._claimed_at.get(v.name, 0.0) + SAVE_S}
         tags = tags_in(self._state, names, core.now())
-        return [replace(tag, age=(tag.age[0], 0.0)) if tag.name in late else tag for tag in tags]
+        return [replace(tag, age=(tag.age[0], 0.0)) if tag.age and tag.name in late else tag for tag in tags]
 
     async def _date(self, version: Version) -> None:
         with suppress(WeightlineError, Gone):
@@ -195,6 +252,7 @@ class Retainer:
     async def _withdraw(self, name: str, rule: Retention) -> str | None:
         """Gives the problem, if there is one."""
         try:
+            await self.hear_gate(name)
             await purging.retire(self._core, name, False, rule=rule)
             await purging.withdraw(self._core, name, False, unattended=True)
         except WeightlineError as error:

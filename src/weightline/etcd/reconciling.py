@@ -13,7 +13,6 @@ from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change, Deletion
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, Reason
-from weightline.records.retention import RESTORE, LastUse
 from weightline.records.rulings import with_revocations
 from weightline.records.sites import Invitation
 from weightline.records.starts import EndedStart, Start, State
@@ -40,8 +39,6 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
     yield from (each for each in enrolments if each != state.enrolments.get(each.name))
     yield from membership.changes_for(state.sites, facts.sites)
     yield from filter(None, map(state.news_in, with_revocations(facts.standing, state.tokens)))
-    if facts.retention or state.retention or facts.sites or state.sites:
-        yield LastUse(RESTORE, now)
     # A lost write may have used one up.
     yield from (Deletion(Invitation, name) for name in state.invitations)
     for start in state.starts.values():

@@ -1,22 +1,27 @@
 """What a rule of `retain` lets go: the tags before the last few, unless some site needs them."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
+from weightline.policy.needs import needs_for
 from weightline.policy.sites.membership import own_site
 from weightline.policy.state import CatalogState
-from weightline.records.attachments import Stage
 from weightline.records.base import Data
-from weightline.records.names import version_of
-from weightline.records.retention import EVERY_VERSION, RESTORE, USE_GRAIN_S, Retention
+from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, Retention, Upheaval
 from weightline.records.versions import Version
+
+GATE_S = 3.0
+"""The gate controller reads a question within a second."""
+GATE_IS_SILENT = "the gate controller has not said whether a Pod names it"
 
 
 class Tag(Data):
     """What one site knows of one version."""
 
     name: str
-    age: tuple[float, float]
-    """The latest and the earliest time at which it may have been saved."""
+    age: tuple[float, float] | None
+    """Its latest and earliest possible place in the order of saves. None if the site has not imported it."""
     retired: bool
     purged: bool
     idle_s: float
@@ -24,51 +29,42 @@ class Tag(Data):
     need: str = ""
     guests: tuple[str, ...] = ()
     damaged: bool = False
-    doubted_at: float = 0.0
-    """Only a rule that was set after this may take it."""
     let_go: bool = False
     """A rule has retired it, and was interrupted."""
+    site: str = ""
 
 
-def in_use(state: CatalogState) -> set[str]:
-    """It takes time in proportion to the live starts."""
-    copies = {copy for start in state.starts.values() for copy in start.spec.versions}
-    copies.update(start.reload.version for start in state.starts.values() if start.reload)
-    copies.update(each.version for each in state.bindings.values() if each.stage is not Stage.FAILED)
-    return set(map(version_of, copies))
+def tags_in(state: CatalogState, names: Sequence[str], now: float) -> list[Tag]:
+    needs = {need.version: need for need in reversed(needs_for(state, names))}
+    site, pods = own_site(state.sites), state.pod_needs
+    is_gate_silent = pods.answered != pods.question and abs(now - pods.asked_at) > GATE_S
+
+    def tag_of(name: str) -> Tag:
+        is_unknown = is_gate_silent and state.pod_access.admits(name)
+        need = needs[name].reason if name in needs else GATE_IS_SILENT * is_unknown
+        version, ruling = state.versions.get(name), state.rulings.get(name)
+        uses = filter(None, map(state.last_uses.get, (name, EVERY_VERSION) if version else (name,)))
+        used_at = max([version.published_at if version else 0.0, *(use.at + USE_GRAIN_S for use in uses)])
+        tag = Tag(name, None, False, False, now - used_at, need, site=site.name if site else "")
+        if version is None:
+            return tag
+        tag = replace(tag, age=_age(version), retired=version.retired, purged=version.purged)
+        let_go = ruling is not None and ruling.by_rule
+        return replace(tag, guests=version.terms.guests, damaged=version.origin_broken, let_go=let_go)
+
+    return list(map(tag_of, names))
 
 
-def tags_in(
-    state: CatalogState, names: Iterable[str], now: float, rule: Retention | None = None
-) -> list[Tag]:
-    needs = dict.fromkeys(in_use(state), "a start has it")
-    needs |= {each.version: f"it is attached to {each.target}" for each in state.attachments.values()}
-    for each in state.deployments.values():
-        for spec in filter(None, (each.previous_release, each.previous, each.last_good, each.spec)):
-            verb = "names" if spec == each.spec else "would go back to"
-            needs |= dict.fromkeys(map(version_of, spec.versions), f"the deployment {each.name} {verb} it")
-
-    def tag_of(version: Version) -> Tag:
-        uses = filter(None, map(state.last_uses.get, (version.name, EVERY_VERSION)))
-        used_at = max([version.published_at, *(use.at + USE_GRAIN_S for use in uses)])
-        need = needs.get(version.name, "its copies are kept" if version.keep else "")
-        fate, guests = (version.retired, version.purged), version.terms.guests
-        doubts = (
-            version.origin_broken,
-            _doubted_at(state, version, rule or state.retention.get(version.model)),
-        )
-        let_go = version.name in state.rulings and state.rulings[version.name].by_rule
-        return Tag(version.name, _age(version), *fate, now - used_at, need, guests, *doubts, let_go)
-
-    return [tag_of(version) for version in map(state.versions.get, names) if version]
+def latest_save(state: CatalogState, model: str) -> float:
+    """The place in the order of the newest tag that this site has heard of."""
+    tags = state.tags.get(model, ())
+    times = [_age(each)[0] for each in map(state.versions.get, tags) if each]
+    return max([*times, *(each.at for each in map(state.taken.get, tags) if each)], default=0.0)
 
 
 def time_of_save(state: CatalogState, version: str, now: float) -> float:
     """After every tag of its name that this site has heard of, so that no clock makes the newest look old."""
-    tags = state.tags.get(version.rpartition(":")[0], ())
-    times = [_age(each)[0] for each in map(state.versions.get, tags) if each]
-    times += [each.at for each in map(state.taken.get, tags) if each]
-    return max(now, max(times, default=0.0) + 0.001)
+    return max(now, latest_save(state, version.rpartition(":")[0]) + 0.001)
 
 
 def is_to_be_purged(state: CatalogState, version: Version) -> bool:
@@ -86,20 +82,19 @@ def _age(version: Version) -> tuple[float, float]:
     return at, 0.0 if version.claimant.cluster and not version.claimant.at else at
 
 
-def _doubted_at(state: CatalogState, version: Version, rule: Retention | None) -> float:
-    """A restore may have lost what needs it. A join may have brought a rule that was meant for other tags."""
-    events = [lost.at] if (lost := state.last_uses.get(RESTORE)) else []
-    if (own := own_site(state.sites)) and len(state.sites) > 1 and version.claimant.site in ("", own.name):
-        setter = state.sites.get(rule.site) if rule else None
-        events += [
-            site.since for site in ((own, setter) if setter else state.sites.values()) if not site.guest
-        ]
-    return max((at for at in events if at > _age(version)[1]), default=0.0)
+def _doubts(upheaval: Upheaval, tag: Tag) -> bool:
+    """A restore or a removal may have lost what needs it. A join brings a rule and tags together."""
+    if not (tag.age and upheaval.spares_until and tag.age[1] <= upheaval.spares_until):
+        return False
+    if upheaval.guest:
+        return upheaval.site in tag.guests
+    return upheaval.kind != "join" or upheaval.site == tag.site
 
 
 def reason_to_keep(rule: Retention, tag: Tag) -> str:
-    if rule.set_at < tag.doubted_at:
-        return tag.need or "it is from before a restore or a join; set the rule again to let it go"
+    if doubt := next((each for each in rule.upheavals if _doubts(each, tag)), None):
+        of_site = f" of site {doubt.site}" if doubt.site else ""
+        return tag.need or f"it may be from before a {doubt.kind}{of_site}; set the rule again to let it go"
     is_recent = rule.used_within_s and tag.idle_s < rule.used_within_s
     return tag.need or ("it was saved or used lately" if is_recent else "")
 
@@ -109,7 +104,8 @@ def judge(rule: Retention, by_site: Mapping[str, list[Tag]]) -> dict[str, str]:
     ages, unfit, purged, reasons = dict[str, tuple[float, float]](), set[str](), set[str](), dict[str, str]()
     for site, tags in by_site.items():
         for tag in tags:
-            ages[tag.name] = min(tag.age, ages.get(tag.name, tag.age))
+            if tag.age:
+                ages[tag.name] = min(tag.age, ages.get(tag.name, tag.age))
             unfit.update([tag.name] * (tag.retired or tag.damaged))
             purged.update([tag.name] * tag.purged)
             if reason := reason_to_keep(rule, tag):

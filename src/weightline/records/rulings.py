@@ -102,3 +102,5 @@ class Consent(Data, tag="consent"):
 
     name: str
     version: str
+    by_rule: bool = False
+    """Then no start may either."""

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, UnsetType
 
 from weightline.records.base import Data
+from weightline.records.ordering import Seen, joined, later_of
 from weightline.records.starts import Start, StartSpec
 from weightline.records.views import Body, Count, ItsSite, Name, View
 
@@ -28,9 +29,15 @@ class Team(Data, tag="team"):
     gpus: int | None = None
     """Its quota in each site. None is no limit."""
     set_at: float = 0.0
+    seen: Seen = ()
 
     def merged(self, other: "Team | None") -> "Team":
-        return max(self, other or self, key=lambda team: (team.set_at, team.gpus is None, team.gpus or 0))
+        """Of two quotas that were set apart, the lower holds."""
+        if other is None:
+            return self
+        gpus = min((team.gpus for team in (self, other) if team.gpus is not None), default=None)
+        of_both = Team(self.name, gpus, max(self.set_at, other.set_at), joined(self.seen, other.seen))
+        return later_of(self, other) or of_both
 
 
 class NamedToken(Data, tag="token"):

@@ -50,7 +50,9 @@ class Consents:
         secure: Callable[[], Awaitable[None]],
         await_fleet: Callable[[], Awaitable[None]],
         cluster_ids: Callable[[], set[str]],
+        hear_gate: Callable[[str], Awaitable[None]],
     ) -> None:
+        self._hear_gate = hear_gate
         self._sites = sites
         self._home = sites.home
         self._secure = secure
@@ -153,6 +155,8 @@ class Consents:
             await self._await_fleet()
             if catalog.recovering:
                 raise WeightlineError.of(STILL_RECOVERING)
+            if motion.consent.rule:
+                await self._hear_gate(motion.consent.version)
             await self._home.submit(motion.consent)
         trusted = {n: site.tenure for n, site in self._home.known.items() if not (site.guest or site.removed)}
         return Assent(frozenset(self._cluster_ids()), trusted, is_bound)

@@ -21,6 +21,7 @@ from weightline.catalog import operations
 from weightline.common.config import ControllerConfig
 from weightline.controller.api import catalog as api
 from weightline.controller.core import Core
+from weightline.controller.neighbours import keep_telling_neighbours
 from weightline.etcd import codec, lasting
 from weightline.etcd.client import UnavailableError
 from weightline.etcd.gossip import Membership, Override, ReplicaNews, ReplicaPhase
@@ -197,6 +198,7 @@ class RecoveringController(Controller):
         self.core.origin.bucket._connect = lambda *_: self._cluster.store
         self.core.origin.bucket.hedged = lambda request, *_: request()
         self.process.spawn(self.core.recovery.run()).add_done_callback(asyncio.Task.result)
+        self.process.spawn(keep_telling_neighbours(self.core)).add_done_callback(asyncio.Task.result)
         self._cluster.booted(self)
 
     def _config(self) -> ControllerConfig:
@@ -282,7 +284,7 @@ class Cluster:
 
         query = RestoreQuery(discard=self.disks.header and self.disks.header.generation, **purpose)
         request = SimpleNamespace(content=SimpleNamespace(iter_any=body))
-        await self.on_one(lambda core: api.restore_catalog(_api_of(core), query, request))
+        await self.on_one(lambda core: api.restore_catalog(_api_of(core), query, request.content, request))
 
     async def accept_loss(self) -> None:
         body = AcceptLossBody(tuple(member.name for member in self.members))

@@ -73,6 +73,8 @@ class IdleReplica:
 
 
 class Controller:
+    clock_error_s = 0.0
+
     def __init__(self, name: str, rng: Random, consensus: Consensus) -> None:
         self.name = name
         self._rng = rng
@@ -103,7 +105,9 @@ class Controller:
 
     def _surroundings(self, config: ControllerConfig) -> Surroundings:
         loop, rng = asyncio.get_running_loop(), self._rng
-        host = SimpleNamespace(monotonic=loop.time, time=lambda: EPOCH_S + loop.time() + rng.uniform(-2, 2))
+        host = SimpleNamespace(
+            monotonic=loop.time, time=lambda: EPOCH_S + loop.time() + rng.uniform(-2, 2) + self.clock_error_s
+        )
         return Surroundings(
             clock=Clock(host=host),
             rng=rng,

@@ -132,10 +132,10 @@ class Stream(SharedNames):
         self.kept = last
 
     def _doubts(self) -> int:
-        return self.counts["restore"] + self.counts["join"]
+        return self.counts["restore"] + self.counts["join"] + self.counts["removal"]
 
     async def _set_again_if_told(self) -> None:
-        """By the sites' clocks, a rule that was set just after a restore may be from before it."""
+        """A site may set a rule before it has heard of a restore elsewhere."""
         site = self.fleet.sites["a"]
         rules = await site.call(lambda api: retention.list_retention(api, PageQuery()))
         is_told = any("set the rule again" in why for rule in rules.items for why in rule.spared.values())

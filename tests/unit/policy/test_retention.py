@@ -18,6 +18,11 @@ def tag(number: int, **changes) -> Tag:
     return replace(Tag(f"m:{number}", (number, number), False, False, idle_s=100), **changes)
 
 
+def set_rule(fleet: Fleet) -> Retention:
+    fleet.submit(commands.SetRetention("m", 1))
+    return fleet.catalog.retention["m"]
+
+
 def test_retired_tags_do_not_count_and_any_site_can_spare_an_older_one():
     here = [tag(1), tag(2), tag(3), tag(4), tag(6, retired=True)]
     there = [tag(0, retired=True, purged=True), tag(2, idle_s=59), tag(5)]
@@ -94,22 +99,32 @@ def test_a_tag_that_a_controller_of_the_last_release_saved_during_the_upgrade_is
 def test_copies_cannot_come_to_be_kept_between_a_consent_and_its_ruling():
     fleet = Fleet(1)
     fleet.publish("m:1")
-    assert not fleet.submit(commands.GiveConsent("m:1", "x", rule=Retention("m", 1.0, last=1))).refusal
+    assert not fleet.submit(commands.GiveConsent("m:1", "x", rule=set_rule(fleet))).refusal
     assert fleet.submit(keep := commands.WarmVersion("m:1", 1, True)).refusal.cause == "being_retired"
     fleet.submit(commands.HearRulings((), "x"))
     assert not fleet.submit(keep).refusal
 
 
-def test_a_start_between_a_consent_and_its_ruling_is_served_and_holds_up_the_purge():
+def test_a_start_between_an_operators_consent_and_its_ruling_is_served_and_holds_up_the_purge():
     fleet = Fleet(1)
     fleet.publish("m:1")
-    assert not fleet.submit(commands.GiveConsent("m:1", "x", rule=Retention("m", 1.0, last=1))).refusal
+    assert not fleet.submit(commands.GiveConsent("m:1", "x")).refusal
     fleet.stuck = set(fleet.catalog.machines)
     (start,) = fleet.start("m:1")
-    fleet.submit(commands.HearRulings((Ruling("m:1", binding=True, by_rule=True),), "x"))
+    fleet.submit(commands.HearRulings((Ruling("m:1", binding=True),), "x"))
     assert fleet.catalog.versions["m:1"].retired and fleet.catalog.starts[start.name].state is State.QUEUED
     fleet.stuck = set()
     fleet.run(5)
     assert fleet.catalog.starts[start.name].state is State.RUNNING
     for purge in (commands.GiveConsent("m:1", "y", purge=True), commands.PurgeVersion("m:1")):
         assert fleet.submit(purge).refusal.cause == "version_in_use"
+
+
+def test_a_commit_is_refused_for_a_rule_that_has_not_heard_of_a_restore():
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    rule = set_rule(fleet)
+    fleet.generation += 1
+    fleet.commit()
+    assert "restore" in fleet.submit(commands.RetireVersion("m:1", rule=rule)).refusal.message
+    assert not fleet.submit(commands.RetireVersion("m:1", rule=set_rule(fleet))).refusal

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from weightline.controller.api.attached import Attached
 from weightline.controller.core import Core
 from weightline.policy.doubts import UNREPORTED, Doubts
-from weightline.policy.retention import in_use
+from weightline.policy.needs import in_use
 from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import Progress, runs_outdated_runtime
 from weightline.records import views

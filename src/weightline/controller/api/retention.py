@@ -7,14 +7,15 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.policy.sites.upheavals import restores
 from weightline.records.commands import SetRetention
 from weightline.records.names import check_model, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention, RetentionBody, RetentionView
 from weightline.records.views import Page
+from weightline.sites.survey import Subjects
 
 _RULE = "/v1/retention/{name:.+}"
-_CLOCKS_APART_S = 4.0
 
 routes = Routes()
 
@@ -27,7 +28,7 @@ async def list_retention(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FLEE
     rules = sorted(
         r for r in api.state.retention.values() if r.last and r.name > after and viewer.owns(r.name)
     )
-    items = list(await api.core.retainer.look(rules[: query.limit]))
+    items = await api.core.retainer.look(rules[: query.limit])
     return Page(items, cursor_after(items[-1].name) if len(rules) > len(items) else None)
 
 
@@ -39,10 +40,10 @@ async def set_retention(api: Api, name: str, body: RetentionBody, key: str | Non
     """
     await _check(api, name)
     rule = Retention(name, inf, body.last, body.used_within_s or 0.0)
-    looking, command = api.core.retainer.look([rule]), SetRetention(name, rule.last, rule.used_within_s)
+    looking = api.core.retainer.look([rule], as_new=True)
     if body.dry_run:
         return (await looking)[0]
-    (view,), _ = await asyncio.gather(looking, _set(api, command, key))
+    (view,), _ = await asyncio.gather(looking, _set(api, rule, key))
     return view
 
 
@@ -62,7 +63,7 @@ async def delete_retention(api: Api, name: str, key: str | None) -> RetentionVie
     # A site may have yet to hear of the rule.
     if name not in api.state.retention and not api.core.names.are_shared:
         raise _no_rule(name)
-    await _set(api, SetRetention(name, 0), key)
+    await _set(api, Retention(name, inf), key)
     return RetentionView(name, None, None)
 
 
@@ -74,12 +75,16 @@ async def _check(api: Api, name: str) -> None:
     api.core.names.refuse_in_guest("purge versions")
 
 
-async def _set(api: Api, command: SetRetention, key: str | None) -> None:
-    await api.core.submit(command, key)
-    await api.core.recovery.secure()
-    if (rule := api.state.retention.get(command.name)) and await api.core.names.announce(rule):
-        # A site that has not heard of it must give any later setting a later time.
-        await asyncio.sleep(_CLOCKS_APART_S - max(0.0, api.core.now() - rule.set_at))
+async def _set(api: Api, wanted: Retention, key: str | None) -> None:
+    core, name = api.core, wanted.name
+    trusted, guests = await asyncio.gather(
+        core.survey.catch_up(Subjects((name,))), core.survey.ask_guests(core.sites.others())
+    )
+    await core.submit(SetRetention(name, wanted.last, wanted.used_within_s, core.catalog.cluster), key)
+    if rule := api.state.retention.get(name):
+        rule = rule.noting(restores(api.state.sites, trusted | guests))
+        await core.survey.record([rule])
+        await asyncio.gather(core.recovery.secure(), core.names.announce(rule))
 
 
 def _no_rule(name: str) -> WeightlineError:

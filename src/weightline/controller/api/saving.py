@@ -65,6 +65,7 @@ async def save_new(
     manifest = await origin.complete_manifest(
         version, files, body.folders, hold, [each[2] for each in patches]
     )
+    await api.core.survey.precede_save(version.rpartition(":")[0], terms.guests)
     cluster, now = api.core.catalog.cluster, time_of_save(api.state, version, api.core.now())
     member = site.name if site and not site.removed else ""
     claim = Claim(manifest, body.gpus, body.warm, cluster, terms, member, now)

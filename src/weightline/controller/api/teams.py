@@ -11,6 +11,7 @@ from weightline.records.commands import SetTeam
 from weightline.records.names import check_name
 from weightline.records.teams import TeamBody, TeamView
 from weightline.records.views import Page
+from weightline.sites.survey import Subjects
 
 routes = Routes()
 
@@ -30,7 +31,8 @@ async def set_team(api: Api, name: str, body: TeamBody, key: str | None) -> Team
     """Make a team, or change its quota. It owns the versions and deployments named `NAME/...`."""
     check_name("team", name)
     await api.require_upgrade("teams")
-    await api.core.submit(SetTeam(name, body.gpus), key)
+    await api.core.survey.catch_up(Subjects(teams=(name,)))
+    await api.core.submit(SetTeam(name, body.gpus, api.core.catalog.cluster), key)
     team = api.state.teams[name]
     await api.core.recovery.secure()
     await api.core.names.announce(team)

@@ -10,6 +10,7 @@ from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import note_use
 from weightline.policy.scheduler.starts import Starts
+from weightline.policy.scheduler.versions import refuse_under_consent
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ClaimPod, DescribeNodes
 from weightline.records.levels import LEVEL, require_format
@@ -134,6 +135,7 @@ class Pods:
             reason = self._cache.retirement(spec)
         if reason:
             raise WeightlineError.of(reason)
+        refuse_under_consent(self._cache, spec)
         return spec
 
 

@@ -1,33 +1,43 @@
 """Rules of `retain`, and the record of each version's last use."""
 
 from collections.abc import Iterable
-from math import inf, nextafter
 
 from msgspec.structs import replace
 
+from weightline.policy.needs import still_lost
 from weightline.policy.retention import reason_to_keep, tags_in
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.sites.upheavals import known_here
 from weightline.records.commands import NoteCleared, SetRetention
 from weightline.records.levels import SITES_LEVEL
 from weightline.records.names import version_of
+from weightline.records.ordering import place_after
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, LastUse, Retention
 from weightline.records.starts import Start, State
 
 
 def set_rule(cache: SchedulerCache, command: SetRetention) -> None:
+    """It knows of every upheaval that this site has heard of, so it spares nothing for them."""
     known = cache.state.retention.get(command.name)
-    at = max(cache.now, nextafter(known.set_at, inf)) if known else cache.now
+    at, seen = place_after(known, command.cluster, cache.generation, cache.now)
     site = cache.site.name if cache.site else ""
-    cache.write(Retention(command.name, at, command.last, command.used_within_s, site))
+    rule = Retention(command.name, at, command.last, command.used_within_s, site, seen)
+    earlier = known.upheavals if known else ()
+    restores = [replace(each, spares_until=0.0) for each in earlier if each.kind == "restore"]
+    cache.write(rule.noting([*restores, *known_here(cache.state.sites, cache.generation)]))
 
 
 def refuse_if_spared(cache: SchedulerCache, version: str, rule: Retention) -> None:
     """The rule's own look is out of date by the time of the commit, so each site looks again in it."""
     note_gap(cache)
-    is_current = rule.merged(cache.state.retention.get(rule.name)) == rule
-    reasons = [reason_to_keep(rule, tag) for tag in tags_in(cache.state, [version], cache.now, rule)]
-    if reason := "".join(reasons) if is_current else "its rule has changed":
+    if replace(rule.merged(cache.state.retention.get(rule.name)), upheavals=rule.upheavals) != rule:
+        reason = "its rule has changed"
+    elif news := rule.unaware_of(known_here(cache.state.sites, cache.generation)):
+        reason = f"its rule has yet to hear of a {news[0].kind}"
+    else:
+        reason = reason_to_keep(rule, *tags_in(cache.state, [version], cache.now))
+    if reason:
         raise WeightlineError(Code.CONFLICT, f"{version} stays, since {reason}", "version_in_use")
 
 
@@ -40,13 +50,23 @@ def note_cleared(cache: SchedulerCache, command: NoteCleared) -> None:
 def note_end(cache: SchedulerCache, ended: Start) -> None:
     if ended.state is not State.REFUSED and not ended.site:
         note_use(cache, ended.spec.versions)
+        if ended.state is State.LOST and ended.machine:
+            _note_lost(cache, ended, ended.machine)
+
+
+def _note_lost(cache: SchedulerCache, lost: Start, machine: str) -> None:
+    attached = (each.version for each in cache.state.bindings_on.get(lost.replica_id, {}).values())
+    copies = [*lost.spec.versions, *attached, *([lost.reload.version] if lost.reload else [])]
+    note_use(cache, copies)
+    for use in filter(None, map(cache.state.last_uses.get, map(version_of, copies))):
+        cache.write(replace(use, lost=use.lost | {machine: lost.server_id}))
 
 
 def note_use(cache: SchedulerCache, copies: Iterable[str]) -> None:
     """Call it as a server lets go of them."""
     for name in map(version_of, copies) if cache.format >= SITES_LEVEL else ():
         if not (last := cache.state.last_uses.get(name)) or cache.now >= last.at + USE_GRAIN_S:
-            cache.write(LastUse(name, cache.now))
+            cache.write(LastUse(name, cache.now, lost=still_lost(cache.state, last) if last else {}))
 
 
 def note_gap(cache: SchedulerCache) -> None:

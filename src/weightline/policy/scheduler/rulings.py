@@ -39,10 +39,9 @@ class Rulings:
         cache, name = self._cache, command.version
         if command.rule:
             retention.refuse_if_spared(cache, name, command.rule)
-        if name in cache.state.versions:
-            (versions.refuse_to_purge if command.purge else versions.refuse_to_retire)(cache, name)
+        (versions.refuse_to_purge if command.purge else versions.refuse_to_retire)(cache, name)
         if not command.purge:
-            cache.write(Consent(command.motion, name))
+            cache.write(Consent(command.motion, name, bool(command.rule)))
 
     def hear(self, command: HearRulings) -> None:
         cache = self._cache

@@ -1,13 +1,12 @@
 """Making teams, and making and revoking tokens."""
 
-from math import inf, nextafter
-
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.commands import MakeToken, RevokeToken, SetTeam
 from weightline.records.names import shown
+from weightline.records.ordering import place_after
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import MAX_LIVE_TOKENS, MAX_TEAMS, NamedToken, Team
 
@@ -17,8 +16,8 @@ def set_team(cache: SchedulerCache, command: SetTeam) -> None:
     if not known and len(cache.state.teams) >= MAX_TEAMS:
         raise WeightlineError(Code.TOO_LARGE, f"a fleet may have {MAX_TEAMS:,} teams")
     if command.gpus is not UNSET:
-        at = max(cache.now, nextafter(known.set_at if known else 0.0, inf))
-        cache.write(Team(command.name, command.gpus, at))
+        place = place_after(known, command.cluster, cache.generation, cache.now)
+        cache.write(Team(command.name, command.gpus, *place))
     elif not known:
         cache.write(Team(command.name))
 

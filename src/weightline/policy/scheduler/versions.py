@@ -2,13 +2,14 @@
 
 from msgspec.structs import replace
 
+from weightline.policy.needs import BARS_PURGING, BARS_RETIRING, Use, needs_for
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import refuse_if_spared
 from weightline.policy.sites.places import may_hold, not_allowed, unknown_version
 from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
 from weightline.records.names import version_of
-from weightline.records.parts import copy_names, part_names
+from weightline.records.parts import part_names
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.rulings import Ruling
 from weightline.records.starts import StartSpec
@@ -136,46 +137,52 @@ def rule(cache: SchedulerCache, ruling: Ruling) -> None:
 
 def refuse_to_retire(cache: SchedulerCache, version: str) -> None:
     """Refuses if some deployment would start a replica of the version, now or when it next has a count."""
-    if not cache.version(version).retired:
-        users = [each.name for each in cache.state.deployments.values() if version in each.needed_versions]
-        _refuse_for(users, version, "finish a roll to another version, delete it, or retire with force")
-        _refuse_if_attached(cache, version, "detach it, or retire with force", deployments_only=True)
+    if not ((known := cache.state.versions.get(version)) and known.retired):
+        remedy = "finish a roll to another version, delete it, or retire with force"
+        _refuse_if_needed(cache, version, BARS_RETIRING, remedy, "detach it, or retire with force")
 
 
 def refuse_to_purge(cache: SchedulerCache, version: str) -> None:
     """A deployment may have nothing else to run, although the version was retired by force."""
-    require_retired(cache.version(version))
-    if not cache.version(version).purged:
-        users = [each.name for each in cache.state.deployments.values() if version in each.target.versions]
-        _refuse_for(users, version, "give it another version, or delete it")
-    copies, starts = set(copy_names(cache.version(version))), cache.state.starts.values()
-    if live := [*{start.replica_id: None for start in starts if not copies.isdisjoint(start.spec.versions)}]:
-        message = f"version {version} has {len(live)} live starts, such as {live[0]}; stop them first"
-        raise WeightlineError(Code.CONFLICT, message, "version_in_use")
-    _refuse_if_attached(cache, version, "detach it")
-    loading = [start.replica_id for start in starts if start.reload and start.reload.version in copies]
-    loading += (
-        each.start for each in cache.state.bindings.values() if each.version == version and each.leases
-    )
-    if loading:
-        message = f"the server of {loading[0]} is still loading or unloading {version}; retry in a moment"
-        raise WeightlineError(Code.CONFLICT, message, "version_in_use")
+    if known := cache.state.versions.get(version):
+        require_retired(known)
+    bars = BARS_PURGING - ({Use.RELEASE, Use.POD} if known and known.purged else set())
+    _refuse_if_needed(cache, version, bars, "give it another version, or delete it", "detach it")
 
 
-def _refuse_if_attached(
-    cache: SchedulerCache, version: str, remedy: str, deployments_only: bool = False
+def _refuse_if_needed(
+    cache: SchedulerCache, version: str, bars: set[Use], for_deployment: str, for_attachment: str
 ) -> None:
-    for each in cache.state.attachments.values():
-        if each.version == version and not (deployments_only and each.target.is_start):
-            message = f"{each.target} has {version} attached as {each.alias}; first {remedy}"
-            raise WeightlineError(Code.CONFLICT, message, "version_in_use")
+    """The last two are the remedies."""
+    if not (needs := [need for need in needs_for(cache.state, [version]) if need.use in bars]):
+        return
+    _, use, holder, alias = needs[0]
+    holders = [*{need.holder: None for need in needs if need.use is use}]
+    match use:
+        case Use.RELEASE | Use.STAND_IN:
+            users = ", ".join(holders[:10])
+            message = f"the deployment {users} needs {version} to start replicas; first {for_deployment}"
+        case Use.DEPLOYMENT_ATTACHMENT | Use.START_ATTACHMENT:
+            message = f"{holder} has {version} attached as {alias}; first {for_attachment}"
+        case Use.START:
+            message = f"version {version} has {len(holders)} live starts, such as {holder}; stop them first"
+        case Use.LOAD:
+            message = f"the server of {holder} is still loading or unloading {version}; retry in a moment"
+        case _:
+            message = f"{version} stays, since {needs[0].reason}"
+    raise WeightlineError(Code.CONFLICT, message, "version_in_use")
 
 
 def refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:
     if reason := cache.retirement(spec):
         raise WeightlineError.of(reason)
+    refuse_under_consent(cache, spec, only_by_rule=False)
+
+
+def refuse_under_consent(cache: SchedulerCache, spec: StartSpec, only_by_rule: bool = True) -> None:
+    """An operator may retire a version that has starts, but a rule may not."""
     for consent in cache.state.consents.values():
-        if consent.version in spec.versions:
+        if (consent.by_rule or not only_by_rule) and consent.version in map(version_of, spec.versions):
             message = f"the sites are deciding whether to retire {consent.version}; retry in a moment"
             raise WeightlineError(Code.OVERLOADED, message, "being_retired")
 
@@ -183,12 +190,6 @@ def refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:
 def require_retired(version: Version) -> None:
     if not version.retired:
         raise WeightlineError(Code.CONFLICT, f"version {version.name} is not retired; retire it first")
-
-
-def _refuse_for(users: list[str], version: str, remedy: str) -> None:
-    if users:
-        message = f"the deployment {', '.join(users[:10])} needs {version} to start replicas; first {remedy}"
-        raise WeightlineError(Code.CONFLICT, message, "version_in_use")
 
 
 def archive_purged(cache: SchedulerCache) -> None:

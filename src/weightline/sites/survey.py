@@ -1,0 +1,111 @@
+"""What the other sites know of a shared setting, and what has befallen them since it was made."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from weightline.etcd.lasting import Lasting
+from weightline.policy.retention import latest_save
+from weightline.policy.sites.membership import own_site
+from weightline.policy.sites.upheavals import Account, informed
+from weightline.records.base import Data
+from weightline.records.commands import HearRulings
+from weightline.records.reasons import WeightlineError
+from weightline.records.retention import Retention
+from weightline.records.sites import Site
+from weightline.records.teams import Team
+from weightline.sites.calls import Call
+from weightline.sites.fleet import Sites
+from weightline.sites.peers import ask_each, nearest_trusted
+
+ANSWER_S = 1.5
+ORIGIN_S = 2.0
+MOST_AT_ONCE = 64
+
+
+class Subjects(Data):
+    models: tuple[str, ...] = ()
+    teams: tuple[str, ...] = ()
+
+
+ACCOUNT = Call("account", Subjects, Account)
+
+
+class Survey:
+    """In each dictionary of answers, this site's own is under no name."""
+
+    def __init__(self, sites: Sites, lists: Callable[[], Awaitable[Mapping[str, Lasting]]]) -> None:
+        """`lists` reads each cluster's lasting facts from the origin."""
+        self._sites = sites
+        self._catalog = sites.home.catalog
+        self._lists = lists
+        sites.serve(ACCOUNT, lambda _, subjects: self._own(subjects))
+
+    async def ask(self, subjects: Subjects, timeout_s: float = ANSWER_S) -> dict[str, Account]:
+        """Of the trusted sites that answer. Their settings are recorded here."""
+        sites = self._sites
+        peers = filter(sites.is_reachable, nearest_trusted(sites))
+        answers, _ = await ask_each(sites, peers, ACCOUNT, subjects, timeout_s)
+        await self.record([each for answer in answers.values() for each in answer.settings])
+        return answers | {"": await self._own(subjects)}
+
+    async def ask_guests(self, names: Iterable[str]) -> dict[str, Account]:
+        """A guest is told nothing, and believed only about its own restores."""
+        sites, others = self._sites, self._sites.others()
+        guests = [name for name in names if name in others and others[name].guest]
+        answers, _ = await ask_each(sites, filter(sites.is_reachable, guests), ACCOUNT, Subjects(), ANSWER_S)
+        return {
+            name: replace(each, is_recovering=False, settings=[], latest={}) for name, each in answers.items()
+        }
+
+    async def catch_up(self, subjects: Subjects) -> dict[str, Account]:
+        """Call it before a setting, which replaces only what this site has seen.
+
+        For a site that is away, its list at the origin answers.
+        """
+        answers, others = await self.ask(subjects), self._sites.others()
+        if silent := {
+            _identity(others[name]) for name in nearest_trusted(self._sites) if name not in answers
+        }:
+            lists: Collection[Lasting] = ()
+            with suppress(WeightlineError, TimeoutError):
+                lists = (await asyncio.wait_for(self._lists(), ORIGIN_S)).values()
+            for each in lists:
+                if (site := own_site(each.sites)) and _identity(site) in silent:
+                    rules, teams = (
+                        map(each.retention.get, subjects.models),
+                        map(each.teams.get, subjects.teams),
+                    )
+                    await self.record([*filter(None, rules), *filter(None, teams)])
+        return answers
+
+    async def precede_save(self, model: str, guests: Iterable[str]) -> None:
+        """Lets the name's rule hear of any upheaval first, so that it does not spare the new tag for that."""
+        state = self._catalog.state
+        if model in state.retention and state.retention[model].last:
+            trusted, others = await asyncio.gather(self.ask(Subjects((model,))), self.ask_guests(guests))
+            if rule := state.retention.get(model):
+                await self.record([informed(rule, state.sites, trusted | others)])
+
+    async def record(self, settings: Sequence[Retention | Team]) -> None:
+        news = tuple(dict.fromkeys(filter(self._catalog.state.news_in, settings)))
+        for first in range(0, len(news), MOST_AT_ONCE):
+            await self._sites.home.submit(HearRulings((), facts=news[first : first + MOST_AT_ONCE]))
+
+    async def _own(self, subjects: Subjects) -> Account:
+        catalog, state = self._catalog, self._catalog.state
+        await catalog.barrier(ANSWER_S)
+        rules, teams = map(state.retention.get, subjects.models), map(state.teams.get, subjects.teams)
+        return Account(
+            catalog.generation,
+            catalog.has_lost_writes,
+            catalog.recovering,
+            [*filter(None, rules), *filter(None, teams)],
+            {model: latest_save(state, model) for model in subjects.models},
+        )
+
+
+def _identity(site: Site) -> tuple[str, str, int]:
+    return site.fleet, site.name, site.tenure
