@@ -4,6 +4,9 @@ A member that opens a file takes its keys from the records in it. If a damaged k
 which was written later, the later one hides it, and every value that can still be read is sound.
 """
 
+from collections.abc import AsyncIterator
+from itertools import pairwise
+
 from aetcd import rpc
 from msgspec import msgpack
 
@@ -11,8 +14,8 @@ from weightline.etcd import codec
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError, add_put
 from weightline.records.base import Data
 
-_COUNT_ALL_BELOW_BYTES = 256 * 1024 * 1024
-"""etcd applies no write while it counts, so a larger catalog's history is left out."""
+KEYS_A_COUNT = 250_000
+"""etcd applies no write while it counts, so a large catalog is counted in slices."""
 
 
 class _Census(Data):
@@ -26,13 +29,41 @@ async def take_census(etcd: Etcd, revision: int) -> None:
     """Call it before each compaction. Until then the history shows every record's key."""
     if not (generation := await _generation(etcd)):
         return
-    is_small = etcd.used_bytes < _COUNT_ALL_BELOW_BYTES
-    ranges = [codec.ALL_KEYS] if is_small else map(codec.prefix_range, codec.LIVE_PREFIXES)
-    counts = {keys: await _count(etcd, keys, revision) for keys in ranges}
+    stored = await etcd.get(codec.CENSUS_KEY)
+    with etcd.noting_damage():
+        cuts = {*codec.ALL_KEYS}.union(*(_decode(stored).counts if stored else ()))
+    counts: dict[tuple[bytes, bytes], int] = {}
+    for keys in pairwise(sorted(cuts)):
+        async for (start, end), count in _slices(etcd, *keys, revision):
+            if counts and count + counts[last := next(reversed(counts))] <= KEYS_A_COUNT:
+                start, count = last[0], count + counts.pop(last)
+            counts[start, end] = count
     census = _Census(generation, revision, counts)
     request = rpc.TxnRequest()
     add_put(request, codec.CENSUS_KEY, codec.seal(codec.CENSUS_KEY, census))
     await etcd.call(etcd.kv.Txn, request, SLOW_CALL_S)
+
+
+async def _slices(
+    etcd: Etcd, start: bytes, end: bytes, revision: int
+) -> AsyncIterator[tuple[tuple[bytes, bytes], int]]:
+    """Divides a range until no part has too many keys, and gives each part with its count."""
+    left, depth = await _count(etcd, (start, end), revision), 0
+    while left > KEYS_A_COUNT:
+        until = min(end, codec.end_of_branch(start, depth)) if depth else end
+        request = rpc.RangeRequest(
+            key=start, range_end=until, revision=revision, limit=1, keys_only=True, serializable=True
+        )
+        reply = await etcd.call(etcd.kv.Range, request, SLOW_CALL_S)
+        if reply.count > KEYS_A_COUNT:
+            until, count, depth = reply.kvs[0].key, 0, depth + 1
+        else:
+            count, depth = reply.count, min(depth, len(until) - 1) - 1
+        if until > start:
+            yield (start, until), count
+            start, left = until, left - count
+    if start < end:
+        yield (start, end), left
 
 
 async def counted_at(etcd: Etcd) -> int:

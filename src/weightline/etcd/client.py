@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import pairwise
+from os.path import commonprefix
 from typing import Any, Self
 
 import grpc
@@ -29,6 +30,7 @@ _FIRST_PAGE_KEYS = 500
 _MAX_PAGE_KEYS = 25_000
 _PAGE_KEYS_OF_LARGE_KINDS = {b"version/": 32, b"purged/": 32, b"staged/": 32, b"inventory/": 250}
 """etcd limits a reply only by its number of keys, and one of these records can be megabytes."""
+_PAGES_A_RANGE = 64
 _SLICE = 1_000
 _READ_INDEX_S = 0.1
 _UNUSED_KEY = b"unused"
@@ -171,12 +173,20 @@ class Etcd:
             self.being_read -= Counter([revision])
 
     async def _pages(self, start: bytes, end: bytes, revision: int) -> AsyncIterator[Sequence[Any]]:
-        """Pages aim at `_PAGE_BYTES`. Small ones are slow, since etcd counts all remaining keys for each."""
+        """Pages aim at `_PAGE_BYTES`.
+
+        etcd goes over a request's whole range for each. So while many keys remain, a request covers only
+        those that begin as its first does.
+        """
         most = most_keys(start)
         limit = min(_FIRST_PAGE_KEYS, most)
+        depth = least_depth = len(commonprefix([start, end]))
         while True:
+            until = min(end, codec.end_of_branch(start, depth))
+            if depth <= least_depth or until <= start:
+                until, depth = end, least_depth
             request = rpc.RangeRequest(
-                key=start, range_end=end, limit=limit, revision=revision, serializable=True
+                key=start, range_end=until, limit=limit, revision=revision, serializable=True
             )
             try:
                 reply = await self.call(self.kv.Range, request, SLOW_CALL_S)
@@ -187,10 +197,14 @@ class Etcd:
                 limit = max(1, limit // 32)
                 continue
             yield reply.kvs
-            if not reply.more:
+            if reply.more:
+                start = reply.kvs[-1].key + b"\0"
+                depth += reply.count > _PAGES_A_RANGE * most
+                limit = max(1, min(limit * _PAGE_BYTES // reply.ByteSize(), most))
+            elif until == end:
                 return
-            start = reply.kvs[-1].key + b"\0"
-            limit = max(1, min(limit * _PAGE_BYTES // reply.ByteSize(), most))
+            else:
+                start, depth = until, min(depth, len(until) - 1) - 1
 
     async def checked_pairs(self, revision: int) -> AsyncIterator[list[tuple[bytes, bytes]]]:
         """Every key and value. Raises DamagedError."""

@@ -159,3 +159,8 @@ def check_format(what: str, body: bytes, code: Code = Code.BAD_CONFIG) -> None:
 def prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
     # No UTF-8 text has this byte.
     return prefix, prefix + b"\xff"
+
+
+def end_of_branch(key: bytes, depth: int) -> bytes:
+    """Where the keys end that begin with so many of this one's bytes."""
+    return prefix_range((key + b"\0")[:depth])[1]

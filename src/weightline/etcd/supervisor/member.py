@@ -215,7 +215,12 @@ class MemberSupervisor:
                     await self.etcd.flush(SLOW_CALL_S)
                     since = (await self.etcd.status()).raftAppliedIndex
                     note = QuorumNote(self.copy.name, header.era, quorum, since)
-                    await asyncio.to_thread(self._disk.note_quorum, note)
+                    writing = asyncio.ensure_future(self._on_disk(self._disk.note_quorum, note))
+                    try:
+                        await asyncio.shield(writing)
+                    finally:
+                        # A note that came after its removal would let a damaged copy be resumed.
+                        await asyncio.wait([writing])
                     noted = quorum
             await asyncio.sleep(_REST_S)
 

@@ -408,7 +408,7 @@ class Replica:
             asyncio.create_task(LagWatch(etcd, process, self.rejoin, lambda: self.lossy).run()),
             asyncio.create_task(member.compare_copy()),
             asyncio.create_task(member.check_copy()),
-            asyncio.create_task(member.note_quorum()),
+            noting := asyncio.create_task(member.note_quorum()),
         ]
         try:
             why = await self._supervise(process, member, action if isinstance(action, Bootstrap) else None)
@@ -429,6 +429,7 @@ class Replica:
                 chore.cancel()
             await process.stop(politely=being_cancelled())
             await etcd.close()
+            await asyncio.wait([noting])
             if (etcd.damaged or member.differs) and copy == self.disk.current:
                 await self._on_disk(self.disk.forbid_resuming)
 
