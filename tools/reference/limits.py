@@ -19,6 +19,7 @@ _LIMITS: dict[str, list[_Limit]] = {
     "Versions": [
         ("Characters in NAME:TAG", names.MAX_VERSION_LENGTH),
         ("Files in a version", limits.MAX_FILES),
+        ("Files in all its parts, counted for each rank", limits.MAX_FILES_IN_PARTS),
         ("One file", size(manifests.MAX_FILE_BYTES)),
         ("One path", size(manifests.MAX_PATH_BYTES)),
         ("All paths of a version", size(manifests.MAX_ALL_PATHS_BYTES)),
@@ -37,6 +38,7 @@ _LIMITS: dict[str, list[_Limit]] = {
             f"More get the cause `too_many_starts`. A plain start takes about {sizes.START_BYTES} bytes.",
         ),
         ("Attachments of one server", limits.MAX_SERVER_ATTACHMENTS),
+        ("Attachments on one machine", limits.MAX_MACHINE_ATTACHMENTS),
         ("Attachments in a site, counted for each replica", limits.MAX_SITE_ATTACHMENTS),
         ("A server's log", size(server_logs.MAX_LOG_BYTES), "The oldest output is dropped."),
         ("One read of that log", size(starts.MAX_LOG_BYTES)),

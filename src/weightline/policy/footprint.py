@@ -108,6 +108,8 @@ def overhead(manifest: Manifest) -> Room:
 
 def _shared_folder_length(one: str, other: str) -> int:
     """How many characters name the deepest folder that holds both, with its slash."""
+    if other.startswith(folder := one[: one.rfind("/") + 1]):
+        return len(folder)
     pairs = zip(one.split("/")[:-1], other.split("/")[:-1], strict=False)
     return sum(len(name) + 1 for name, _ in takewhile(lambda pair: pair[0] == pair[1], pairs))
 

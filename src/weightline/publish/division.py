@@ -11,7 +11,7 @@ from weightline.publish.layouts.base import Verdict
 from weightline.publish.selection import matches, readings_of
 from weightline.records.base import Data
 from weightline.records.names import shown
-from weightline.records.parts import Parts, check_parts, in_order
+from weightline.records.parts import Parts, check_parts, check_repeats, in_order
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import MAX_MEMBERS
 from weightline.records.views import VersionView
@@ -58,6 +58,7 @@ class Divider:
         else:
             division = _by_layouts(self._machines or 1, () if self._whole else layouts)
         check_parts(paths, division.machines, division.parts)
+        check_repeats(len(paths), division.parts)
         return division
 
     def divide_again(self, paths: Sequence[str], saved: VersionView) -> Division:

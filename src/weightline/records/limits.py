@@ -5,10 +5,14 @@ MAX_REPLICAS = 5_000
 MAX_PLACES = 256
 """Of the sites and regions that a version names, and of its guests."""
 MAX_FILES = 20_000
+MAX_FILES_IN_PARTS = 100_000
+"""Of one version. A file counts for each rank that needs it."""
 MAX_QUEUED_STARTS = 100_000
 MAX_MACHINE_START_BYTES = 24 * 1024 * 1024
 """Of one machine's live starts, which its orders and its reports each carry whole."""
 MAX_SERVER_ATTACHMENTS = 1_000
+MAX_MACHINE_ATTACHMENTS = 20_000
+"""Its orders and its reports carry them all, beside its starts."""
 MAX_SITE_ATTACHMENTS = 200_000
 """One that several replicas have counts for each."""
 MAX_PAGE_ITEMS = 5_000

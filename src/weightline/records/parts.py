@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from weightline.records.limits import MAX_FILES_IN_PARTS
 from weightline.records.manifests import FileEntry, Manifest, Share
 from weightline.records.names import PART_MARK, copy_name, shown
 from weightline.records.reasons import Code, WeightlineError
@@ -47,6 +48,17 @@ def check_parts(paths: Collection[str], machines: int, parts: Parts) -> None:
     else:
         return
     raise WeightlineError(Code.BAD_REQUEST, problem)
+
+
+def check_repeats(files: int, parts: Parts) -> None:
+    """Every controller works through each part's files, so a new version's common ones count many times."""
+    common = files - len({path for own in parts for path in own})
+    if (count := sum(common + len(own) for own in parts)) > MAX_FILES_IN_PARTS:
+        message = (
+            f"the parts have {count:,} files together, since each also has the {common:,} that belong to no "
+            f"rank; the limit is {MAX_FILES_IN_PARTS:,}, so publish it with --whole"
+        )
+        raise WeightlineError(Code.TOO_LARGE, message)
 
 
 def in_order(parts: Iterable[Iterable[str]]) -> Parts:

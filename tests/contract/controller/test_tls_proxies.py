@@ -7,7 +7,7 @@ import pytest
 from msgspec import msgpack
 
 from weightline.controller.sessions import tls_proxies
-from weightline.net.channel import Channel, connect
+from weightline.net.channel import MAX_MESSAGE_BYTES, Channel, connect
 from weightline.net.listening import listening_socket
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
@@ -70,6 +70,12 @@ async def test_each_caller_gets_its_own_answers_as_proxies_are_added(call):
 async def test_nonsense_ends_only_its_own_connection(call):
     good, bad = await call("good"), await call("bad")
     assert await bad.say(["not", "text"]) is None
+    assert await good.say("hello") == "good hello"
+
+
+async def test_so_does_an_answer_that_is_too_large(call):
+    good, greedy = await call("good"), await call("a-caller-with-a-long-name")
+    assert await greedy.say("x" * (MAX_MESSAGE_BYTES - 16)) is None
     assert await good.say("hello") == "good hello"
 
 

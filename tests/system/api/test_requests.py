@@ -59,6 +59,14 @@ def test_every_call_refuses_a_field_or_condition_that_it_would_not_honour(http):
         assert http("GET", "/v1/machines", empty).status == 200
 
 
+@pytest.mark.parametrize("field", ["part", "machines", "priority"])
+@pytest.mark.parametrize("number", [2**64, -(2**63) - 1])
+def test_a_number_that_no_message_could_carry_is_refused(http, field, number):
+    pod = {"owner": {"namespace": "n", "name": "p", "uid": "u"}, "spec": {"version": "m:1", field: number}}
+    reply = http("POST", "/v1/kubernetes/pods", {"pods": [pod]})
+    assert reply.refusal == (400, "bad_request") and "64 bits" in reply.message
+
+
 def test_the_token_for_scraping_opens_only_metrics(cluster):
     [token] = config.load(tokens_file(cluster), config.Tokens).metrics
     scraper = Http(cluster, token=token)

@@ -19,6 +19,7 @@ from weightline.net.channel import MAX_MESSAGE_BYTES, frame
 from weightline.policy.state import CatalogState
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.messages import Heartbeat
+from weightline.records.loads import Load
 from weightline.records.machines import Machine
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code
@@ -27,14 +28,16 @@ from weightline.records.starts import Start, StartSpec, State
 from weightline.records.versions import Version
 
 
-def test_the_reports_of_crowded_machines_are_introduced_in_messages_that_fit():
+@pytest.mark.parametrize(("servers", "loads"), [(9_000, 0), (40, 1_000)])
+def test_the_reports_of_crowded_machines_are_introduced_in_messages_that_fit(servers, loads):
     telemetry, sent = Telemetry(), []
     mesh = SimpleNamespace(name="c0", send=lambda _, news: sent.append(news))
     relay = Relay(SimpleNamespace(listening_s=0.0), mesh, telemetry)
     held = Holding("s", 1, StartSpec("a:1", params={"prompt": "x" * 2_000}), (), Phase.WAITING)
+    held = replace(held, loads=(Load("n" * 200, "v" * 200, 1),) * loads)
     for name in ("m0", "m1", "m2", "m3"):
         telemetry.claim("c0", [name])
-        telemetry.hear(Report(name, 1, 1, 1, 1, (held,) * 9_000), 0.0)
+        telemetry.hear(Report(name, 1, 1, 1, 1, (held,) * servers), 0.0)
     relay.introduce("c1")
     assert [report.machine for news in sent for report in news.reports] == ["m0", "m1", "m2", "m3"]
     assert max(len(frame(news)) for news in sent) < MAX_MESSAGE_BYTES

@@ -82,7 +82,16 @@ def read_query(request: web.Request, kind: type[msgspec.Struct]) -> Any:
         if isinstance(value := getattr(query, name), OpenEnum) and value not in (known := list(type(value))):
             message = f"bad query: `{name}` cannot be {shown(value)}; use {', '.join(known)}"
             raise WeightlineError(Code.BAD_REQUEST, message)
-    return query
+    return _if_sendable(query)
+
+
+def _if_sendable(given: B) -> B:
+    """JSON has numbers of any size, but the messages between nodes do not."""
+    try:
+        msgspec.msgpack.encode(given)
+    except OverflowError:
+        raise WeightlineError(Code.BAD_REQUEST, "a number in this call does not fit in 64 bits") from None
+    return given
 
 
 def _if_match(request: web.Request) -> tuple[str, ...] | None:
@@ -104,7 +113,7 @@ def _takes_no_body(route: Route) -> WeightlineError:
 
 async def read_body(request: web.Request, kind: type[B], most_bytes: int = MAX_REQUEST_BYTES) -> B:
     try:
-        return msgspec.json.decode(await _text_of(request, most_bytes), type=kind)
+        return _if_sendable(msgspec.json.decode(await _text_of(request, most_bytes), type=kind))
     except msgspec.ValidationError as error:
         raise _invalid("body", error, kind) from None
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:

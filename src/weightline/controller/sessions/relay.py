@@ -15,7 +15,7 @@ from weightline.records.reports import Presence, Report
 
 BATCH_S = 0.005
 ENTRIES_A_MESSAGE = 10_000
-"""Starts and copies, after which no further machine's news is added."""
+"""Starts, attachments and copies, after which no further machine's news is added."""
 STUDIED_A_TICK = 100
 """Reports of mere progress beyond these are only kept, and the planner learns of each machine in turn."""
 
@@ -96,7 +96,11 @@ class Relay:
                 parts.append([])
                 entries = 0
             parts[-1].append(item)
-            entries += 1 + len(item.holdings if isinstance(item, Report) else item.versions)
+            entries += 1 + (
+                sum(1 + len(held.loads) for held in item.holdings)
+                if isinstance(item, Report)
+                else len(item.versions)
+            )
         for part in parts:
             inventories = tuple(item for item in part if isinstance(item, Inventory))
             reports = tuple(item for item in part if isinstance(item, Report))

@@ -125,7 +125,9 @@ class _Transport(asyncio.Transport):
         self._number = number
 
     def write(self, data: Any) -> None:
-        self._carrier.line.post(self._number, data)
+        """In pieces, so that a message which is too large ends only the connection that it is for."""
+        for at in range(0, len(data), tls_proxy.BATCH_BYTES):
+            self._carrier.line.post(self._number, data[at : at + tls_proxy.BATCH_BYTES])
 
     def get_write_buffer_size(self) -> int:
         """The proxy does the buffering, and hangs up on a peer that is too far behind."""
