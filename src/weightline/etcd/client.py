@@ -180,7 +180,7 @@ class Etcd:
         """
         most = most_keys(start)
         limit = min(_FIRST_PAGE_KEYS, most)
-        depth = least_depth = len(commonprefix([start, end]))
+        depth = least_depth = len(commonprefix([start, end]))  # noqa: RUF071
         while True:
             until = min(end, codec.end_of_branch(start, depth))
             if depth <= least_depth or until <= start:
