@@ -13,14 +13,22 @@ from weightline.controller.sessions.holders import PATIENCE_S, SLOWEST_BYTES_PER
 from weightline.origin.examiner import Examiner
 from weightline.origin.proof import Prover
 from weightline.origin.tasks import in_parallel
-from weightline.policy.scheduler.machines import check_idle, is_unheard, last_copy_refusal, stays
+from weightline.policy.scheduler.machines import (
+    at_stake_on,
+    check_idle,
+    has_stake,
+    is_unheard,
+    last_copy_refusal,
+    stays,
+)
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, EndCustody, Outcome
 from weightline.records.machines import Duty, Machine
 from weightline.records.names import version_of
+from weightline.records.parts import part_names
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.reports import Report
+from weightline.records.reports import Phase, Report
 from weightline.records.versions import Version
 
 WAIT_S = 3.0
@@ -139,13 +147,13 @@ class Departures:
             way_out = f"stop its agent and give its copies up with `weightline declare-dead {name}`"
             if is_unheard(state, name):
                 message = (
-                    f"{name} has not been back since the catalog was restored, so it may have last copies; "
-                    f"bring it back, or {way_out}"
+                    f"{name} has not been back since the catalog was restored or dropped its list of copies, "
+                    f"so it may have last copies; bring it back, or {way_out}"
                 )
                 is_back = name in state.machines and self._holders.is_heard(name)
                 cause = "last_copy_unchecked" if is_back else "last_copy"
                 raise WeightlineError(Code.CONFLICT, message, cause)
-            if name not in state.machines or state.machines[name].dead:
+            if not has_stake(state, name):
                 continue
             if (inventory := state.inventories.get(name)) is None or not inventory.sequence:
                 message = (
@@ -204,6 +212,8 @@ class Departures:
                 del departure.unsettled[name]
 
         try:
+            if risks := await self._risks_beyond_lists(leaving, departure.prover):
+                return risks, None
             # After long reads the origin's first answers are old. Getting them again is quick.
             for _ in range(2):
                 began_at, held = self._monotonic(), self._held_on(leaving)
@@ -218,6 +228,34 @@ class Departures:
             return verdicts, returns
         finally:
             departure.idle_since = self._monotonic()
+
+    async def _risks_beyond_lists(self, leaving: frozenset[str], prover: Prover) -> dict[str, _Verdict]:
+        """Looks at the origin for what no listed copy shows, and no machine that stays has."""
+        state, unlisted = self._catalog.state, self._unlisted_on(leaving)
+
+        async def check(name: str) -> _Verdict:
+            version, (machine, has) = state.holdable(name), unlisted[name]
+            is_elsewhere = any(each not in leaving and stays(state, each) for each in state.sources(name))
+            if version is None or version.purged or version.barred or is_elsewhere:
+                return None
+            if version.origin_broken:
+                return last_copy_refusal(machine, version, has)
+            try:
+                damage = [] if is_guest(state.sites) else await prover.look(version.manifest.files)
+            except WeightlineError as error:
+                message = (
+                    f"{machine} {has} the last copy of {name}, and the origin cannot confirm that it has it: "
+                    f"{error}; wait, or give the copy up with `weightline declare-dead {machine}`"
+                )
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy") from None
+            await self._audit.look_into({each.sha256 for each in damage})
+            return last_copy_refusal(machine, version, has) if damage else None
+
+        try:
+            verdicts = await in_parallel(check, unlisted, VERSIONS_AT_ONCE)
+        except WeightlineError as error:  # Each of the others would wait for the origin too.
+            return dict.fromkeys(unlisted, error)
+        return {name: risk for name, risk in zip(unlisted, verdicts, strict=True) if risk}
 
     async def _check_version(
         self, name: str, machine: str, leaving: frozenset[str], departure: _Departure
@@ -283,14 +321,32 @@ class Departures:
         return None
 
     def _held_on(self, leaving: Collection[str]) -> dict[str, str]:
-        """With a machine for each version. A dead machine's copies have been given up."""
+        """With a machine for each version. A report may be ahead of the inventory."""
         state, held = self._catalog.state, dict[str, str]()
         for name in sorted(leaving):
-            if state.is_alive(name):
-                inventory, report = state.inventories.get(name), self._reports.get(name)
-                held |= dict.fromkeys((*inventory.versions, *inventory.remains) if inventory else (), name)
-                held |= dict.fromkeys((report and report.remains) or (), name)
+            if inventory := at_stake_on(state, name):
+                held |= dict.fromkeys(inventory.held, name)
+            if has_stake(state, name) and (report := self._reports.get(name)):
+                whole = (
+                    w for w in report.work if w.phase is Phase.VERIFYING or w.done_bytes == w.total_bytes
+                )
+                held |= dict.fromkeys((*(report.remains or ()), *(work.version for work in whole)), name)
         return held
+
+    def _unlisted_on(self, leaving: Collection[str]) -> dict[str, tuple[str, str]]:
+        """What else may go with them, each with a machine and the words for how that has it.
+
+        A machine that is not heard may have fetched any version since its last report.
+        """
+        state, unlisted = self._catalog.state, dict[str, tuple[str, str]]()
+        staked = [name for name in sorted(leaving) if has_stake(state, name)]
+        if away := [name for name in staked if not (self._holders.is_heard(name) and name in self._reports)]:
+            names = (each for v in state.versions.values() for each in part_names(v) or [v.name])
+            unlisted |= dict.fromkeys(names, (away[0], "does not answer, and may have fetched"))
+        for inventory in filter(None, map(state.inventories.get, staked)):
+            unlisted |= dict.fromkeys(inventory.latent, (inventory.name, "has, as a base and deltas,"))
+        held = self._held_on(leaving)
+        return {name: where for name, where in unlisted.items() if name not in held}
 
 
 def _is_at_work(record: object) -> bool:

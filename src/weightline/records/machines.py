@@ -119,10 +119,17 @@ class Machine(Data, tag="machine"):
     """Its duty if it boots again after that deadline. None if an operator has drained it."""
     reprieves: dict[str, Reprieve] = {}
     """Those of `lost` whose servers are not to be stopped yet. It needs format 3."""
+    dead_by_operator: bool = False
+    """Of its latest death. Silence alone says nothing of what is on its disk."""
 
     @property
     def stays(self) -> bool:
         return not self.dead and self.duty is not Duty.DRAINING
+
+    @property
+    def is_given_up(self) -> bool:
+        """Whether its copies may go with no check."""
+        return self.dead and self.dead_by_operator
 
 
 class Inventory(Data, tag="inventory"):
@@ -135,7 +142,7 @@ class Inventory(Data, tag="inventory"):
     copies_dir: str
     """The copy of a version is the folder `copy_folder(version)` in here."""
     unsynced: tuple[str, ...] = ()
-    """Verified copies that are pinned before their write-back has ended. Nothing is planned on them."""
+    """Verified copies in write-back, if they are pinned or that is slow. Nothing relies on them."""
     remains: tuple[str, ...] = ()
     """Versions that may have good files there, but no listed copy. Reports say so too, but do not last."""
     partial: bool = False
@@ -145,7 +152,20 @@ class Inventory(Data, tag="inventory"):
     deltas: tuple[str, ...] = ()
     """They feed other machines, but nothing relies on them."""
     in_memory: tuple[str, ...] = ()
-    """Those of `versions` whose files are in memory alone."""
+    """Those of `versions` whose files are in memory."""
+    restorable: tuple[str, ...] = ()
+    """Those of `in_memory` that it could make again from its disk."""
+    latent: tuple[str, ...] = ()
+    """Versions of which it has no copy, but a base and deltas from which it could make one."""
+
+    @property
+    def held(self) -> tuple[str, ...]:
+        """Every version of which good files would go with the machine."""
+        return (*self.versions, *self.unsynced, *self.remains)
+
+    def outlasts_reboot(self, version: str) -> bool:
+        """For one of `versions` or `unsynced`."""
+        return version in self.restorable if version in self.in_memory else version not in self.unsynced
 
 
 def copy_folder(version: str) -> str:
@@ -175,7 +195,8 @@ class Enrolment(Data, tag="enrolment"):
     unheard: bool = False
     """A restored catalog had it as dead or not at all, and it has not been declared dead since.
 
-    It may have got copies after the backup. This says nothing while it has a record that is not dead.
+    It may have got copies after the backup. The same goes for a machine with copies whose records were
+    dropped after a long silence. This says nothing while it has a record that is not dead.
     """
     forgotten_in: int = 0
     """The generation in which it was last forgotten. That revokes any key that a restore had lost, too."""

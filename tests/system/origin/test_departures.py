@@ -348,7 +348,7 @@ async def test_a_machine_that_cannot_list_its_store_goes_only_once_it_can_or_is_
         reason = await fleet.refusal(name)
         assert reason.cause == "last_copy" and f"{name} cannot list its store" in reason.message
     fleet.add("m0", "m:1")
-    fleet.cache.write(replace(fleet.cache.state.machines["m1"], dead=True))
+    fleet.cache.write(replace(fleet.cache.state.machines["m1"], dead=True, dead_by_operator=True))
     assert await fleet.departures.confirm(["m0", "m1", "only-enrolled"]) == ()
 
 
@@ -403,3 +403,37 @@ async def test_a_holder_is_asked_again_if_the_machine_has_been_back_at_work(orig
         assert await fleet.departures.confirm(["m0"]) == ("m1",)
         uncordon_and_drain()
     assert (await fleet.refusal("m0")).cause == "last_copy"
+
+
+@pytest.mark.parametrize("form", ["versions", "unsynced", "latent"])
+@pytest.mark.parametrize("has_timed_out", [False, True])
+async def test_a_last_copy_counts_in_any_form_until_an_operator_gives_it_up(
+    origin, fleet, form, has_timed_out
+):
+    fleet.add("m0", condition="silent" if has_timed_out else "sound")
+    state = fleet.cache.state
+    fleet.cache.write(replace(state.inventories["m0"], **{form: ("m:1",)}))
+    fleet.cache.write(replace(state.machines["m0"], dead=has_timed_out))
+    origin.holding(WEIGHTS).unlink()
+    assert "the last copy of m:1" in (await fleet.refusal("m0")).message
+    with pytest.raises(WeightlineError, match="the last copy of m:1"):
+        machines.forget(fleet.cache, ForgetMachines(("m0",)))
+    fleet.cache.write(replace(state.machines["m0"], dead=True, dead_by_operator=True))
+    machines.forget(fleet.cache, ForgetMachines(("m0",), await fleet.departures.confirm(["m0"])))
+    assert not state.machines
+
+
+async def test_a_machine_that_is_not_heard_may_have_fetched_whatever_the_origin_has_lost(origin, fleet):
+    fleet.add("m0", condition="silent")
+    assert await fleet.departures.confirm(["m0"]) == ()
+    origin.holding(WEIGHTS).unlink()
+    assert "may have fetched the last copy of m:1" in (await fleet.refusal("m0")).message
+    fleet.add("m0")
+    assert await fleet.departures.confirm(["m0"]) == ()
+
+
+async def test_dropping_a_long_silent_machines_records_gives_up_none_of_its_copies(fleet):
+    fleet.add("m0", "m:1", condition="silent")
+    fleet.cache.write(Enrolment("m0", "key"))
+    machines.remove_unasked(fleet.cache, "m0")
+    assert "declare-dead m0" in (await fleet.refusal("m0")).message

@@ -11,6 +11,7 @@ from weightline.policy.agent import actions, events
 from weightline.policy.agent.custodian import DOUBT_S
 from weightline.policy.agent.last_copies import LAST_COPIES_WAIT_S
 from weightline.records import commands
+from weightline.records.deadlines import Deadline
 from weightline.records.machines import Duty, Inventory
 from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec, State
@@ -412,6 +413,17 @@ def test_a_draining_machine_hands_its_custody_on():
     cluster.submit(commands.SetDuty(tuple(leavers), Duty.DRAINING))
     cluster.run(1)
     assert cluster.custodians("old:1") == sorted(cluster.nodes.keys() - leavers) == readers(cluster)
+
+
+@pytest.mark.parametrize("leavers", [("m0",), ("m0", "m1")])
+def test_what_only_machines_with_a_deadline_hold_is_copied_without_a_word_from_the_origin(leavers):
+    cluster = holding(len(leavers), 4)
+    cluster.cache("other:1", "m0")
+    cluster.origin_is_away = True
+    for name in leavers:
+        cluster.submit(commands.DrainBy((name,), Deadline(name, cluster.now + 60, 60)))
+        cluster.run(10)
+    assert [len({*cluster.holders(each)} - {*leavers}) for each in ("old:1", "other:1")] == [1, 1]
 
 
 def test_a_purged_versions_copies_leave_with_no_read_although_the_origin_is_away():

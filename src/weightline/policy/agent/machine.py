@@ -153,7 +153,7 @@ class AgentState:
             self._in_memory = tuple(sorted(filter(self.store.listed, self.store.usage.in_memory)))
             self._remains, self._begun, self._partial = self.store.remains(), self.store.begun(), False
             pinned = self.holdings.pinned() | self.holdings.recorded()
-            self._unsynced = tuple(sorted(filter(self.store.is_unsynced, pinned)))
+            self._unsynced = self.store.in_write_back(pinned, now)
         elif self.store.condition is Condition.BROKEN:
             in_use = self.holdings.pinned().keys() - self.store.damage.versions
             self._versions, self._unsynced, self._partial = tuple(sorted(in_use)), (), True

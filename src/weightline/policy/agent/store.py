@@ -47,6 +47,7 @@ from weightline.records.versions import named_in
 
 GUIDANCE_WAIT_S = 8.0
 """If no guidance has come this long after the orders that need it, the agent goes on without it."""
+SLOW_FLUSH_S = 1.0
 RETRY_FETCH_S = 30.0
 RETRY_SURVEY_S = 5.0
 RETRY_REMOVAL_S = 600.0
@@ -143,6 +144,12 @@ class Store:
         """Whether servers may be reading a copy that is not yet listed, and in which no fault is known."""
         copy = self.usage.copies.get(version)
         return copy is not None and copy.exposed and not copy.committed
+
+    def in_write_back(self, pinned: Collection[str], now: float) -> tuple[str, ...]:
+        """Leaves out those that will soon be listed, since each would cost a commit."""
+        flushing = (copy for copy in self.usage.coming() if copy.stage is Stage.FLUSHING or copy.exposed)
+        slow = (c.version for c in flushing if now >= c.checked_at + SLOW_FLUSH_S and not c.is_delta)
+        return tuple(sorted({*slow, *filter(self.is_unsynced, pinned)}))
 
     def may_be_sound(self, version: str) -> bool:
         return version not in self.damage.versions and (

@@ -126,14 +126,16 @@ class Planner:
             index.set_inventory(host := self._fleet.host(record.name), record.versions if new else (), now)
             if new and not record.versions and (old is None or not self._fleet.alive & host.bit):
                 self._newcomers.joined(host, now)
-            if record.remains:
-                index.dirty_versions |= {v: None for v in self._requests.in_force if v.name in record.remains}
+            if unlisted := {*record.remains, *record.latent}:
+                index.dirty_versions |= {v: None for v in self._requests.in_force if v.name in unlisted}
+            self._requests.machine_changed(host)
             if new is None:
                 self._forget_if_gone(host, now)
         elif isinstance(record, Machine):
             self._fleet.describe(host := self._fleet.host(record.name), record if new else None)
             index.review_warm(host)
             self._yielding.machine_changed(host)
+            self._requests.machine_changed(host)
             self.queue.forget_masks()
             self._placer.spreading.review(host, self._state.starts_on.get(host.name, {}).values())
             index.dirty_versions |= self._requests.in_force

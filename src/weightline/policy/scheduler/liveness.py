@@ -202,7 +202,7 @@ class Liveness:
                 del due[name]
         return [self._cache.state.machines[name] for name in due]
 
-    def declare_dead(self, machine: Machine, why: str) -> None:
+    def declare_dead(self, machine: Machine, by_operator: bool) -> None:
         """Gives up on a machine.
 
         Its placed starts are lost. Its queued ones were never allowed to run, so they can go elsewhere.
@@ -211,7 +211,8 @@ class Liveness:
         lost = [
             start for start in cache.state.starts_on[machine.name].values() if start.state is not State.QUEUED
         ]
-        machine = replace(machine, reprieves=self._reprieves(machine, lost))
+        machine = replace(machine, reprieves=self._reprieves(machine, lost), dead_by_operator=by_operator)
+        why = "was declared dead by an operator" if by_operator else "stopped answering and was declared dead"
         for start in lost:
             cache.end(start, State.LOST, Reason(Code.MACHINE_DEAD, f"machine {machine.name} {why}"))
         lost_ids = machine.lost + tuple(start.server_id for start in lost)
@@ -228,7 +229,7 @@ class Liveness:
             if cache.working_s - since < (REMOVE_SURPLUS_DEAD_AFTER_S if crowded else REMOVE_DEAD_AFTER_S):
                 break
             if self.is_silent(name) and not cache.state.starts_on[name]:
-                machines.remove(cache, name)
+                machines.remove_unasked(cache, name)
 
     def _reprieves(self, machine: Machine, lost: list[Start]) -> dict[str, Reprieve]:
         """An operator who gives up a machine that is heard means its servers to stop."""

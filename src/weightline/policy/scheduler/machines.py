@@ -47,7 +47,7 @@ def is_only_enrolled(state: CatalogState, name: str) -> bool:
 
 
 def is_unheard(state: CatalogState, name: str) -> bool:
-    """Whether only a backup says that this machine is dead, or that it has never registered."""
+    """Whether it is away, and the catalog has lost track of what it holds."""
     machine, enrolment = state.machines.get(name), state.enrolments.get(name)
     return bool(enrolment and enrolment.unheard) and (machine is None or machine.dead)
 
@@ -125,7 +125,17 @@ def stays(state: CatalogState, name: str) -> bool:
     return machine is not None and machine.stays
 
 
-def last_copy_refusal(machine: str, version: Version) -> WeightlineError:
+def has_stake(state: CatalogState, name: str) -> bool:
+    """Whether its copies count. A machine that is dead by its silence alone still has its disk."""
+    machine = state.machines.get(name)
+    return machine is not None and not machine.is_given_up
+
+
+def at_stake_on(state: CatalogState, name: str) -> Inventory | None:
+    return state.inventories.get(name) if has_stake(state, name) else None
+
+
+def last_copy_refusal(machine: str, version: Version, has: str = "has") -> WeightlineError:
     remedy = (
         f"`weightline purge {version_of(version.name)}`"
         if version.retired
@@ -133,7 +143,7 @@ def last_copy_refusal(machine: str, version: Version) -> WeightlineError:
     )
     return WeightlineError(
         Code.CONFLICT,
-        f"{machine} has the last copy of {version.name}, which the origin has lost; "
+        f"{machine} {has} the last copy of {version.name}, which the origin has lost; "
         + f"{remedy}, " * (not version.purged)
         + f"repair the origin, or give the copy up with `weightline declare-dead {machine}`",
         "last_copy",
@@ -149,8 +159,8 @@ def _check_no_last_copy(state: CatalogState, command: ForgetMachines) -> None:
     if command.relying_on and (back := [name for name in command.machines if stays(state, name)]):
         raise WeightlineError(Code.CONFLICT, f"{back[0]} was put back to work while it was being forgotten")
     for name in command.machines:
-        alive = state.is_alive(name)
-        for held in state.inventories[name].versions if alive and name in state.inventories else ():
+        inventory = at_stake_on(state, name)
+        for held in (*inventory.versions, *inventory.unsynced, *inventory.latent) if inventory else ():
             version = state.holdable(held)
             if (
                 version
@@ -158,6 +168,14 @@ def _check_no_last_copy(state: CatalogState, command: ForgetMachines) -> None:
                 and not any(stays(state, other) for other in state.sources(held).keys() - leaving)
             ):
                 raise last_copy_refusal(name, version)
+
+
+def remove_unasked(cache: SchedulerCache, name: str) -> None:
+    """Its inventory goes too, so its enrolment notes that nobody has given those copies up."""
+    inventory, enrolment = at_stake_on(cache.state, name), cache.state.enrolments.get(name)
+    if enrolment and inventory and (inventory.held or inventory.partial):
+        cache.write(replace(enrolment, unheard=True))
+    remove(cache, name)
 
 
 def remove(cache: SchedulerCache, name: str) -> None:

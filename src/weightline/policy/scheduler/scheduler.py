@@ -366,7 +366,7 @@ class Scheduler:
     def _declare_dead(self, names: tuple[str, ...]) -> None:
         only_enrolled = {name: None for name in names if machines.is_only_enrolled(self.state, name)}
         for machine in self._cache.machines(tuple(name for name in names if name not in only_enrolled)):
-            self.liveness.declare_dead(machine, "was declared dead by an operator")
+            self.liveness.declare_dead(machine, by_operator=True)
         for name in only_enrolled:
             machines.stop_awaiting(self._cache, name)
 
@@ -438,7 +438,7 @@ class Scheduler:
         self._swept_at = cache.now
         self.liveness.give_up_overdue()
         for machine in self.liveness.overdue():
-            self.liveness.declare_dead(machine, "stopped answering and was declared dead")
+            self.liveness.declare_dead(machine, by_operator=False)
         self._returns.sweep()
         self._preemptions.sweep()
         self._reconcile_machines()

@@ -8,13 +8,15 @@ from weightline.policy.planner.caching.demand import HOUR_S
 from weightline.policy.planner.caching.salvage import Salvage
 from weightline.policy.planner.caching.value import NONE_SPARED, Spared
 from weightline.policy.planner.caching.warmer import Warmer
-from weightline.policy.planner.index.entities import Purpose, VersionState
-from weightline.policy.planner.index.masks import Mask, members, prefer, shun, without
+from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
+from weightline.policy.planner.index.masks import Mask, assign, members, prefer, shun, without
 from weightline.records.starts import StartSpec
 from weightline.records.units import format_bytes
 
 _LAST_COPIES = 3
 _EVERY_MACHINE: Mask = -1
+_TAKING_OFF_S = 5.0
+"""A machine with a deadline feeds about so much at once, or its link might finish none of its copies."""
 
 
 @dataclass(slots=True)
@@ -39,6 +41,15 @@ class Requests:
         self.asked_on: dict[VersionState, Mask] = {}
         self.in_force: dict[VersionState, None] = {}
         """Versions with a request or a protection."""
+        self._doomed: Mask = 0
+        """The machines that go at a deadline, whether or not the origin has confirmed their copies."""
+
+    def machine_changed(self, host: MachineEntry) -> None:
+        """Call it when its record or its inventory has changed."""
+        is_doomed = bool(host.record and host.record.deadline and not host.record.dead)
+        self._doomed = assign(self._doomed, host.bit, is_doomed)
+        for version in sorted(host.held, key=lambda each: each.bytes) if is_doomed else ():
+            self.in_force[version] = self._index.dirty_versions[version] = None
 
     def forget(self, machine: Mask) -> None:
         self.asked_on = {version: without(mask, machine) for version, mask in self.asked_on.items()}
@@ -105,6 +116,21 @@ class Requests:
         rescuable = version.startable and version.holders & self._fleet.alive
         return min(last, self._fleet.dependable.bit_count()) if rescuable else 0
 
+    def _is_stranded(self, version: VersionState) -> bool:
+        """Whether its only copies go at a deadline. Nobody can tell if the origin will be read by then."""
+        fleet = self._fleet
+        is_going = without(version.holders & self._doomed, fleet.silent) and version.startable
+        return bool(is_going and fleet.dependable) and not version.at_hand & fleet.dependable
+
+    def _may_take_off(self, version: VersionState) -> bool:
+        """Whether a holder's link has room for it, beside the other copies that only such holders have."""
+        fleet, index = self._fleet, self._index
+        going = [each for each in index.in_flight if each.holders and not each.holders & fleet.dependable]
+        return bool(version.incoming) or any(
+            sum(index.rates.fetch_s(each) for each in going if each.holders >> holder & 1) < _TAKING_OFF_S
+            for holder in members(without(version.holders & fleet.alive, fleet.silent))
+        )
+
     def steer(self, version: VersionState, now: float) -> bool:
         """Returns whether copies are still missing."""
         on_machines = version in self.asked_on and self._steer_machines(version, now)
@@ -152,11 +178,13 @@ class Requests:
         )
         unrescued = self._rescued(version, last) - (on_disk & fleet.dependable).bit_count()
         unsought = unrescued - (version.incoming & fleet.dependable).bit_count()
+        if (is_stranded := self._is_stranded(version)) and not last and self._may_take_off(version):
+            unsought, last = unsought + 1, 1
         yielding = self._asks[version] if asked and not last and kept >= keep else None
         self._fetch(version, max(missing, unsought) if last else missing, unsought, now, yielding, among)
-        if not (keep or asked or last):
+        if not (keep or asked or last or version.holders & self._doomed):
             del self.in_force[version]
-        return held < wanted or kept < keep or unrescued > 0
+        return held < wanted or kept < keep or unrescued > 0 or is_stranded
 
     def _protect(self, version: VersionState) -> None:
         """Copies on machines that are leaving count for nothing, unless they are among the last."""
@@ -198,7 +226,9 @@ class Requests:
         fleet, warmer, racks_used = self._fleet, self._warmer, 0
         idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.is_awaited]
         (keep, _, last), (keeping, asking) = self._counts(version), self._labelled(version)
-        wanted_on = _EVERY_MACHINE if last else asking | (keeping if keep else 0)
+        wanted_on = (
+            _EVERY_MACHINE if last or self._is_stranded(version) else asking | (keeping if keep else 0)
+        )
         astray = [fetch for fetch in idle if not wanted_on & fetch.host.bit]
         idle = [fetch for fetch in idle if wanted_on & fetch.host.bit]
         for fetch in astray + idle[max(0, len(idle) + missing) :]:

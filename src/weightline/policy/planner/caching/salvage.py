@@ -27,7 +27,7 @@ class Salvage:
         in_vain, untried = self._in_vain.setdefault(version, set()), 0
         heard = without(fleet.alive, fleet.silent)
         for name, inventory in self._inventories.items():
-            if version.name in inventory.remains:
+            if version.name in inventory.remains or version.name in inventory.latent:
                 host = fleet.host(name)
                 if warmer.stalled.get(version, 0) & host.bit and _lacks_a_lost_file(host, version):
                     warmer.stalled[version] ^= host.bit
