@@ -273,6 +273,8 @@ class Agent:
                 self._servers.move_load(action, held.manifest if held else None)
             case actions.ForgetLoad():
                 self._servers.forget_load(action.start_id, action.load)
+            case actions.NoteWishes():
+                self._servers.note_wishes(action)
             case actions.BeginPrestart():
                 self._servers.begin_prestart(action.start)
             case actions.EndPrestart():

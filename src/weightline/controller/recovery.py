@@ -367,7 +367,8 @@ def _settings_in(
                 or old.restored
                 or (old.spec, old.canary) != (new.spec, new.canary)
             ):
-                yield new.name, Setting(seen, lasting.release_digest(new))
+                set_at = (new.revision[0], new.revision[1]) if new.revision else seen
+                yield new.name, Setting(set_at, lasting.release_digest(new))
         elif type(old) is Deployment and new is None and not recovering:
             yield old.name, Setting(seen, "")
 

@@ -1,11 +1,14 @@
 """An agent's orders, and what it holds beyond them."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import islice
 
 from weightline.policy.footprint import BLOCK_BYTES
 from weightline.policy.state import CatalogState, Transition
+from weightline.records.attachments import Attachment
 from weightline.records.commands import AdoptServers
 from weightline.records.custody import Custody, CustodyOrders, Read
+from weightline.records.deployments import Deployment
 from weightline.records.leases import Lease
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import delta_name, is_delta, version_of
@@ -14,6 +17,9 @@ from weightline.records.parts import copy_names, parts_of
 from weightline.records.reports import UP, Phase, Report
 from weightline.records.starts import State
 from weightline.records.versions import Version
+
+MOST_WISHES, MOST_ATTACHED = 256, 8_000
+"""In one machine's orders, which must fit a message. A restore has only the servers to go by for the rest."""
 
 
 def orders_for(
@@ -37,6 +43,10 @@ def orders_for(
     attachments = {
         s.name: tuple(state.wanted_by[s.name].values()) for s in bound if s.name in state.wanted_by
     }
+    deployments = {each.name: each for each in map(state.deployment_of, starts) if each}
+    wishes = filter(None, (each.wish_to_keep for each in deployments.values()))
+    names = dict.fromkeys(each.attachment for each in state.bound_on.get(machine.name, {}).values())
+    attached = (each for each in map(state.attachments.get, names) if each and not each.adopted)
     return Orders(
         generation,
         revision,
@@ -47,7 +57,20 @@ def orders_for(
         custody,
         attachments=attachments,
         bases=bases,
+        wishes=tuple(islice(wishes, MOST_WISHES)),
+        attached=tuple(islice(attached, MOST_ATTACHED)),
     )
+
+
+def wishes_changed(state: CatalogState, transitions: Iterable[Transition]) -> Iterator[str]:
+    """The machines that keep a wish of which there is a newer one."""
+    for old, new in transitions:
+        if type(new) is Deployment and type(old) is Deployment and new.wish_to_keep != old.wish_to_keep:
+            for start in state.starts_of_deployment.get(new.name, {}).values():
+                yield from start.machines
+        elif type(new) is Attachment and type(old) is Attachment and new.revision != old.revision:
+            for binding in state.bindings_of.get(new.name, {}).values():
+                yield from binding.machines
 
 
 def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: int) -> CustodyOrders:
@@ -150,4 +173,4 @@ def adoption_for(report: Report, orders: Orders) -> AdoptServers | None:
     if not orphans:
         return None
     exited = tuple(held for held in report.holdings if held.phase is Phase.EXITED)
-    return AdoptServers(report.machine, orphans, exited)
+    return AdoptServers(report.machine, orphans, exited, wishes=report.wishes)

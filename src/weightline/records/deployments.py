@@ -147,7 +147,7 @@ class Deployment(Wish, tag="deployment"):
     basis: Stamp = ()
     """After a restore, a machine's wish of an earlier revision is known to be out of date."""
     named: tuple[str, ...] = ()
-    """The fields that writes have named since it was made or restored. No machine's wish replaces those."""
+    """The fields that writes have named since the last restore. No machine's wish replaces those."""
     unknown_since: float = 0.0
     """When the catalog was restored, until the leader has heard which replicas run today."""
     adopted: bool = False
@@ -266,6 +266,8 @@ class DeletedDeployments(Data, tag="deleted_deployments"):
     """The latest attachments that were detached while a server might have them off the record."""
     changed_at: dict[str, Stamp] = {}
     """When each deployment that the backup lacks was last given a release."""
+    restored: bool = False
+    """The catalog has lost writes at some time."""
     unknown_since: float = 0.0
     """When the catalog was restored, until the leader has heard which deployments run today."""
 

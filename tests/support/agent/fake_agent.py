@@ -16,6 +16,8 @@ from tests.support.agent.fake_disk import FakeDisk, File, Weights
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
 from weightline.policy.agent.pins import UNLAUNCHED
 from weightline.policy.footprint import Room, stored_list_bytes
+from weightline.records.attachments import Attachment
+from weightline.records.deployments import Wish
 from weightline.records.loads import HOOK_FAILED, HOOK_REFUSED, MAIN, Goal, Load, LoadKey, Step, Wanted
 from weightline.records.machines import Inventory
 from weightline.records.manifests import FileEntry, Manifest
@@ -72,6 +74,8 @@ class Server:
     pauses: set[LoadKey | None] = field(default_factory=set)
     loads: dict[LoadKey, ServerLoad] = field(default_factory=dict)
     """In the order of their last requests."""
+    wish: Wish | None = None
+    attached: dict[str, Attachment | None] = field(default_factory=dict)
 
     @property
     def is_paused(self) -> bool:
@@ -85,7 +89,13 @@ class Server:
 def _adoption(server: Server) -> events.Adoption:
     loads = (events.FoundLoad(x.asked, x.step, x.reason, x.unconfirmed) for x in server.loads.values())
     return events.Adoption(
-        server.start, None, READY_TIMEOUT_S, unconfirmed=server.unconfirmed, loads=tuple(loads)
+        server.start,
+        None,
+        READY_TIMEOUT_S,
+        unconfirmed=server.unconfirmed,
+        loads=tuple(loads),
+        wish=server.wish,
+        attached=tuple(filter(None, server.attached.values())),
     )
 
 
@@ -234,6 +244,10 @@ class FakeAgent:
                 case actions.ForgetLoad():
                     load = self.servers[action.start_id].loads.pop(action.load)
                     assert load.step is Step.GONE or (load.step, action.load[0]) == (Step.LOADED, MAIN)
+                case actions.NoteWishes() if server := self.servers.get(action.start_id):
+                    server.wish, server.attached = action.wish, server.attached | action.attached
+                case actions.NoteWishes():
+                    pass
                 case actions.BeginPrestart():
                     self._assert_gpus_free(action.start)
                     self.prestarted[action.start.name] = Server(action.start, {})

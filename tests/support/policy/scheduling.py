@@ -188,7 +188,10 @@ class Fleet:
     def _reprieved(self, machine: str) -> list[Holding]:
         """The lost servers that it has yet to be told to stop."""
         lost = [self.ended[name] for name in self.catalog.machines[machine].reprieves]
-        return [replace(self._holding(start), deployment=start.deployment) for start in lost]
+        return [
+            replace(self._holding(start), deployment=start.deployment, deployment_id=start.deployment_id)
+            for start in lost
+        ]
 
     def _holding(self, start: Start) -> Holding:
         if start.state is State.QUEUED:

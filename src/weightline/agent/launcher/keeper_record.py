@@ -162,6 +162,9 @@ class Notes(SimpleNamespace):
     """A direct read of the server's is being held."""
     pins: "dict[str, tuple[bytes, bool, bool] | None]"
     """The entries of a pin book, by start. Agents write these too."""
+    wish: bytes = b"null"
+    attached: dict[str, bytes]
+    """What was asked of its deployment and of its attachments. Only agents write and read these."""
     stopped: bool = False
     """The keeper was told to stop the server, by an agent or by the machine's shutdown."""
     status: int | None = None
@@ -174,7 +177,7 @@ class Notes(SimpleNamespace):
     """The copy failed to reach the disk, so the server never started."""
 
     def __init__(self) -> None:
-        super().__init__(requests={}, unread={}, pauses={}, progress={}, pins={})
+        super().__init__(requests={}, unread={}, pauses={}, progress={}, pins={}, attached={})
 
     @property
     def must_hold(self) -> bool:

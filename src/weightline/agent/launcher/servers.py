@@ -31,7 +31,7 @@ from weightline.agent.launcher.supervision import Supervisor, clean_up, daemon_n
 from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
-from weightline.policy.agent.actions import MoveLoad
+from weightline.policy.agent.actions import MoveLoad, NoteWishes
 from weightline.records.loads import LoadKey
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -143,7 +143,8 @@ class Servers:
             start = replace(start, spec=start.spec.of_copy(notes.serves)) if notes.serves else start
             unconfirmed = not notes.has_served if notes.unconfirmed is None else notes.unconfirmed
             facts = *self._facts(launched), supervisor.trouble, unconfirmed
-            adopted.append(events.Adoption(start, *facts, supervisor.loads.found(), launched.holds_reads))
+            adoption = events.Adoption(start, *facts, supervisor.loads.found(), launched.holds_reads)
+            adopted.append(supervisor.with_wishes(adoption))
         trouble = daemon_not_stopped("its keeper has gone")
         adopted += [events.Adoption(each.start, None, inf, trouble=trouble) for each in self._orphans]
         adopted += [events.Adoption(each.start, *self._facts(each), None, owed) for each, owed in serverless]
@@ -250,6 +251,10 @@ class Servers:
     def forget_load(self, start_id: str, load: LoadKey) -> None:
         if supervisor := self._supervisors.get(start_id):
             supervisor.loads.forget(load)
+
+    def note_wishes(self, order: NoteWishes) -> None:
+        if supervisor := self._supervisors.get(order.start_id):
+            supervisor.note_wishes(order)
 
     def _inherit(self, keeper: Keeper) -> None:
         match keeper.read():

@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from msgspec import json
+from msgspec.structs import replace
 
 from weightline.agent.launcher import processes
 from weightline.agent.launcher.exit_reasons import (
@@ -29,7 +30,9 @@ from weightline.agent.launcher.server_loads import FIRST_LOAD, ServerLoads
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
-from weightline.policy.agent.actions import MoveLoad
+from weightline.policy.agent.actions import MoveLoad, NoteWishes
+from weightline.records.attachments import Attachment
+from weightline.records.deployments import Wish
 from weightline.records.loads import MAIN, LoadKey, Wanted
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
@@ -107,6 +110,18 @@ class Supervisor:
                 self._keeper.read()
         else:
             self._keeper.tell_next_agent(unconfirmed=unconfirmed)
+
+    def note_wishes(self, order: NoteWishes) -> None:
+        attached = {alias: each and json.encode(each) for alias, each in order.attached.items()}
+        with suppress(OSError):  # The next agent then has an earlier revision, or none.
+            self._keeper.add_notes(wish=json.encode(order.wish), attached=attached)
+            self._keeper.read()
+        self._keeper.sum_up()
+
+    def with_wishes(self, adoption: events.Adoption) -> events.Adoption:
+        notes = self._keeper.notes
+        attached = tuple(json.decode(each, type=Attachment) for each in notes.attached.values())
+        return replace(adoption, wish=json.decode(notes.wish, type=Wish | None), attached=attached)
 
     def pause(self, load: LoadKey | None) -> None:
         if self._launched.is_confined and not self._launched.clean_up:

@@ -75,7 +75,7 @@ class Attached:
 def summary(state: CatalogState, target: Target, alias: str, able: int | None = None) -> AttachmentView:
     """A list works `able` out once, with `count_able`."""
     name = target.attachment(alias)
-    wish, bindings = state.attachments.get(name), state.bindings_of.get(name, {}).values()
+    wish, bindings = state.attachment(name), state.bindings_of.get(name, {}).values()
     live = [each for each in bindings if each.start in state.starts]
     if wish is None:
         word = AttachmentState.DETACHING if live else AttachmentState.DETACHED

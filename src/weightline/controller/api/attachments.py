@@ -90,7 +90,7 @@ async def _read(api: Api, target: Target, alias: str) -> AttachmentView:
 async def _list(api: Api, target: Target, query: PageQuery) -> Page[AttachmentView]:
     after = query.after
     await _require_live(api, target)
-    asked = api.state.attachments_of.get(target, {}).values()
+    asked = api.state.attached_to(target)
     aliases = sorted(each.alias for each in asked if each.alias > after)
     able = count_able(api.state, target)
     views = (summary(api.state, target, alias, able) for alias in aliases)

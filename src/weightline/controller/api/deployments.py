@@ -9,8 +9,9 @@ from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.scheduler.further_versions import notice_of_unused
-from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
+from weightline.records.commands import Asker, ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
+from weightline.records.levels import LEVEL, require_format
 from weightline.records.names import check_deployment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import (
@@ -58,7 +59,12 @@ async def list_releases(api: Api, name: str) -> Page[ReleaseView]:
 
 @routes("PUT /v1/deployments/{name}", "start", Lane.WRITE)
 async def set_deployment(
-    api: Api, name: str, body: DeploymentBody, key: str | None, if_match: IfMatch
+    api: Api,
+    name: str,
+    body: DeploymentBody,
+    key: str | None,
+    if_match: IfMatch,
+    viewer: Viewer = WHOLE_FLEET,
 ) -> DeploymentView:
     """Keep a number of replicas running. Changing the release begins a roll.
 
@@ -69,12 +75,18 @@ async def set_deployment(
     limits.check()
     await _check_upgraded(api, body)
     command = SetDeployment(name, spec_of(body), body.replicas, limits, if_match, body.canary, body.reload)
-    return await _write(api, command, body.key, key)
+    return await _write(api, viewer, command, body.key, key)
 
 
 @routes("PATCH /v1/deployments/{name}", "start", Lane.WRITE)
 async def change_deployment(
-    api: Api, name: str, query: PatchQuery, body: DeploymentPatch, key: str | None, if_match: IfMatch
+    api: Api,
+    name: str,
+    query: PatchQuery,
+    body: DeploymentPatch,
+    key: str | None,
+    if_match: IfMatch,
+    viewer: Viewer = WHOLE_FLEET,
 ) -> DeploymentView:
     """Change only the fields given. With `create`, a deployment that does not exist is made.
 
@@ -90,23 +102,27 @@ async def change_deployment(
             param: None if value is None else str(value) for param, value in body.params.items()
         }
     command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, if_match)
-    return await _write(api, command, body.key, key)
+    return await _write(api, viewer, command, body.key, key)
 
 
 @routes("POST /v1/deployments/{name}/rollback", "start", Lane.WRITE)
-async def roll_back(api: Api, name: str, key: str | None, if_match: IfMatch) -> DeploymentView:
+async def roll_back(
+    api: Api, name: str, key: str | None, if_match: IfMatch, viewer: Viewer = WHOLE_FLEET
+) -> DeploymentView:
     """Roll to the latest earlier release that served. It honours If-Match."""
     await api.require_upgrade("`rollback`")
     command = ChangeDeployment(name, DeploymentChanges(), if_match=if_match, move="rollback")
-    return await _write(api, command, None, key)
+    return await _write(api, viewer, command, None, key)
 
 
 @routes("POST /v1/deployments/{name}/promote", "start", Lane.WRITE)
-async def promote(api: Api, name: str, key: str | None, if_match: IfMatch) -> DeploymentView:
+async def promote(
+    api: Api, name: str, key: str | None, if_match: IfMatch, viewer: Viewer = WHOLE_FLEET
+) -> DeploymentView:
     """Move the other replicas to the canary's release. It honours If-Match."""
     await api.require_upgrade("`promote`")
     command = ChangeDeployment(name, DeploymentChanges(), if_match=if_match, move="promote")
-    return await _write(api, command, None, key)
+    return await _write(api, viewer, command, None, key)
 
 
 @routes("DELETE /v1/deployments/{name}", "start", Lane.WRITE)
@@ -129,9 +145,17 @@ async def _check_upgraded(api: Api, body: DeploymentBody | DeploymentPatch) -> N
 
 
 async def _write(
-    api: Api, command: SetDeployment | ChangeDeployment, in_body: str | None, in_header: str | None
+    api: Api,
+    viewer: Viewer,
+    command: SetDeployment | ChangeDeployment,
+    in_body: str | None,
+    in_header: str | None,
 ) -> DeploymentView:
     """The reply shows this write, even if another has followed it. A wait or an If-Match rests on that."""
+    if viewer.team:
+        others = tuple(sorted(team for team in viewer.teams if team not in api.state.teams))
+        command = replace(command, asker=Asker(viewer.team, others))
+        _refuse_for_older_leader(api, viewer, command)
     key = in_body or in_header
     second = None if in_header == key else in_header
     written = (await api.core.submit(command, key, unless_used=second)).deployment
@@ -144,6 +168,14 @@ async def _write(
         message = f"the deployment {command.name} was written, and has been deleted since"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
     return replace(api.render.deployment(written), settled=False)
+
+
+def _refuse_for_older_leader(api: Api, viewer: Viewer, command: SetDeployment | ChangeDeployment) -> None:
+    """A leader of 0.7.0 does not know who asks, so it gets no write that may reach another team's version."""
+    if isinstance(command, ChangeDeployment) and (known := api.state.deployments.get(command.name)):
+        spec = known.previous_release if command.move == "rollback" else known.spec
+        if spec and not command.changes.version and not all(map(viewer.may_use, spec.versions)):
+            require_format(api.core.catalog.format, LEVEL, "a deployment with another team's version")
 
 
 async def _check_name(api: Api, name: str) -> None:

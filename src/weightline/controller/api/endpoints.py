@@ -173,6 +173,7 @@ def _refuse_if_unknowable(api: Api, only: str | None) -> None:
     if may_be_anywhere:
         awaited = [each.name for each in unenrolled if each.is_awaited]
         refuse_for([*sorted(without_key), *awaited], 0)
-    if any(known.is_unknown(time.time()) for known in filter(None, map(state.deployments.get, names))):
+    unrecorded = state.deleted_deployments
+    if any(state.deployments.get(name, unrecorded).is_unknown(time.time()) for name in (only or "", *names)):
         message = "the catalog was just restored, and machines have yet to say which replicas they run; retry"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)

@@ -425,6 +425,8 @@ def _as_requested(command: Command) -> Command:
     """Without what a controller has added, which may differ when the request is repeated."""
     if isinstance(command, SplitStarts):
         return SplitStarts(command.key, command.spec, command.replicas, command.regions)
+    if isinstance(command, SetDeployment | ChangeDeployment):
+        return replace(command, asker=None)
     if isinstance(command, DrainBy):
         return replace(command, deadline=replace(command.deadline, id="", at=0.0))
     if isinstance(command, TakeShare):

@@ -20,7 +20,14 @@ from weightline.controller.sessions.tls_proxy import HEARTBEAT
 from weightline.net.channel import Channel, frame
 from weightline.policy import progress
 from weightline.policy.agent.line import stands_in_line
-from weightline.policy.orders import LargestVersion, adoption_for, custody_for, leases_changed, orders_for
+from weightline.policy.orders import (
+    LargestVersion,
+    adoption_for,
+    custody_for,
+    leases_changed,
+    orders_for,
+    wishes_changed,
+)
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.messages import (
     Admitted,
@@ -216,6 +223,7 @@ class AgentSessions:
             changed += [name for name, each in self._sessions.items() if each.unsaved_versions & saved]
         if any(type(new) is PodAccess for _, new in others):
             changed += [start.machine or "" for start in self._catalog.state.start_of_pod.values()]
+        changed += wishes_changed(self._catalog.state, others)
         leased = self._leases_changed(others)
         for name in dict.fromkeys(changed) | leased:
             if session := self._sessions.get(name):

@@ -7,8 +7,10 @@ effect at once.
 """
 
 from weightline.policy.agent.events import PodPin
+from weightline.records.attachments import Attachment
 from weightline.records.base import Data
 from weightline.records.deadlines import Deadline
+from weightline.records.deployments import Wish
 from weightline.records.loads import LoadKey, Wanted
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Recipe
@@ -345,6 +347,15 @@ class ForgetLoad(Data):
     load: LoadKey
 
 
+class NoteWishes(Data):
+    """An agent that starts while the server lives must find these."""
+
+    start_id: str
+    wish: Wish | None
+    attached: dict[str, Attachment | None]
+    """Those that have changed, by the name that the server knows. None is for one that has gone."""
+
+
 class BeginPrestart(Data):
     """Begins a start's process with no weights. It takes the place of PrepareLaunch.
 
@@ -436,6 +447,7 @@ Action = (
     | PauseServer
     | MoveLoad
     | ForgetLoad
+    | NoteWishes
     | BeginPrestart
     | EndPrestart
     | StopServer

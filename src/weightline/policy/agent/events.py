@@ -5,9 +5,11 @@ from math import inf
 from typing import NamedTuple
 
 from weightline.policy.footprint import Room
+from weightline.records.attachments import Attachment
 from weightline.records.base import Data
 from weightline.records.crossings import Flow
 from weightline.records.deadlines import Deadline
+from weightline.records.deployments import Wish
 from weightline.records.guidance import Guidance
 from weightline.records.loads import Load, Step, Wanted
 from weightline.records.manifests import Manifest
@@ -80,6 +82,9 @@ class Adoption(Data):
     loads: tuple[FoundLoad, ...] = ()
     """Oldest first."""
     holds_reads: bool = False
+    wish: Wish | None = None
+    attached: tuple[Attachment, ...] = ()
+    """These two are what NoteWishes has left."""
 
 
 class Booted(Data):

@@ -365,6 +365,7 @@ class Holdings:
                 unchecked=hold.unchecked,
                 member=start.member if alive else None,
                 meeting=hold.meeting,
+                deployment_id=start.deployment_id,
                 loads=tuple(reported(hold)) if hold.loads else (),
                 prestart=hold.prestart if hold.launched else self.prestarts.of(hold),
             )

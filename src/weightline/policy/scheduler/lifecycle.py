@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.scheduler.deployments.desired import adopt_replica, was_deleted
+from weightline.policy.scheduler.deletions import tombstone_of
+from weightline.policy.scheduler.deployments.adopting import copy_wish, count_replica
 from weightline.policy.scheduler.faulty import SERVER_FAULTS, FaultyMachines
 from weightline.policy.scheduler.pods import is_steered
 from weightline.policy.scheduler.starts import Starts
@@ -16,7 +17,7 @@ from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import ALIVE, Holding, Phase
+from weightline.records.reports import ALIVE, UP, Holding, Phase
 from weightline.records.starts import Group, Seat, Start, State
 
 DRAIN_S = 5.0
@@ -45,6 +46,14 @@ class Lifecycle:
         live = cache.state.starts_on[machine.name]
         report = None if machine.dead else cache.report_of(machine)
         holdings = report.holdings if report else ()
+        if report and report.wishes:
+            # The others come with the adoption, so that no replica seems to be lacking meanwhile.
+            unadopted = {
+                held.deployment for held in holdings if held.start_id not in live and held.phase in UP
+            }
+            for wish in report.wishes:
+                if wish.name not in unadopted and wish.name in cache.state.deployments:
+                    copy_wish(cache, self._starts, wish)
         busy_gpus = _busy_gpus(holdings)
         queued, running, ready = State.QUEUED, State.RUNNING, Phase.READY
         for holding in holdings:
@@ -65,7 +74,7 @@ class Lifecycle:
                 self._waiting.move_if_stranded(start)
             elif (
                 draining
-                and start.deployment not in cache.state.deployments
+                and not cache.state.deployment_of(start)
                 and not start.serves_an_outside_server(machine.spec.default_runtime)
             ):
                 self._starts.stop(start, DRAIN_S)
@@ -80,6 +89,7 @@ class Lifecycle:
                 self._follow_placed(machine, start, held)
         if to_stop := tuple(name for name in command.ended if name not in machine.lost):
             cache.write(replace(machine, lost=machine.lost + to_stop))
+        wishes = {wish.name: wish for wish in command.wishes}
         for held in command.holdings:
             if held.start_id in cache.state.starts or held.start_id in machine.lost or machine.dead:
                 continue
@@ -93,7 +103,11 @@ class Lifecycle:
                 continue
             for rival in rivals:
                 self._starts.unassign(rival, Reason(Code.NO_CAPACITY, "an adopted server holds its GPUs"))
-            known = cache.state.deployments.get(held.deployment or "")
+            deleted = tombstone_of(cache, held.deployment or "", held.deployment_id)
+            if not deleted and (wish := wishes.get(held.deployment or "")):
+                copy_wish(cache, self._starts, wish)
+                deleted = tombstone_of(cache, wish.name, wish.revision)
+            known = None if deleted else cache.state.deployments.get(held.deployment or "")
             cache.write(
                 Start(
                     held.start_id,
@@ -108,15 +122,16 @@ class Lifecycle:
                     placed_at=cache.now,
                     owner=held.owner,
                     member=held.member,
+                    deployment_id=held.deployment_id,
                 )
             )
             is_new = self._adopt_group(cache.state.starts[held.start_id]) if held.member else True
             # Its deployment's next pass would stop a replica that seems to load with no drain.
             self._follow_placed(machine, cache.state.starts[held.start_id], held)
-            if held.deployment and was_deleted(cache, held.deployment):
-                self._starts.stop(cache.state.starts[held.start_id])
+            if deleted:
+                self._starts.disown(cache.state.starts[held.start_id], deleted.drain_s)
             elif held.deployment and is_new:
-                adopt_replica(cache, held.deployment, held.spec.whole)
+                count_replica(cache, held.deployment, held)
 
     def may_place(self, start: Start) -> bool:
         """Whether a start that is pinned can still be launched where it is."""

@@ -5,12 +5,11 @@ deployment's is adopted, and the deployment then drains whatever it has too much
 An end is final, so an adopted server gets a new start. The machine takes work once no lost server is left.
 """
 
-from collections.abc import Iterator
-
 from msgspec.structs import replace
 
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deletions import was_deleted
 from weightline.policy.scheduler.lifecycle import DRAIN_S, Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
@@ -18,7 +17,7 @@ from weightline.records.deployments import Deployment
 from weightline.records.machines import Reprieve
 from weightline.records.names import version_of
 from weightline.records.reports import UP, Holding, Phase
-from weightline.records.starts import Member, StartSpec, State, member_id
+from weightline.records.starts import Member, State, member_id
 
 AWAIT_MEMBERS_S = 8.0
 """How long a group's server waits for the group's other machines to come back too."""
@@ -84,9 +83,14 @@ class Returns:
     def _length_s(self, held: Holding, reprieve: Reprieve) -> float:
         if held.member and not self._may_be_whole(held.member):
             return 0.0
-        deployment = self._cache.state.deployments.get(held.deployment or "")
-        drain_s = (deployment.limits.drain_s if deployment else DRAIN_S) if held.phase is Phase.READY else 0.0
+        deleted = self._cache.state.deleted_deployments.tombstones.get(held.deployment or "")
+        period = deployment.limits if (deployment := self._deployment_of(held)) else deleted
+        drain_s = (period.drain_s if period else DRAIN_S) if held.phase is Phase.READY else 0.0
         return max(drain_s, AWAIT_MEMBERS_S) if held.member and reprieve is Reprieve.ADOPT else drain_s
+
+    def _deployment_of(self, held: Holding) -> Deployment | None:
+        name, id = held.deployment or "", held.deployment_id
+        return None if id and was_deleted(self._cache, name, id) else self._cache.state.deployments.get(name)
 
     def _may_be_whole(self, member: Member) -> bool:
         """Part of a group serves nobody, so it has nothing to drain."""
@@ -112,10 +116,11 @@ class Returns:
     def _is_of_use(self, held: Holding) -> bool:
         """Its deployment may have been deleted meanwhile, or have given its release up."""
         state = self._cache.state
-        if (deployment := state.deployments.get(held.deployment or "")) is None:
+        if (deployment := self._deployment_of(held)) is None:
             return False
         versions = [state.versions.get(version_of(name)) for name in held.spec.versions]
-        is_known = deployment.restored or held.spec.whole.ranked_as(deployment.spec) in _in_use(deployment)
+        has_halted = deployment.halted and held.spec.whole.ranked_as(deployment.spec) != deployment.target
+        is_known = deployment.restored or (deployment.may_run(held.spec) and not has_halted)
         return is_known and all(each and not (each.purged or each.barred) for each in versions)
 
     def _adopt(self, servers: dict[str, Holding]) -> None:
@@ -152,14 +157,6 @@ class Returns:
                 self._lifecycle.run(replace(start, reason=held.reason), held)
         if head.member:
             roster.form(cache, replica)
-
-
-def _in_use(deployment: Deployment) -> Iterator[StartSpec]:
-    """The releases that may still get traffic: the last that served in full, and those of a roll from it."""
-    for spec in (deployment.target, *(release.spec for release in reversed(deployment.history))):
-        yield spec
-        if spec == deployment.last_good:
-            return
 
 
 def _servers_of(member: Member) -> dict[str, str]:

@@ -95,9 +95,9 @@ def test_the_servers_of_a_deleted_deployment_only_drain(is_set_anew):
     if is_set_anew:
         fleet.scale("a:2", 2)
     heal(fleet)
-    fleet.run(3)
+    fleet.run(9)
     assert reprieved(fleet) == 2 and not fleet.catalog.starts
-    fleet.run(5)
+    fleet.run(4)
     assert not reprieved(fleet) and len(fleet.running("a:2")) == 2 * is_set_anew
 
 

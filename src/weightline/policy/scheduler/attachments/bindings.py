@@ -5,12 +5,13 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler.attachments import adopting
 from weightline.policy.scheduler.attachments.group_hooks import GroupHooks
 from weightline.policy.scheduler.attachments.trials import Trials
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import note_use
 from weightline.policy.telemetry import holding_of
-from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, Target, binding_name
+from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, binding_name
 from weightline.records.catalog import Deletion
 from weightline.records.loads import HOOK_FAILED, MAIN, Ability, Load, LoadKey, Step
 from weightline.records.machines import Machine
@@ -161,6 +162,8 @@ class Bindings:
         state, replica = self._state, self._state.replica_of(start)
         is_first = start.name not in self._heard
         heard = self._heard.setdefault(start.name, _Heard())
+        for wish in () if replica.member else held.attachments:
+            adopting.copy_wish(self._cache, replica, wish)
         if replica.member or (held.loads == heard.loads and not is_first):
             return
         before, after = set(heard.loads), set(held.loads)
@@ -170,6 +173,7 @@ class Bindings:
             heard.by_key.pop(load.key, None)
         heard.by_key |= {load.key: load for load in new}
         names = dict.fromkeys(state.bindings_on.get(replica.name, ()) if is_first else ())
+        wished = {wish.alias for wish in held.attachments}
         for load in (*gone, *new):
             names[name := binding_name(replica.name, load.name, load.serial)] = None
             is_held = load.name != MAIN and load.step is Step.LOADED and load in after
@@ -177,7 +181,7 @@ class Bindings:
                 if revision < self._deleted_at.get(replica.name, 0):
                     heard.loads = tuple(each for each in heard.loads if each is not load)
                 else:
-                    self._adopt(replica, load)
+                    self._adopt(replica, load, load.name in wished)
         for binding in filter(None, map(state.bindings.get, names)):
             self._follow(binding)
 
@@ -221,24 +225,14 @@ class Bindings:
             if stage is Stage.STAGING and self.is_staged(binding):
                 self._on_staged(binding)
 
-    def _adopt(self, replica: Start, load: Load) -> None:
+    def _adopt(self, replica: Start, load: Load, has_wish: bool) -> None:
         """Records a load that the catalog has lost. It is detached unless its request was lost too."""
         cache, version = self._cache, version_of(load.version)
-        target = Target(replica.name, is_start=True)
-        if replica.deployment and target.attachment(load.name) not in self._state.attachments:
-            target = Target(replica.deployment)
-        name = target.attachment(load.name)
-        known = self._state.attachments.get(name)
         came_back_with_it = replica.launched_as and load.serial // _GENERATIONS < replica.created_at * 1000
-        if (load.serial - cache.generation) % _GENERATIONS and not came_back_with_it:
-            if known is None:
-                cache.write(Attachment(name, target, load.name, version, load.serial, 1, True, adopted=True))
-            else:
-                if known.serial < load.serial and known.version != version:
-                    known = replace(known, version=version, serial=load.serial)
-                if known.adopted:
-                    known = replace(known, replicas=1 + len(self._state.bindings_of.get(name, ())))
-                cache.write(known)
+        if (load.serial - cache.generation) % _GENERATIONS and not (came_back_with_it or has_wish):
+            adopting.account_for(cache, replica, load)
+        known = adopting.attachment_on(cache, replica, load.name)
+        name = known.name if known else adopting.widest_target(replica).attachment(load.name)
         self._write(
             Binding(
                 binding_name(replica.name, load.name, load.serial),

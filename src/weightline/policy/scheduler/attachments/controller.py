@@ -14,6 +14,7 @@ from weightline.policy.scheduler.attachments.bindings import (
 )
 from weightline.policy.scheduler.attachments.spreading import Moves, Spreading, crowded_above
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deletions import note_detach
 from weightline.policy.scheduler.versions import refuse_if_retired
 from weightline.records.attachments import CANNOT_ATTACH, START_ENDED, Attachment, Binding, Stage, Target
 from weightline.records.catalog import Deletion
@@ -69,7 +70,7 @@ class Attachments:
 
     def attach(self, command: Attach) -> None:
         cache, target, alias = self._cache, command.target, command.alias
-        known = self._state.attachments.get(name := target.attachment(alias))
+        known = self._state.attachment(name := target.attachment(alias))
         self._check_target(target)
         refuse_if_retired(cache, StartSpec(cache.version(command.version).name))
         if known is None:
@@ -78,6 +79,7 @@ class Attachments:
         if known is None or known.version != command.version:
             known = Attachment(name, target, alias, command.version, self._bindings.next_serial())
         # Asking again tries again at once.
+        known = replace(known, revision=cache.stamp())
         cache.write(replace(known, replicas=command.replicas, kills=0, reason=None, adopted=False))
         for binding in list(self._state.bindings_of.get(name, {}).values()):
             if binding.stage is Stage.FAILED:
@@ -86,7 +88,10 @@ class Attachments:
 
     def detach(self, command: Detach) -> None:
         name = command.target.attachment(command.alias)
-        if name in self._state.attachments:
+        if known := self._state.attachment(name):
+            is_earlier = known.revision < (self._cache.generation,)
+            if self._state.deleted_deployments.restored and (is_earlier or not self._cache.have_all_reported):
+                note_detach(self._cache, name)
             self._cache.write(Deletion(Attachment, name))
             self._advance(name)
         elif name not in self._state.bindings_of:
@@ -137,10 +142,9 @@ class Attachments:
 
     def _advance(self, name: str) -> int:
         """Returns how much work that was."""
-        state, wish = self._state, self._state.attachments.get(name)
-        if wish and wish.target.name not in (state.starts if wish.target.is_start else state.deployments):
+        state, wish = self._state, self._state.attachment(name)
+        if wish is None and name in state.attachments:
             self._cache.write(Deletion(Attachment, name))
-            wish = None
         before = list(state.bindings_of.get(name, {}).values())
         for binding in before:
             if binding.start not in state.starts:
@@ -219,7 +223,7 @@ class Attachments:
         """A server knows each name once, so a replica and its deployment cannot both use one."""
         for replica in self._state.replicas_of(target):
             other = Target(replica.deployment or "") if target.is_start else Target(replica.name, True)
-            if other.attachment(alias) in self._state.attachments:
+            if self._state.attachment(other.attachment(alias)):
                 message = f"{alias} is an attachment of {other}; change or detach it there"
                 raise WeightlineError(Code.CONFLICT, message, "name_taken")
 
@@ -259,7 +263,7 @@ class Attachments:
                 self._grown[new.deployment] = None
 
     def _deployment_changed(self, old: Deployment | None, new: Deployment | None) -> None:
-        if old and not new and self._leading:
+        if old and not (new and new.id == old.id) and self._leading:
             self._due |= dict.fromkeys(self._state.attachments_of.get(Target(old.name), ()))
 
     def _attachment_changed(self, old: Attachment | None, new: Attachment | None) -> None:

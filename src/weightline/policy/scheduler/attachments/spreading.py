@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.attachments.bindings import Bindings, inability
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.records.attachments import Attachment, Binding, Stage
+from weightline.records.attachments import Attachment, Binding, Stage, Target
 from weightline.records.limits import MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
 from weightline.records.loads import HOOK_REFUSED
 from weightline.records.starts import Start, State
@@ -82,6 +82,12 @@ class Spreading:
     def _has_it(self, id: str) -> bool:
         return id in self._outdated or (id in self._current and self._current[id].stage is Stage.ATTACHED)
 
+    def _has_its_own(self, replica: Start) -> bool:
+        """Only after a restore can a replica use a name that its deployment does."""
+        target = Target(replica.name, is_start=True)
+        own = self._state.attachments_of.get(target)
+        return own is not None and target != self._wish.target and target.attachment(self._wish.alias) in own
+
     def _with_room(self) -> list[Start]:
         """The replicas that have it, or could be given it now."""
         most = MAX_SERVER_ATTACHMENTS if len(self._state.bindings) < MAX_SITE_ATTACHMENTS else 0
@@ -90,6 +96,7 @@ class Spreading:
             for each in self._state.replicas_of(self._wish.target)
             if each.state in _LAUNCHED
             and each.name not in self._failed
+            and not self._has_its_own(each)
             and (each.name in self._current or each.name in self._outdated or self._count(each) < most)
         ]
 

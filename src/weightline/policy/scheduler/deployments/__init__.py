@@ -4,8 +4,9 @@
 replicas, with the help of `ages` and `stuck`. `rollout` is the state machine, and states its invariants.
 `outgoing` chooses the old replicas that go, and `room` keeps the GPUs that they free. `failures` paces and
 halts a release whose servers end, `explaining` words the reason, `restoring` deals with a setting that came
-from a backup, `reloading` moves replicas to a release in place, `spares` says where and when those of absent
-machines are replaced, and `controller` says when each runs.
+from a backup, `adopting` and `naming` bring that up to date, `reloading` moves replicas to a release in
+place, `spares` says where and when those of absent machines are replaced, and `controller` says when each
+runs.
 """
 
 from weightline.policy.scheduler.deployments.context import Context

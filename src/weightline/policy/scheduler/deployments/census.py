@@ -96,7 +96,7 @@ class Census:
 
     def _is_wanted(self, start: Start) -> bool:
         is_new = start.name == self._deployment.retry if self.plan.is_retry else start.spec == self.plan.new
-        return (is_new or self.is_spared(start)) and not self.is_drained(start)
+        return (is_new or self.plan.holds) and not self.is_drained(start)
 
     def may_return(self, start: Start) -> bool:
         """Whether an absent replica would be of use if its machine came back."""
@@ -106,13 +106,12 @@ class Census:
         )
 
     def is_spared(self, start: Start) -> bool:
-        """Whether the replica must be left running because the deployment's setting came from a backup.
+        """Whether the replica must be left running because the deployment's count came from a backup.
 
-        Such a setting may be out of date, so it must not scale down or roll back what serves today.
+        Such a count may be out of date, so it must not scale down what serves today.
         """
-        return (
-            self._deployment.restored and start.state is not State.QUEUED and start.name not in self._guessed
-        )
+        holds_count = self.plan.holds and "replicas" not in self._deployment.named
+        return holds_count and start.state is not State.QUEUED and start.name not in self._guessed
 
     def is_drained(self, start: Start) -> bool:
         """Whether a drain must replace it. In a drain, a queued start moves away and a pin stays."""

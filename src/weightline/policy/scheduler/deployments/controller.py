@@ -1,8 +1,11 @@
 """Applies commands on deployments, and gives each a pass of its state machine when it needs one."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
-from weightline.policy.scheduler.deployments import desired, ranking, reloading, restoring
+from weightline.policy.scheduler import deletions
+from weightline.policy.scheduler.deployments import desired, naming, ranking, reloading, restoring
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.failures import without_halt
@@ -11,6 +14,7 @@ from weightline.policy.scheduler.deployments.room import Room, lacks_room
 from weightline.policy.scheduler.deployments.stuck import Stuck
 from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.policy.scheduler.liveness import REPLACE_WITHIN_S
+from weightline.records.attachments import Target
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, Desired
@@ -66,25 +70,27 @@ class Deployments:
         known = self._cache.state.deployments.get(name)
         desired.check_etag(known, name, command.if_match)
         # A program that knows nothing of canaries or reloads ends neither by sending back what it has read.
-        if known and (known.canary or known.reload) and not known.restored:
+        if known and (known.canary or known.reload) and not known.stale:
             spec = self._context.starts.resolve(command.spec).ranked_as(known.spec)
             if spec == known.spec:
                 canary, reload = canary or known.canary, reload or known.reload
         asked = Desired(name, command.spec, command.replicas, command.limits, self._cache.now, canary, reload)
-        self._set(asked, command.reload)
+        given = [field for field in ("canary", "reload") if getattr(command, field)]
+        self._set(asked, command, (*naming.OF_COUNT, *naming.OF_SPEC, *given))
 
     def change(self, command: ChangeDeployment) -> None:
         name = command.name
         known = self._cache.state.deployments.get(name) if command.create else self._find(name)
         desired.check_etag(known, name, command.if_match)
-        self._set(desired.merged(self._cache, known, command), command.changes.reload is True)
+        named = (*naming.OF_SPEC, "canary") if command.move else naming.named_by(command.changes)
+        self._set(desired.merged(self._cache, known, command), command, named)
 
     def delete(self, command: DeleteDeployment) -> list[Start]:
-        desired.check_etag(self._find(command.name), command.name, command.if_match)
+        desired.check_etag(known := self._find(command.name), command.name, command.if_match)
         replicas = list(self._cache.state.starts_of_deployment[command.name].values())
-        stopped = [self._context.starts.stop(start) for start in replicas]
+        stopped = [self._context.starts.disown(start, known.limits.drain_s) for start in replicas]
         self._cache.write(Deletion(Deployment, command.name))
-        desired.note_deletion(self._cache, command.name)
+        deletions.note_deletion(self._cache, known, self._cache.stamp())
         self._drop(command.name)
         return stopped
 
@@ -129,6 +135,8 @@ class Deployments:
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
         is_early = self._cache.working_s - self._led_since_s < REPLACE_WITHIN_S
         unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
+        if state.deleted_deployments.unknown_since and not (is_early and restoring.awaits_any(self._cache)):
+            self._cache.write(replace(state.deleted_deployments, unknown_since=0.0))
         releases = self._queue.releases
         for name in self._queue.in_order(due):
             if len(state.starts) >= most_starts or name in unknown:
@@ -146,7 +154,7 @@ class Deployments:
         if deployment.halted and not deployment.why_halted:
             deployment = replace(deployment, why_halted=deployment.reason)  # As 0.5.0 stored it.
         if deployment.restored:
-            deployment = restoring.check_guesses(self._context, deployment)
+            deployment = restoring.reviewed(self._context, deployment)
         before, rollout = set(replicas), self._rollout(deployment)
         warmed = rollout.to_warm
         rollout.broken.offer(self._context.spares.take(name), rollout.unfinished)
@@ -155,8 +163,7 @@ class Deployments:
         if deployment.restored:
             deployment = replace(deployment, guessed=(*deployment.guessed, *started))
         deployment = Room(self._context, deployment).recorded(rollout.waits_for_room, bool(started))
-        if deployment != known:
-            self._cache.write(deployment)
+        desired.write(self._cache, deployment)
         for version in warmed | rollout.to_warm:
             self._warm(name, version, rollout.to_warm.get(version, []))
 
@@ -189,26 +196,46 @@ class Deployments:
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {name}")
         return self._cache.state.deployments[name]
 
-    def _set(self, asked: Desired, asks_to_reload: bool) -> None:
+    def _set(self, asked: Desired, command: SetDeployment | ChangeDeployment, named: Iterable[str]) -> None:
         cache, starts, name, spec = self._cache, self._context.starts, asked.name, asked.spec
         known = cache.state.deployments.get(name)
         if known is None or known.spec != spec:
             spec = starts.resolve(spec)
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
         spec = spec.ranked_as(known.spec) if known else spec
-        if asks_to_reload:
+        if command.reload if isinstance(command, SetDeployment) else command.changes.reload is True:
             reloading.refuse_impossible(cache, known, replace(asked, spec=spec))
         deployment = ranking.ranked_as(
-            desired.updated(cache, replace(asked, spec=spec)), asked.spec, cache.now
+            desired.updated(cache, known, replace(asked, spec=spec)), asked.spec, cache.now
         )
+        if not (known or deployment.id) and Target(name) in cache.state.attachments_of:
+            message = f"the attachments of the deleted deployment {name} are still being removed; retry"
+            raise WeightlineError(Code.OVERLOADED, message)
+        if known and known.spec != spec and isinstance(command, ChangeDeployment):
+            deployment = replace(deployment, rolled_back=command.move == "rollback")
+        if moves := not known or (known.spec, known.canary) != (spec, asked.canary):
+            named = (*named, naming.RELEASE)
+        if deployment.restored or cache.state.deleted_deployments.restored:
+            deployment = replace(deployment, named=naming.together(deployment.named, named))
+        if deployment.stale and moves and "version" not in deployment.named:
+            raise desired.release_unknown(deployment)
+        if deployment.restored and not deployment.unknown_since:
+            deployment = restoring.confirmed(cache, deployment)
+        # Until the machines have reported, nobody knows what a stale one's canary would run beside.
+        is_set_again = deployment.stale and "version" in deployment.named
+        if deployment.canary and (not deployment.unknown_since if is_set_again else moves):
+            desired.check_canary(cache, deployment)
+        if command.asker:
+            desired.check_access(cache, command.asker, known, deployment)
         if objection := self._quotas.objection(deployment := self._with_grant(deployment, known)):
             raise WeightlineError.of(objection)
-        ranking.rank_replicas(cache, deployment)
-        cache.write(deployment)
+        if not deployment.restored or {"priority", "preemptible"} & {*deployment.named}:
+            ranking.rank_replicas(cache, deployment)
+        desired.write(cache, deployment)
         if deployment.unknown_since:
             return  # A replica that the backup shows as loading may be serving by now.
         if known and known.spec != spec and not self._context.planner.could_ever_place(spec):
-            cache.write(deployment := self._stop_unready(deployment))
+            desired.write(cache, deployment := self._stop_unready(deployment))
         if known and known.spec != spec:
             self._begin(deployment)
             self._context.planner.wait_for_room(name, None)
@@ -297,7 +324,7 @@ class Deployments:
             self._context.planner.warm_on(version, [name for wish in wishes.values() for name in wish])
 
     def _ended(self, start: Start) -> None:
-        known = self._cache.state.deployments.get(start.deployment or "")
+        known = self._cache.state.deployment_of(start)
         if known is None or start.replica_id in known.stuck:
             return
         # A roll may have freed a failed replica's room, and needs it for another try or to go back.
@@ -309,9 +336,7 @@ class Deployments:
         if start.group and start.placed_at and start.state is not State.STOPPED:
             self._rollout(known).broken.ended(start)
         if start.state is State.FAILED and not start.member:
-            deployment = self._failed(known, start)
-            if deployment != known:
-                self._cache.write(deployment)
+            desired.write(self._cache, self._failed(known, start))
 
     def _touch(self, start: Start) -> None:
         if start.deployment in self._cache.state.deployments:

@@ -4,21 +4,25 @@ from msgspec.structs import asdict, replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.versions import refuse_if_retired
-from weightline.records.commands import ChangeDeployment
+from weightline.records.base import Stamp
+from weightline.records.commands import Asker, ChangeDeployment
 from weightline.records.deployments import (
     CRASH_LOOP,
-    DeletedDeployments,
     Deployment,
+    DeploymentChanges,
     Desired,
     Release,
-    RollLimits,
 )
-from weightline.records.levels import SITES_LEVEL, require_format
+from weightline.records.levels import LEVEL, SITES_LEVEL, require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
+from weightline.records.teams import owner_of
 
-DELETIONS_KEPT = 1_000
 RELEASES_KEPT = 10
+_OF_EVERY_RELEASE = (
+    *("id", "revision", "copied", "stuck"),
+    *("restored", "basis", "named", "unknown_since", "adopted", "guessed", "stale"),
+)
 
 
 def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | None) -> None:
@@ -31,6 +35,10 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
     """The whole desired state after a partial update."""
     if known is None:
         return command.changes.as_new(command.name)
+    if command.move and (known.stale or known.unknown_since):
+        raise release_unknown(known)
+    if command.move == "rollback" and known.rolled_back and not known.halted and _is_rolling(cache, known):
+        return known.desired
     if command.move == "rollback":
         if (previous := known.previous_release) is None:
             message = f"the deployment {known.name} has no earlier release that has served"
@@ -47,32 +55,74 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
             )
             raise WeightlineError(Code.CONFLICT, message, "halted")
         return replace(known.desired, canary=None)
+    return changed(cache, known, command.changes)
+
+
+def changed(cache: SchedulerCache, known: Deployment, changes: DeploymentChanges) -> Desired:
     if saved := cache.state.versions.get(known.spec.version):
-        return command.changes.applied_to(known.desired, saved.gpus, saved.terms.machines)
-    return command.changes.applied_to(known.desired, None)
+        return changes.applied_to(known.desired, saved.gpus, saved.terms.machines)
+    return changes.applied_to(known.desired, None)
 
 
-def updated(cache: SchedulerCache, asked: Desired) -> Deployment:
+def release_unknown(known: Deployment) -> WeightlineError:
+    remedy = "ask again once its machines have reported" if known.unknown_since else "give it a version"
+    message = f"the catalog was restored, and does not know the release of {known.name}; {remedy}"
+    return WeightlineError(Code.CONFLICT, message, "release_unknown")
+
+
+def check_access(cache: SchedulerCache, asker: Asker, known: Deployment | None, asked: Deployment) -> None:
+    """A team's write may leave another team's version running, but never gives it a further server."""
+    grows = known is None or asked.replicas > known.replicas
+    moves = known is None or (known.spec.ranked_as(asked.spec), known.canary) != (asked.spec, asked.canary)
+    versions = asked.spec.versions if grows or moves else ()
+    if grows or (moves and asked.canary):
+        versions += asked.needed_versions
+    teams = {*cache.state.teams, *asker.others}
+    if any(owner_of(version, teams) not in ("", asker.team) for version in versions):
+        message = f"this would start a version that belongs to another team than {asker.team}"
+        raise WeightlineError(Code.FORBIDDEN, message, "not_its_own")
+
+
+def write(cache: SchedulerCache, deployment: Deployment) -> None:
+    """Gives a wish that has changed a new revision."""
+    known = cache.state.deployments.get(deployment.name)
+    is_stamped = bool(deployment.revision) or cache.format >= LEVEL
+    if deployment == known and is_stamped == bool(deployment.revision):
+        return
+    if is_stamped and not (
+        known and known.revision and (known.wish, known.restored) == (deployment.wish, deployment.restored)
+    ):
+        deployment = replace(deployment, revision=cache.stamp())
+    cache.write(deployment)
+
+
+def new_id(cache: SchedulerCache) -> Stamp:
+    return cache.stamp() if cache.format >= LEVEL else ()
+
+
+def updated(cache: SchedulerCache, known: Deployment | None, asked: Desired) -> Deployment:
     """The record for this desired state. Only a new release forgets failures and ends a halt."""
     if asked.canary or asked.limits.min_ready_s:
         require_format(cache.format, SITES_LEVEL, "`canary` and `min_ready_s`")
     if asked.reload:
         require_format(cache.format, SITES_LEVEL, "`reload`")
-    known, asked = cache.state.deployments.get(asked.name), replace(asked, updated_at=cache.now)
+    asked = replace(asked, updated_at=cache.now)
     if known is None or known.spec != asked.spec:
         refuse_if_retired(cache, asked.spec)
         deployment = Deployment(**asdict(asked), released_at=cache.now)
-        deployment = _following(cache, known, deployment) if known else deployment
+        deployment = _following(cache, known, deployment) if known else _first(cache, deployment)
     else:
         if asked.replicas > known.replicas:
             refuse_if_retired(cache, known.target)
         if replace(asked, updated_at=known.updated_at) == known.desired:
             asked = known.desired
-        confirmed = replace(known, restored=False, adopted=False, guessed=(), stale=False)
-        deployment = replace(confirmed, **asdict(asked), standing=min(asked.replicas, known.standing))
-    if deployment.canary and not (known and (known.canary, known.spec) == (asked.canary, asked.spec)):
-        _check_canary(cache, deployment)
+        deployment = replace(known, **asdict(asked), standing=min(asked.replicas, known.standing))
     return deployment
+
+
+def _first(cache: SchedulerCache, fresh: Deployment) -> Deployment:
+    """Just after a restore, it may be one that runs already."""
+    return replace(fresh, id=new_id(cache), unknown_since=cache.state.deleted_deployments.unknown_since)
 
 
 def _following(cache: SchedulerCache, known: Deployment, fresh: Deployment) -> Deployment:
@@ -88,12 +138,11 @@ def _following(cache: SchedulerCache, known: Deployment, fresh: Deployment) -> D
         previous=None if known.previous in (good, fresh.spec) else known.previous,
         earlier=tuple(each for index, each in enumerate(earlier) if index >= first or index in lasting),
         standing=min(fresh.replicas, _standing(cache, known)),
-        stuck=known.stuck,
-        unknown_since=known.unknown_since,
+        **{name: getattr(known, name) for name in _OF_EVERY_RELEASE},
     )
 
 
-def _check_canary(cache: SchedulerCache, deployment: Deployment) -> None:
+def check_canary(cache: SchedulerCache, deployment: Deployment) -> None:
     good = deployment.last_good
     if good is None or good == deployment.spec:
         message = (
@@ -104,30 +153,13 @@ def _check_canary(cache: SchedulerCache, deployment: Deployment) -> None:
     refuse_if_retired(cache, good)
 
 
-def note_deletion(cache: SchedulerCache, name: str) -> None:
-    earlier = [
-        each for each in cache.state.deleted_deployments.in_generation(cache.generation).names if each != name
-    ]
-    cache.write(DeletedDeployments(cache.generation, (*earlier, name)[-DELETIONS_KEPT:]))
-
-
-def was_deleted(cache: SchedulerCache, name: str) -> bool:
-    deleted = cache.state.deleted_deployments.in_generation(cache.generation).names
-    return name in deleted and name not in cache.state.deployments
-
-
-def adopt_replica(cache: SchedulerCache, name: str, spec: StartSpec) -> None:
-    """Counts a replica that was just adopted towards a deployment that the catalog has lost."""
-    known = cache.state.deployments.get(name)
-    if known is None:
-        known = Deployment(name, spec, 0, RollLimits(), cache.now, restored=True, adopted=True)
-    if known.adopted:
-        cache.write(replace(known, replicas=known.replicas + 1, updated_at=cache.now))
-
-
 def _running(cache: SchedulerCache, known: Deployment) -> list[Start]:
     replicas = cache.state.starts_of_deployment[known.name].values()
     return [start for start in replicas if start.state is State.RUNNING and start.name not in known.stuck]
+
+
+def _is_rolling(cache: SchedulerCache, known: Deployment) -> bool:
+    return known.last_good != known.spec and any(each.spec != known.spec for each in _running(cache, known))
 
 
 def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
@@ -139,7 +171,11 @@ def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
         and not cache.retirement(known.previous)
     ):
         return known.previous
-    return known.last_good or next((start.spec for start in _running(cache, known)), None)
+    running = [start.spec for start in _running(cache, known)]
+    serves_alone = running and all(spec == known.spec for spec in running)
+    if serves_alone and known.has_served and not (known.canary or known.halted or looping):
+        return known.spec
+    return known.last_good or next(iter(running), None)
 
 
 def _standing(cache: SchedulerCache, known: Deployment) -> int:

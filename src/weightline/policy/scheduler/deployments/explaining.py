@@ -35,10 +35,12 @@ def _of_restore(deployment: Deployment, census: Census, trouble: Reason | None) 
     if deployment.stale:
         message = (
             "the catalog was restored, and this deployment was changed or deleted after the backup, "
-            "so no replica is started or stopped until it is set again"
+            "so no replica is started or replaced until its version is set again"
         )
         return Reason(Code.CONFLICT, message)
-    if trouble is None and deployment.restored and len(census.current) > deployment.replicas:
+    others = (each for each in census.current if each.spec.ranked_as(deployment.spec) != deployment.target)
+    is_rolling = census.plan.holds and not deployment.canary and any(others)
+    if trouble is None and census.plan.holds and (is_rolling or len(census.current) > deployment.replicas):
         message = "the catalog was restored, so no replica is stopped until this deployment is set again"
         return Reason(Code.CONFLICT, message)
     return trouble

@@ -161,11 +161,21 @@ class Failures:
         elif not self._shows_crash_loop:
             self.of_new.reason = None
         deployment = replace(deployment, failures=0, rounds=self.of_new.rounds, standing=deployment.replicas)
-        if plan.is_partial or (deployment.restored and deployment.canary):
+        return self.note_served(deployment, census)
+
+    def note_served(self, deployment: Deployment, census: Census) -> Deployment:
+        """The deployment with its release as the good one, if that serves alone."""
+        spec, replicas = deployment.spec, (*census.current, *census.old, *census.absent)
+        is_alone = all(start.spec.ranked_as(spec) == spec for start in replicas)
+        if not is_alone or deployment.canary or deployment.halted:
             return deployment
-        if 2 * sum(self._ages.ran_s(start) >= STEADY_AFTER_S for start in census.current) > plan.wanted:
-            return replace(deployment, last_good=deployment.spec, previous=None, unsound=())
-        return replace(deployment, last_good=deployment.spec, previous=deployment.fallback)
+        if 2 * sum(self._ages.ran_s(start) >= STEADY_AFTER_S for start in census.current) > len(
+            census.current
+        ):
+            return replace(deployment, last_good=spec, previous=None, unsound=())
+        return replace(
+            deployment, last_good=spec, previous=None if deployment.rolled_back else deployment.fallback
+        )
 
     def _is_fault_of_machine(self, start: Start, reason: Reason) -> bool:
         """A server that ends across a restart of its agent was most likely ended with that agent."""
@@ -293,7 +303,8 @@ class Failures:
 
     def _can_go_back(self, deployment: Deployment, good: StartSpec) -> bool:
         """A release that can no longer be placed is worth going back to only while some of it runs."""
-        if deployment.restored or self._cache.retirement(good):
+        is_a_guess = deployment.stale or (deployment.restored and good != deployment.last_good)
+        if is_a_guess or self._cache.retirement(good):
             return False
         return self._context.planner.could_ever_place(good) is None or bool(self._live(deployment, good))
 

@@ -1,9 +1,10 @@
 """How many replicas of which release a deployment should run now."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from weightline.records.deployments import Deployment
-from weightline.records.starts import StartSpec
+from weightline.records.starts import Start, StartSpec, State
 
 STEADY_AFTER_S = 600.0
 """A server that ends after this long is simply replaced. One that ends sooner counts against its release."""
@@ -28,11 +29,17 @@ class Plan:
     """How long a new replica must serve before it is relied on."""
     lent: int = 0
     """How many of the good release's places the retry may take, if there is no room beside them."""
+    holds: bool = False
+    """After a restore: whatever was found running stays, and `new` is only what replaces a loss."""
 
 
-def plan_for(deployment: Deployment, can_retry: bool, may_displace: bool) -> Plan:
+def plan_for(deployment: Deployment, replicas: Iterable[Start], can_retry: bool, may_displace: bool) -> Plan:
     count, good, ready_s = deployment.replicas, deployment.last_good, deployment.limits.min_ready_s or 0.0
-    if deployment.restored or good is None or good == deployment.spec:
+    if deployment.restored:
+        live, guessed = [each for each in replicas if each.state is not State.STOPPING], {*deployment.guessed}
+        if deployment.stale or any(each.name not in guessed for each in live):
+            return _holding(deployment, live)
+    if good is None or good == deployment.spec:
         return Plan(deployment.target, count)
     if deployment.halted:
         wanted = min(count, int(can_retry))
@@ -42,6 +49,16 @@ def plan_for(deployment: Deployment, can_retry: bool, may_displace: bool) -> Pla
         return Plan(deployment.spec, wanted, good, count, True, True, ready_s, lent)
     wanted = min(count, deployment.canary or count)
     return Plan(deployment.spec, wanted, good, count - wanted, deployment.canary is not None, False, ready_s)
+
+
+def _holding(deployment: Deployment, live: list[Start]) -> Plan:
+    count, good, new = deployment.replicas, deployment.last_good, deployment.spec
+    if good is None or good == new or deployment.halted:
+        return Plan(deployment.target, count, holds=True)
+    share = deployment.canary or count * deployment.has_served
+    if (lack := share - sum(each.spec.ranked_as(new) == new for each in live)) <= 0 and share < count:
+        return Plan(good, count, holds=True)
+    return Plan(new, min(count, len(live) + lack) if share < count else count, holds=True)
 
 
 def _outlast_s(deployment: Deployment) -> float:

@@ -108,15 +108,16 @@ class Rollout:
     def _take_census(self, deployment: Deployment) -> None:
         context, now_s = self._context, self._cache.working_s
         self._bar_to_retry = self._lasting_refusal(deployment.spec) if deployment.halted else None
+        replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         plan = self._plan = plan_for(
-            deployment, self._bar_to_retry is None, self.failures.may_displace(deployment)
+            deployment, replicas, self._bar_to_retry is None, self.failures.may_displace(deployment)
         )
         census = self._census = Census(context, self._ages, deployment, plan)
         running_old = sum(start.state is State.RUNNING for start in (*census.old, *census.absent))
         self._deployment = replace(
             deployment,
             standing=min(deployment.replicas, max(deployment.standing, running_old)),
-            has_served=deployment.has_served or census.proven > 0,
+            has_served=deployment.has_served or (census.proven > 0 and not plan.holds),
         )
         self._has_displaced &= plan.lent > 0
         rests = deployment.halted and not plan.lent
@@ -124,7 +125,6 @@ class Rollout:
             self._warming_since_s, self._warming_for = now_s, deployment.canary
         awaits_warming = not rests and now_s - self._warming_since_s <= WARM_GRACE_S
         self._room = Room(context, deployment)
-        replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         spans = any(spec and (spec.machines or 1) > 1 for spec in (plan.new, plan.good))
         outgoing = OutgoingGroups if spans or any(start.group for start in replicas) else Outgoing
         self._outgoing = outgoing(context, census, self._room, awaits_warming)
@@ -412,6 +412,9 @@ class Rollout:
         settled = is_full and not (deployment.stale or any(map(census.must_go, census.old)))
         if settled and deployment.replicas:
             deployment = self.failures.forgive(deployment, census)
+        elif refusal and census.proven and not census.is_under_way:
+            # It has all the replicas that there is room for.
+            deployment = self.failures.note_served(deployment, census)
         self.next_look_s = self._next_look_s(deployment, settled)
         if plan.is_retry:
             refusal = self._why_no_retry(refusal) if census.has_kept else None

@@ -1,0 +1,50 @@
+"""What is remembered of a deleted deployment or attachment, so that no adoption brings it back."""
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.base import Stamp
+from weightline.records.deployments import DeletedDeployments, Deployment, Tombstone
+
+DELETIONS_KEPT = 1_000
+
+
+def note_deletion(cache: SchedulerCache, deployment: Deployment, at: Stamp) -> None:
+    known, name = _known(cache), deployment.name
+    stones = [each for each in known.tombstones.items() if each[0] != name]
+    stones.append((name, Tombstone(at, deployment.limits.drain_s)))
+    names = _with_last(known.names, name) if at[0] == cache.generation else known.names
+    cache.write(replace(known, names=names, tombstones=dict(stones[-DELETIONS_KEPT:])))
+
+
+def tombstone_of(cache: SchedulerCache, name: str, id: Stamp) -> Tombstone | None:
+    """For a server that was found with no record, and so began before any deletion in this generation."""
+    known = _known(cache)
+    if name in known.names or (id and was_deleted(cache, name, id)):
+        return known.tombstones.get(name, Tombstone(()))
+    return None
+
+
+def was_deleted(cache: SchedulerCache, name: str, existed_at: Stamp) -> bool:
+    stone = cache.state.deleted_deployments.tombstones.get(name)
+    known = cache.state.deployments.get(name)
+    # One that was made since the restore may have been meant as the lost one.
+    has_successor = known is not None and existed_at < known.id < (cache.generation,)
+    return has_successor or (stone is not None and existed_at < stone.at)
+
+
+def note_detach(cache: SchedulerCache, attachment: str) -> None:
+    known = _known(cache)
+    cache.write(replace(known, detached=_with_last(known.detached, attachment)))
+
+
+def was_detached(cache: SchedulerCache, attachment: str) -> bool:
+    return attachment in _known(cache).detached
+
+
+def _known(cache: SchedulerCache) -> DeletedDeployments:
+    return cache.state.deleted_deployments.in_generation(cache.generation)
+
+
+def _with_last(names: tuple[str, ...], name: str) -> tuple[str, ...]:
+    return (*(each for each in names if each != name), name)[-DELETIONS_KEPT:]

@@ -1,0 +1,96 @@
+"""Brings a catalog that has lost writes up to the newest wish that a machine gives back."""
+
+from contextlib import suppress
+
+from msgspec.structs import asdict, replace
+
+from weightline.policy.scheduler import deletions
+from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deployments import desired, naming, ranking
+from weightline.policy.scheduler.starts import Starts
+from weightline.records.base import Stamp
+from weightline.records.deployments import Deployment, RollLimits, Wish
+from weightline.records.reasons import WeightlineError
+from weightline.records.reports import Holding
+
+
+def copy_wish(cache: SchedulerCache, starts: Starts, wish: Wish) -> None:
+    """The fields that have been named since the restore stay as they are."""
+    known = cache.state.deployments.get(wish.name) or _found(cache, Deployment(**asdict(wish)))
+    if wish.revision <= known.copied or wish.revision[0] >= cache.generation:
+        return
+    if deletions.tombstone_of(cache, wish.name, wish.revision):
+        return
+    known = replace(known, copied=wish.revision)
+    if wish.revision >= known.basis:
+        # A version that was named since may have been retired by force.
+        with suppress(WeightlineError):
+            before, known = known, _merged(cache, starts, known, wish)
+            if before.id < wish.id:
+                _give_up_namesake(cache, starts, before, wish.id)
+    cache.write(known)
+
+
+def count_replica(cache: SchedulerCache, name: str, held: Holding) -> None:
+    """Counts a replica that was just adopted towards a deployment of which no machine has kept the wish."""
+    known = cache.state.deployments.get(name) or _found(
+        cache, Deployment(name, held.spec.whole, 0, RollLimits(), cache.now, id=held.deployment_id)
+    )
+    if known.adopted and "replicas" not in known.named:
+        cache.write(replace(known, replicas=known.replicas + 1, updated_at=cache.now))
+
+
+def _give_up_namesake(cache: SchedulerCache, starts: Starts, earlier: Deployment, by: Stamp) -> None:
+    """A later deployment has its name, so a lost write had deleted it."""
+    deletions.note_deletion(cache, earlier, by)
+    for start in list(cache.state.starts_of_deployment[earlier.name].values()):
+        # A replica that was adopted with no id may be either's.
+        if (start.deployment_id or start.incarnation) and start.deployment_id < by:
+            starts.disown(start, earlier.limits.drain_s)
+
+
+def _found(cache: SchedulerCache, deployment: Deployment) -> Deployment:
+    """The record of one that the backup lacks."""
+    changed_at = cache.state.deleted_deployments.changed_at.get(deployment.name, ())
+    return replace(
+        deployment,
+        replicas=0,
+        copied=(),
+        restored=True,
+        basis=changed_at,
+        unknown_since=cache.now,
+        adopted=True,
+        stale=() < deployment.revision < changed_at,
+    )
+
+
+def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish) -> Deployment:
+    base = replace(
+        Deployment(**asdict(wish)),
+        copied=wish.revision,
+        standing=wish.replicas if wish.last_good else 0,
+        stuck=known.stuck,
+        restored=True,
+        basis=known.basis,
+        named=known.named,
+        unknown_since=known.unknown_since,
+        guessed=known.guessed,
+    )
+    if not known.named:
+        return base
+    asked = desired.changed(cache, base, naming.repeated(known, wish.spec))
+    if not (known.restored or known.unknown_since) and {"version", naming.RELEASE} & {*known.named}:
+        # It has gone on under a release that was set since.
+        base = replace(
+            known,
+            id=min(known.id, wish.id),
+            replicas=asked.replicas,
+            limits=asked.limits,
+            updated_at=cache.now,
+        )
+    else:
+        spec = wish.spec if asked.spec == wish.spec else starts.resolve(asked.spec).ranked_as(wish.spec)
+        base = ranking.ranked_as(
+            desired.updated(cache, base, replace(asked, spec=spec)), asked.spec, cache.now
+        )
+    return replace(base, revision=cache.stamp())
