@@ -96,6 +96,10 @@ So covers stay, but only where the folder has to be live: **a folder above what 
 That ends the race under the systemd unit wherever root owns the folders above the store, the credentials and the runtimes file. Of the 11 kinds of replacement in `test_secrets.py`, 10 showed the new secret to such a server before, and none does now.
 The price is that such a server sees no entry that root adds to those folders later. Under root every folder is writable, so nothing changes there.
 
+### The end of covers
+
+The leak turned out to last for as long as a server kept a descriptor, and to allow writes ([replaced_folder_stays_open](bugs/replaced_folder_stays_open.md)). So the one rule above was adopted after all, with the refusals in its table, and covers have gone.
+
 A file that is mounted alone would go stale when it is replaced, as `/etc/resolv.conf` is. The keeper compares those once a second. That bears on no secret.
 
 ## A copy that comes later

@@ -45,7 +45,7 @@ ALLOWED = [
     "echo x > $SCRATCH/note",
     "echo x > $SHARED.private",
     "grep -q content $SHARED/earlier",
-    "echo x > outside",
+    "echo x > outside/new",
     "cat /proc/self/status",
 ]
 
@@ -61,7 +61,7 @@ def run_confined(request):
         request.addfinalizer(lambda: shutil.rmtree(shared))
         (shared / "earlier").write_text("content")
         stored = ("store/copy/weights", "store/other/weights", "store/logs/s2.log", "moved/weights")
-        for path in (*stored, "credentials/key.pem", "etc/token"):
+        for path in (*stored, "credentials/key.pem", "etc/token", "outside/earlier"):
             (home / path).parent.mkdir(parents=True, exist_ok=True)
             (home / path).write_text("content")
         (home / "store/staging").symlink_to(home / "moved")

@@ -167,7 +167,7 @@ async def test_a_server_that_outlives_sigkill_keeps_its_gpus_and_says_so(home, e
 
 
 async def test_a_log_on_a_hung_disk_holds_up_no_signal_and_no_report(home):
-    go = home / "go"
+    (go := home / "sync/go").parent.mkdir()
     flood = f"until [ -e {go} ]; do sleep 0.01; done; seq 1000000; trap 'echo Error: no luck; exit 37' TERM"
     runtime = {**shell(""), "command": ["sh", "-c", f"{flood}; echo ready; sleep 600 & wait"]}
     async with launcher(home, {"r": runtime}) as agent:
@@ -233,22 +233,23 @@ async def test_a_stop_ends_the_start_whatever_its_probe_is_doing(home, monkeypat
 
 
 async def test_a_probe_that_keeps_failing_is_told_before_readiness(home):
-    (home / "health").unlink()
-    async with launcher(home, {"r": web(home)}) as agent:
+    (site := home / "site").mkdir()
+    async with launcher(home, {"r": web(site)}) as agent:
         start = agent.launch("r")
         await until(lambda: agent.trouble(start) == "GET /health answers 404")
-        (home / "health").touch()
+        (site / "health").touch()
         await agent.next(start, ServerReady)
         assert not agent.trouble(start)
 
 
 @pytest.mark.parametrize("ready", [{}, {"stdout": "ready"}])
 async def test_another_program_on_the_port_makes_no_server_ready(home, ready):
-    runtime = shell(f"until [ -e {home}/go ]; do sleep 0.01; done", "{port}", ready=ready)
+    (home / "sync").mkdir()
+    runtime = shell(f"until [ -e {home}/sync/go ]; do sleep 0.01; done", "{port}", ready=ready)
     async with launcher(home, {"r": runtime}) as agent:
         host, port = (await agent.next(start := agent.launch("r"), ServerLaunched)).endpoint.split(":")
         with socket.create_server((host, int(port))):
-            (home / "go").touch()
+            (home / "sync/go").touch()
             await until(lambda: "has taken port" in agent.trouble(start))
         assert not agent.seen(start, ServerReady)
 
@@ -279,9 +280,10 @@ async def test_a_server_that_listens_on_its_machines_old_address_is_ended(home):
 @pytest.mark.parametrize("agent_restarts", [False, True])
 async def test_a_start_ends_only_once_its_container_has(home, agent_restarts):
     """A stand-in for docker, whose container is a file that only `kill` removes, and only once it may."""
-    docker = home / "docker"
+    (box := home / "box").mkdir()
+    docker = box / "docker"
     docker.write_text(f"""#!/bin/sh
-        cd {home}
+        cd {box}
         case $1 in
           run) echo "$@" > container; echo ready; exec sleep 600;;
           ps) if grep -qs -- "--label ${{4#label=}}" container; then echo c0ffee; fi;;
@@ -295,13 +297,13 @@ async def test_a_start_ends_only_once_its_container_has(home, agent_restarts):
     async def see_it_end(agent):
         await until(lambda: "c0ffee" in agent.trouble(start))
         assert not agent.seen(start, ServerExited)
-        (home / "may-die").touch()
+        (box / "may-die").touch()
         await agent.next(start, ServerExited)
-        assert not (home / "container").exists()
+        assert not (box / "container").exists()
 
     async with launcher(home, defined) as agent:
         client = agent.server(start := await agent.run("r"))
-        assert f"-v {agent.add_copy('m:1')}:/m:ro" in (home / "container").read_text()
+        assert f"-v {agent.add_copy('m:1')}:/m:ro" in (box / "container").read_text()
         if not agent_restarts:
             agent.servers.stop(start)
             return await see_it_end(agent)

@@ -2,7 +2,6 @@
 
 import shutil
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -12,9 +11,6 @@ from tests.support.agent.launcher import launcher, until
 from weightline.policy.agent.events import ServerExited, ServerReady
 
 __all__ = ["home"]
-COVERED_LATE = pytest.mark.xfail(
-    strict=True, reason="a cover goes with its file, and the next takes a moment"
-)
 NEW = "mkdir -p new/keys; echo secret > new/keys/key"
 CHANGES = {
     "a file is replaced": ("top/keys/key", "mv new top", "mv new/keys/key top/keys"),
@@ -40,7 +36,8 @@ CHANGES = {
 
 
 @needs_root
-@pytest.mark.parametrize(("user", "kind"), [(0, "secrets"), (NOBODY, "secrets"), (NOBODY, "own")])
+@either_user
+@pytest.mark.parametrize("kind", ["secrets", "own"])
 @pytest.mark.parametrize("change", CHANGES)
 def test_nothing_that_takes_a_hidden_name_is_ever_in_view(home, user, kind, change):
     """No keeper runs here, so nothing can be covered afterwards."""
@@ -129,36 +126,25 @@ async def test_a_server_can_neither_read_nor_change_what_a_controller_keeps_on_i
     assert kept[1].read_text() == "its own"
 
 
-async def test_a_store_that_is_made_anew_in_an_exposed_folder_is_covered_again(home):
-    script = f"cd {home}; touch begun; until [ -e go ]; do sleep 0.01; done"
-    async with launcher(
-        home, {"r": shell(f"{script}; while [ -e store/new ]; do sleep 0.01; done")}
-    ) as agent:
-        start = agent.launch("r")
-        await until((home / "begun").exists)
-        for _ in range(100):
-            shutil.rmtree(home / "store")
-            (home / "store/new").mkdir(parents=True)
-        (home / "go").touch()
-        await agent.next(start, ServerReady)
+@needs_root
+def test_a_store_that_is_made_anew_is_never_in_view(home):
+    script = "echo begun; read _; cat disk/store/other/w; echo changed > disk/store/other/w"
+    server = confined(home, 0, script, store=f"{home}/disk/store", secrets=[])
+    assert server.stdout.readline() == "begun\n"
+    subprocess.run(["sh", "-ec", "mv disk/store old; cp -a old disk/store"], cwd=home, check=True)
+    assert server.communicate("\n")[0] == "" and (home / "disk/store/other/w").read_text() == "secret\n"
 
 
 @needs_root
-def test_a_store_on_a_disk_that_is_mounted_above_its_cover_is_covered_again(home):
-    program = f"""
-import os
-from weightline.agent.launcher import mounting, view
-from weightline.agent.launcher.keeper_record import Exposure
-nothing = dict.fromkeys(("own", "secrets", "named", "binds", "has_daemon"), [])
-exposure = Exposure(store="{home}/disk/store", expose=["{home}"], scratch_bytes=10**6, **nothing)
-covers, *_ = view.Builder(exposure, {{}}).build()
-mounting.mount("later", "{home}/disk", "tmpfs", 0)
-os.makedirs("{home}/disk/store/other")
-mounting.mount("{home}/disk", view.STAGE + "{home}/disk", None, mounting.BIND)  # As it would propagate.
-view.cover_again(covers)
-print(os.listdir(view.STAGE + "{home}/disk/store"))
-"""
-    assert subprocess.check_output(["unshare", "--mount", sys.executable, "-c", program]) == b"[]\n"
+def test_a_store_on_a_disk_that_is_mounted_later_is_never_in_view(home):
+    mounts = 'mount --rbind . .; mount --make-shared "$3"'
+    server = confined(
+        home, 0, "echo begun; read _; ls disk/store", mounts, store=f"{home}/disk/store", secrets=[]
+    )
+    assert server.stdout.readline() == "begun\n"
+    later = f"mount -t tmpfs later {home}/disk; mkdir -p {home}/disk/store/other"
+    subprocess.run(["nsenter", f"--target={server.pid}", "--mount", "sh", "-ec", later], check=True)
+    assert server.communicate("\n")[0] == ""
 
 
 @needs_root
@@ -189,23 +175,22 @@ async def test_a_server_outlives_any_change_to_what_is_hidden_from_it(home):
 
 @pytest.mark.parametrize("propagation", ["slave", "private"])
 @pytest.mark.parametrize("change", ["mv new/key etc", "mv etc old; mv new etc", "mv new credentials"])
-async def test_a_new_cover_reaches_a_wrapper_with_mounts_of_its_own(home, propagation, change):
-    write(home / "new/key", "new secret")
-    inside = (
-        "touch begun; until [ -e go ]; do sleep 0.01; done; "
-        "while [ -s etc/key -o -e credentials/key ]; do sleep 0.01; done"
-    )
+async def test_nothing_new_of_the_agents_reaches_a_wrapper_with_mounts_of_its_own(home, propagation, change):
+    (home / "sync").mkdir()
+    inside = "touch sync/begun; until [ -e sync/go ]; do sleep 0.01; done; cat etc/key credentials/key 2>&-"
     script = f"cd {home}; unshare --user --mount --propagation {propagation} sh -c '{inside}'"
     async with launcher(home, {"r": shell(script)}, runtimes_file=f"{home}/etc/key") as agent:
         start = agent.launch("r")
-        await until((home / "begun").exists)
-        subprocess.run(["sh", "-ec", f"{change}; touch go"], cwd=home, check=True)
+        await until((home / "sync/begun").exists)
+        write(home / "new/key", "new secret")
+        subprocess.run(["sh", "-ec", f"{change}; touch sync/go"], cwd=home, check=True)
         await agent.next(start, ServerReady)
+        assert await agent.output(start) == "ready\n"
 
 
 @needs_root
 @pytest.mark.parametrize("exposed", [".", "etc"])
-@pytest.mark.parametrize("user", [NOBODY, pytest.param(0, marks=COVERED_LATE)])
+@pytest.mark.parametrize("user", [NOBODY, 0])
 def test_the_runtimes_file_is_never_in_view_in_an_exposed_folder(home, user, exposed):
     key, script = Path(home, "etc/key"), "echo begun; read _; cat etc/key etc/public etc/link"
     (home / "etc/link").symlink_to("public")
@@ -217,27 +202,15 @@ def test_the_runtimes_file_is_never_in_view_in_an_exposed_folder(home, user, exp
 
 @needs_root
 @either_user
-def test_the_folder_above_that_of_the_runtimes_file_stays_live(home, user):
+def test_a_runtime_that_needs_new_files_above_the_agents_own_is_refused_and_told_why(home, user, capfd):
     home.chmod(0o777)
-    named = [f"{home}/server.log"]
-    confined(home, user, "echo made > server.log", own=[f"{home}/etc/key"], secrets=[], named=named).wait()
-    assert (home / "server.log").read_text() == "made\n"
-
-
-@needs_root
-@pytest.mark.parametrize("why", ["awaited", "unlistable"])
-def test_a_read_only_folder_above_the_store_stays_live_where_the_start_would_otherwise_fail(home, why):
-    home.chmod(0o711 if why == "unlistable" else 0o755)
-    named = [f"{home}/later"] if why == "awaited" else []
-    server = confined(home, NOBODY, "echo begun; read _; cat later store/other/w", secrets=[], named=named)
-    assert server.stdout.readline() == "begun\n"
-    write(home / "later", "made\n")
-    assert server.communicate("\n")[0] == "made\n"
+    server = confined(home, user, "echo begun", secrets=[], named=[f"{home}/server.log"])
+    assert server.communicate()[0] == ""
+    assert f"names {home}/server.log" in (said := capfd.readouterr().err) and "store cannot be kept" in said
 
 
 @needs_root
 @either_user
-@COVERED_LATE
 def test_a_folder_of_the_agents_is_never_in_view_in_a_folder_that_the_server_may_write_to(home, user):
     home.chmod(0o777)
     server = confined(home, user, "echo begun; read _; cat etc/key", own=[f"{home}/etc"], secrets=[])

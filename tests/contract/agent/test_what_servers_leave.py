@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.agent.confined import shell
+from tests.support.agent.confined import shell, write
 from tests.support.agent.launcher import is_gone, kill_servers, launcher, until, web
 from tests.support.agent.loop_disk import can_mount
 from weightline.agent import trees
@@ -170,8 +170,7 @@ async def test_the_trim_at_start_up_spares_an_adopted_servers_cache(home, monkey
 
 
 async def test_a_container_whose_keeper_was_killed_with_its_agent_keeps_its_gpu_until_it_is_gone(home):
-    (docker := home / "docker").write_text(DOCKER)
-    docker.chmod(0o755)
+    docker = write(home / "box/docker", DOCKER)
     runtimes = {"r": {"command": [str(docker), "run"], "ready": {"stdout": "ready"}}}
     async with launcher(home, runtimes, gpus=1) as agent:
         client = agent.server(start := await agent.run("r", gpus=(0,)))
@@ -184,9 +183,9 @@ async def test_a_container_whose_keeper_was_killed_with_its_agent_keeps_its_gpu_
         ]
         refused = await agent.next(agent.launch("r", gpus=(0,)), ServerExited)
         assert refused.reason.code is Code.NO_CAPACITY
-        (home / "may-die").touch()
+        (home / "box/may-die").touch()
         await agent.next(start, ServerExited)
-        assert not (home / "container").exists()
+        assert not (home / "box/container").exists()
     assert not processes.has_servers(agent.root)
 
 
@@ -220,13 +219,16 @@ async def test_a_server_that_hung_while_no_agent_ran_is_adopted_as_unhealthy(hom
 
 @pytest.mark.parametrize("ends_unseen", [False, True])
 async def test_the_reason_for_a_stop_outlasts_the_agent(home, ends_unseen):
-    script = f"trap 'until [ -e {home}/go ]; do sleep 0.01; done; exit' TERM; echo ready; sleep 600 & wait"
+    (home / "sync").mkdir()
+    script = (
+        f"trap 'until [ -e {home}/sync/go ]; do sleep 0.01; done; exit' TERM; echo ready; sleep 600 & wait"
+    )
     runtimes = {"r": {"command": ["sh", "-c", script], "ready": {"stdout": "ready"}}}
     async with launcher(home, runtimes) as agent:
         parent = agent.server(start := await agent.run("r")).parent()
         agent.servers.stop(start, Reason(Code.NOT_READY, "it took too long"))
     if ends_unseen:
-        (home / "go").touch()
+        (home / "sync/go").touch()
         await until(lambda: is_gone(parent))
     async with launcher(home, runtimes) as agent:
         assert (await until(lambda: [e for e in agent.events if getattr(e, "fatal", 0)]))[

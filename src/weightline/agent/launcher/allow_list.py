@@ -38,16 +38,13 @@ class AllowList:
         self.links: dict[str, str] = {}
         self.narrowed: set[str] = set()
         """Folders on the way to a secret. Their other entries are shown in their place."""
-        self.covers: list[str] = []
-        """What the agent has of its own within the folders that are shown."""
         self._awaited: dict[str, str] = {}
         """Each folder in which a path that the runtime itself names has yet to appear, with that path."""
         self._tree = MachineTree(environment.get("HOME", ""))
-        own = self._hide([exposure.store, *_links_in(exposure.store), *{*exposure.own} - {*exposure.secrets}])
-        secrets = self._hide(exposure.secrets)
+        secrets = self._hide([exposure.store, *_links_in(exposure.store), *exposure.own, *exposure.secrets])
         self._ways = {folder: secret for name, secret in secrets.items() for folder in _folders_above(name)}
         Needs(self, self._tree, environment).gather(exposure)
-        self._leave_out(own)
+        self._leave_out_secrets()
 
     def real(self, path: str) -> str:
         """Also keeps the links on the way, so that the path leads there for the server too."""
@@ -115,22 +112,13 @@ class AllowList:
         self.shown[path] = is_folder
         return True
 
-    def _leave_out(self, own: dict[str, str]) -> None:
+    def _leave_out_secrets(self) -> None:
         wanted, self.shown = self.shown, {}
         for path in sorted(wanted):
             if not self.shows(path) and path not in self.narrowed:
                 self._narrow(path, wanted[path])
-        covered = {path for path in own if path in self._tree.hidden and self.shows(path)}
-        self.covers = sorted(path for path in covered if not _lies_in(os.path.dirname(path), covered))
-        ways = self._ways_to_narrow(own)
-        self._ways |= ways
-        for folder in sorted(ways):
-            if self.shows(folder):
-                self.shown.pop(folder, None)
-                self._narrow(folder, True)
-                if folder in TEMPORARY:
-                    self._awaited.pop(folder, None)  # The server gets a private one.
-        for folder in self.narrowed & self._awaited.keys():
+        # In place of a temporary folder, the server gets a private one.
+        for folder in (self.narrowed & self._awaited.keys()) - {*TEMPORARY}:
             raise Unhideable(
                 f"the runtime names {self._awaited[folder]}, which does not exist yet, so the server would "
                 f"see all of {folder}, where {self._ways[folder]} cannot be kept hidden; move one of the two"
@@ -138,24 +126,6 @@ class AllowList:
         self.links = {
             link: target for link, target in self.links.items() if not (self.shows(link) or self.hides(link))
         }
-
-    def _ways_to_narrow(self, own: dict[str, str]) -> dict[str, str]:
-        """A folder above what the nodes keep stays whole only if the server may make or await entries in it.
-
-        No other folder needs a cover, which a rename would lift. journal/allow-list.md has the alternatives.
-        """
-        above = {folder: path for name, path in own.items() for folder in _folders_above(name)}
-        ways = {
-            folder: path
-            for folder, path in above.items()
-            if self.shows(folder)
-            and not (folder in self._awaited or self.hides(folder) or _lies_in(folder, self._tree.opaque))
-            and not os.access(folder, os.W_OK)
-            and self._can_narrow(folder)
-        }
-        # Files are saved anew in ordinary use. Root's servers have always been able to write beside them.
-        files = filter(os.path.isfile, self.covers if os.geteuid() else ())
-        return ways | {os.path.dirname(file): own[file] for file in files}
 
     def _can_narrow(self, folder: str) -> bool:
         return os.access(folder, os.R_OK | os.X_OK) and len(self._tree.names(folder)) <= _MOST_ENTRIES

@@ -66,7 +66,7 @@ def enter(upkeep: view.Upkeep) -> None:
     check("unshare", libc.unshare(_CLONE_NEWIPC))
     mounting.begin_mounts()
     mounting.change_root(view.STAGE)
-    for path in upkeep[3]:
+    for path in upkeep[2]:
         mounting.make_read_only(path)
     # So that a copy which comes later reaches a wrapper that makes mounts of its own.
     mounting.mount(None, "/", None, mounting.REC | mounting.SHARED)

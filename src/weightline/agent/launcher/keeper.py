@@ -229,7 +229,7 @@ class _Parent:
             return _become(call["command"], environment, (call["stdin"], output, output), self._confine)
 
         self._hooks = HookCaller(become, self._stderr)
-        mounts = Mounts(self._root[2] if self._root else None, self._note)
+        mounts = Mounts(self._root[1] if self._root else None, self._note)
         self._loader = Loader(self._launch_spec, mounts, self._hooks, self._record, self._note)
         self._loader.run()
 
@@ -315,7 +315,7 @@ class _Parent:
             root = self._root = marshal.loads(upkeep)
             if self._private:
                 self._private.give_up_once_committed(self._note)
-            self._in_thread(lambda: keep_up(*root[:2]), "cannot keep the server confined")
+            self._in_thread(lambda: keep_up(root[0]), "cannot look after the server's root")
         self._needs_loader = True
         self._heed_agent()
 

@@ -8,20 +8,13 @@ from weightline.agent.kernel import check, libc
 RDONLY, NOSUID, NODEV, NOEXEC, REMOUNT = 1, 2, 4, 8, 32
 BIND, REC, PRIVATE, SLAVE, SHARED = 1 << 12, 1 << 14, 1 << 18, 1 << 19, 1 << 20
 _MNT_DETACH = 2
-_CLONE_FS, _CLONE_NEWNS = 0x200, 0x20000
+_CLONE_NEWNS = 0x20000
 
 
 def begin_mounts() -> None:
     """Gives this thread, and the processes that it starts, mounts that do not reach the machine."""
     check("unshare", libc.unshare(_CLONE_NEWNS))
     mount(None, "/", None, REC | SLAVE)
-
-
-def enter_mounts(namespace: str) -> None:
-    """Moves this thread alone, whose root becomes that namespace's."""
-    with open(namespace, "rb") as file:
-        check("unshare", libc.unshare(_CLONE_FS))
-        check("setns", libc.setns(file.fileno(), _CLONE_NEWNS))
 
 
 def mount(source: str | None, target: str, kind: str | None, flags: int, options: str | None = None) -> None:

@@ -13,7 +13,7 @@ from weightline.agent.launcher import mounting, wrappers
 from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
 from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
 from weightline.agent.launcher.mount_table import COVER, mounts, within
-from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, RDONLY, REC, SHARED, mount
+from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, REC, SHARED, mount
 
 STAGE = "/proc/sys"
 """Every machine has this folder, it lies on no disk, and nothing in it is ever shown."""
@@ -35,9 +35,9 @@ _DEVICE_LINKS = {"/dev/ptmx": "pts/ptmx", "/dev/fd": "/proc/self/fd"} | {
 _unmounting = _thread.allocate_lock()
 """A place can have two mounts, and a path names whichever is on top."""
 
-Upkeep = tuple[list[str], list[str], dict[str, str], list[str]]
-"""What is covered, the single files that are shown, where each copy is mounted besides under MODELS, and the
-mounts that are writable at STAGE and must not be for the server.
+Upkeep = tuple[list[str], dict[str, str], list[str]]
+"""The single files that are shown, where each copy is mounted besides under MODELS, and the mounts that are
+writable at STAGE and must not be for the server.
 """
 
 
@@ -72,12 +72,11 @@ class Builder:
         self._mount_empty(SERVER_HOME, "home")
         self._make_folder(MODELS)
         mount("devpts", self._make_folder("/dev/pts"), "devpts", NOSUID | NOEXEC, "newinstance,ptmxmode=666")
-        covers = {*allowed.covers, self._store}
         links = allowed.links | _DEVICE_LINKS
         # A folder sorts before all that lies in it.
-        for path in sorted({*self._private, SCRATCH, *allowed.narrowed, *allowed.shown, *links, *covers}):
-            if path in covers:
-                self._cover(path)
+        for path in sorted({*self._private, SCRATCH, *allowed.narrowed, *allowed.shown, *links, self._store}):
+            if path == self._store:
+                self._mount_empty(path, COVER)
             elif path in links:
                 self._make_folder(os.path.dirname(path))
                 os.symlink(links[path], STAGE + path)
@@ -96,7 +95,7 @@ class Builder:
         mount("proc", self._make_folder("/proc"), "proc", NOSUID | NODEV | NOEXEC)
         mount(None, f"{STAGE}/proc", None, mounting.PRIVATE)
         files = [path for path, is_folder in allowed.shown.items() if not is_folder]
-        return allowed.covers, files, twins, self._sealed
+        return files, twins, self._sealed
 
     def _make_folder(self, path: str) -> str:
         if path.rstrip("/") not in self._made:
@@ -119,12 +118,6 @@ class Builder:
         os.mkdir(part := f"{STAGE}{_OWN_MEMORY}/{len(self._made)}{path.replace('/', '-')[:100]}")
         os.chmod(part, 0o1777)
         mount(part, self._make_folder(path), None, BIND)
-
-    def _cover(self, path: str) -> None:
-        if os.path.isdir(path):
-            self._mount_empty(path, COVER)
-        elif os.path.exists(path):
-            _cover_again(STAGE + path)
 
     def _show(self, path: str, is_folder: bool) -> None:
         target = self._make_folder(os.path.dirname(path)).rstrip("/") + "/" + os.path.basename(path)
@@ -202,34 +195,14 @@ def detach(name: str, folder: str, twin: str | None) -> None:
         os.rmdir(place)
 
 
-def cover_again(covers: list[str]) -> None:
-    """A cover stays with the file that it was put on, and not with its name. Raises OSError."""
-    for path in covers:
-        if (identity := _identity(STAGE + path)) and identity == _identity(path):
-            _cover_again(STAGE + path)
-            for process in wrappers.one_process_in_each(_PROC):
-                if _identity(f"{process}/root{path}") == identity:
-                    wrappers.run_beside(process, _cover_again, path)
-
-
 def show_again(files: list[str]) -> None:
-    """So does a mount of a single file, such as /etc/resolv.conf, which the machine may replace or delete."""
+    """A mount stays with its file, such as /etc/resolv.conf, which the machine may replace or delete."""
     for path in files:
         if (identity := _identity(path)) != (before := _identity(STAGE + path)):
             try:
                 _show_again(path, before is not None, identity is not None)
             except OSError:
                 continue  # The next look tries again.
-
-
-def _cover_again(path: str) -> None:
-    try:
-        if os.path.isdir(path):
-            mount(COVER, path, "tmpfs", NOSUID | NODEV | RDONLY, "mode=755,size=4k")
-        else:
-            mount(os.devnull, path, None, BIND)
-    except (FileNotFoundError, NotADirectoryError):
-        return  # It has just been replaced once more, which the next look finds.
 
 
 def _show_again(path: str, was_there: bool, is_there: bool) -> None:
