@@ -34,6 +34,7 @@ class Site:
             status = {"expectedPods": expected, "desiredHealthy": desired, "currentHealthy": 2}
             yield msgspec.convert({"spec": {"selector": {}} | form, "status": status}, Budget)
 
+        self.part: str | None = None
         self.clock, self.connection = Mock(), AsyncMock()
         self.clock.monotonic.return_value, self.wrong_bytes = 0, {}
         monkeypatch.setattr(evictions, "time", self.clock)
@@ -50,11 +51,14 @@ class Site:
         owners = [{"kind": "StatefulSet", "name": "chat"}]
         about = {"name": name, "uid": name, "namespace": "ns", "ownerReferences": owners} | more
         spec = pod_spec("m:1", nodeName="m0") if mounts else {"containers": []}
+        if self.part:
+            spec["volumes"][0]["csi"]["volumeAttributes"]["part"] = self.part
         status = {"phase": phase, "conditions": [{"type": "Ready", "status": str(ready)}]}
         self.evictions.set_pod(msgspec.convert({"metadata": about, "spec": spec, "status": status}, Pod))
 
     async def deletes(self, at: float = 0, **awaiting_repair: str) -> bool:
-        damaged, unsound = tuple(Owner("ns", name, name) for name in "ab"), dict.fromkeys("ab", ("m:1",))
+        copy = f"m:1~{self.part}" if self.part else "m:1"
+        damaged, unsound = tuple(Owner("ns", name, name) for name in "ab"), dict.fromkeys("ab", (copy,))
         view = KubernetesView({}, {}, (), (), damaged, {}, unsound=unsound, awaiting_repair=awaiting_repair)
         view = msgspec.structs.replace(view, wrong_bytes=self.wrong_bytes, damaged_on=ON_M0)
         for now in (at, at + evictions.CIRCLE_S):
@@ -77,6 +81,15 @@ async def test_pods_that_are_yet_to_be_made_hide_no_circle(monkeypatch, form, ex
     site = Site(monkeypatch, form, expected, 3, scale)
     site.add("c", "Pending")
     assert await site.deletes(c="m0") == deleted
+
+
+@pytest.mark.parametrize("mounted", ["0", "1"])
+async def test_a_successor_waits_for_the_repair_of_its_own_part_and_of_no_other(monkeypatch, mounted):
+    site = Site(monkeypatch, {"maxUnavailable": 1}, 3, 2, 3)
+    site.part = mounted
+    site.add("c", "Pending")
+    site.part = "0"
+    assert await site.deletes(c="m0") == (mounted == "0")
 
 
 async def test_a_successor_that_was_refused_for_another_reason_breaks_no_budget(monkeypatch):

@@ -22,9 +22,9 @@ from weightline.kubernetes.gate.circles import Repair, StatefulSet, is_healthy, 
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.node import machine_name
 from weightline.kubernetes.objects import Budget, Pod
-from weightline.kubernetes.pods import VERSION, gpus_of, has_ended, owner_of, sources_of
+from weightline.kubernetes.pods import gpus_of, has_ended, owner_of, sources_of, spec_of
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView
-from weightline.records.reasons import Code
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Owner
 
 CIRCLE_S = 5.0
@@ -212,4 +212,8 @@ def _phase(pod: Pod) -> str | None:
 
 
 def _versions(pod: Pod) -> set[str]:
-    return {(source.volumeAttributes or {}).get(VERSION, "").strip() for source in sources_of(pod).values()}
+    """The copies that it mounts. One whose volumes are invalid waits for none."""
+    with suppress(WeightlineError):
+        if spec := spec_of(pod):
+            return set(spec.versions)
+    return set()
