@@ -82,6 +82,26 @@ same as if B were merely down, so it must accept too. Holding back starts instea
 So that case is contained. The `Taken` records merge to two hashes once any link joins the sides. Every trusted site then refuses to start the name, and names it in `status`.
 Choosing a winner would give one publisher's users the other's bytes, and retiring it unasked cannot be undone. Running servers stay. A guest hears no facts, so it goes on until the name is retired.
 
+## A majority of the sites
+
+That proof assumed that a save needs no other site. An independent test then got two contents with no cut at all, from sites that were down in turn. The promise has no exception, so we dropped the assumption.
+
+The origin's claim still picks one of several rivals. The saver then has a majority record a tentative `Taken`, and only after that enters the register and commits. A site with two different votes supports neither, so at most
+one content ever has a majority. A settled record replaces any vote, so a save that failed cannot block the starts of one that succeeded. An importer that finds a claim in the register asks nobody, and otherwise finishes the vote.
+
+| Option for joins, removals and restores | Why not |
+|---|---|
+| Count a majority of whatever sites there are now | Of three sites, two save a name. The third removes one of them or invites two more, and has a majority that lacks it |
+| Make each change of members need a majority | An operator could not remove sites that are gone for good |
+| After each change, hear every site before saving | Among 100 sites one is always away |
+| **After each change, hear a majority of each earlier set of members** | Chosen. A site records each set that it has told others of, so that later ones find it |
+
+An answer from every present site is always enough. That is how saving goes on after most sites were removed, and while any site runs 0.7.0. A restored site counts only in that way until it has caught up.
+
+The senior site breaks a tie. Without that, neither of two sites could save alone. The price is that its saves during a cut are in only one catalog, like a lone cluster's. So the register stays, although a majority makes it needless otherwise.
+
+What is left needs the origin to be set back, and also every site that recorded the name to be removed or restored. Clusters that saved a name before they joined each other are contained as above.
+
 ## Last copies
 
 In a site of two machines nearly every victim is a last copy. `hundred-sites --sites 12 --machines 24` has a floor of 16 s. Each row is one run, on four cores of a busy host.

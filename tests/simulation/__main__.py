@@ -21,7 +21,7 @@ from tests.support.simulation.in_memory import simulate_in_memory
 from tests.support.simulation.long_halts import simulate_long_halt
 from tests.support.simulation.losses import simulate_losses
 from tests.support.simulation.memberships import simulate_memberships
-from tests.support.simulation.names import simulate_names, simulate_set_back
+from tests.support.simulation.names import simulate_names
 from tests.support.simulation.priorities import simulate_priorities
 from tests.support.simulation.queues import simulate_queue
 from tests.support.simulation.quotas import simulate_quotas
@@ -29,6 +29,7 @@ from tests.support.simulation.rebuilds import simulate_rebuilds
 from tests.support.simulation.reloads import simulate_reloading_rolls, simulate_reloads
 from tests.support.simulation.retention import simulate_retention
 from tests.support.simulation.rollouts import simulate_rollouts
+from tests.support.simulation.set_back import simulate_set_back
 from tests.support.simulation.small_rolls import simulate_small_roll
 from tests.support.simulation.storms import simulate_storms
 from tests.support.simulation.summaries import simulate_summaries

@@ -65,15 +65,20 @@ def test_the_sites_keep_one_set_of_names_through_every_fault():
     )
 
 
-def test_a_name_that_got_two_contents_is_reported_and_started_nowhere_once_the_cut_heals():
-    counts, failures = run("--set-back", "--seeds", 2)
-    assert "failures" not in counts, failures
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing in reach shows that time was set back")
 def test_a_name_keeps_its_bytes_if_the_origin_is_set_back_during_a_cut():
-    strictly = "from tests.support.simulation import names; names.SetBack.may_differ = False\n"
-    assert "a name has two contents" not in run("--set-back", "--seeds", 1, before=strictly)[1]
+    counts, failures = run("--set-back", "--seeds", 4)
+    assert "failures" not in counts, failures
+    assert all(counts[each] for each in ("first", "other", "import_failed"))
+
+
+def test_that_a_majority_which_has_not_caught_up_would_not_keep_it():
+    hastily = """
+from weightline.policy.sites.quorum import is_majority
+from weightline.sites import quorum
+quorum.is_quorum = is_majority
+"""
+    runs = (run("--set-back", "--first", first, "--seeds", 2, before=hastily) for first in range(0, 16, 2))
+    assert any("a name has two contents" in failures for _, failures in runs)
 
 
 @pytest.mark.parametrize("invariant", BREAKAGES)

@@ -1,5 +1,7 @@
 """The commands that make and list teams."""
 
+import sys
+
 from msgspec import UNSET
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption
@@ -29,6 +31,8 @@ def team(
     if unlimited and gpus is not None:
         raise WeightlineError(Code.BAD_REQUEST, "give --gpus or --unlimited, not both")
     view = Client.from_file(cluster).set_team(name, UNSET if gpus is None and not unlimited else gpus)
+    if view.unheard:
+        print(f"Note: this does not hold yet in {', '.join(view.unheard)}.", file=sys.stderr)
     return print_json(view) if json else _show([view])
 
 

@@ -40,8 +40,20 @@ def token(
     return print_json(view) if json else print(view.token or f"Revoked {name}.")
 
 
-def tokens(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """List the named tokens. Those of tokens.toml are not among them."""
+def tokens(*, revoke_all: Flag = False, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """List the named tokens. Those of tokens.toml are not among them.
+
+    Args:
+        revoke_all: After a theft, revoke them all at once instead, and void this site's invitations.
+    """
+    if revoke_all:
+        revoked = Client.from_file(cluster).revoke_all_tokens()
+        if revoked.unheard:
+            print(
+                f"Note: for now, they still work in {', '.join(revoked.unheard)}.",
+                file=sys.stderr,
+            )
+        return print_json(revoked) if json else print("Revoked every named token.")
     views = list(Client.from_file(cluster).tokens())
     if json:
         return print_json(Page(views))

@@ -54,6 +54,7 @@ from weightline.sites.home import Home
 from weightline.sites.joining import Joining
 from weightline.sites.messages import AboutSites
 from weightline.sites.names import SharedNames
+from weightline.sites.newcomers import Newcomers
 from weightline.sites.proofs import Proofs
 from weightline.sites.rulings import Hearsay
 from weightline.sites.survey import Survey
@@ -91,7 +92,6 @@ class Core:
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
         self._submitter = Submitter(clock, catalog, mesh, self._health, rng)
-        self.recovery = Recovery(config, catalog, self.origin, self._submitter)
         home = Home(
             config,
             catalog,
@@ -105,7 +105,8 @@ class Core:
             mesh.send,
             lambda: self.recovery.is_drill,
         )
-        self.sites = Sites(home, Joining(home, self.origin.bucket, self.recovery.secure))
+        self.sites = Sites(home, Joining(home, self.origin.bucket, lambda: self.recovery.secure()))
+        self.recovery: Recovery = Recovery(config, catalog, self.origin, self._submitter, self.sites)
         self.audit = Audit(
             catalog,
             Examiner(self.origin.bucket, self.origin.copies),
@@ -144,6 +145,7 @@ class Core:
             self.sites, self.origin, self._hearsay, self.recovery.lists_at_origin, self.recovery.secure
         )
         self.survey = Survey(self.sites, self.recovery.lists_at_origin)
+        Newcomers(self.sites, self.origin, self._hearsay, self.recovery.saver_ids)
         self.retainer = Retainer(self)
         self.consents = Consents(
             self.sites,
@@ -200,6 +202,7 @@ class Core:
             for work in (self._listen, self.replica.run, self.catalog.run, self._leadership.run, self._tick):
                 tasks.create_task(work())
             tasks.create_task(self._feeding.run())
+            tasks.create_task(self.names.quorum.run())
             tasks.create_task(self.retainer.run(lambda: self.leader() == self.config.name))
             for work in (self.sites.run, self.names.run, self.names.registrar.run, self._hearsay.run):
                 tasks.create_task(work())
@@ -355,6 +358,7 @@ class Core:
         self.recovery.catalog_changed(others)
         self.sites.catalog_changed(others)
         self._hearsay.catalog_changed(others)
+        self.names.quorum.catalog_changed(others)
         self.audit.catalog_changed(others)
         self.departures.catalog_changed(others)
         self._other_versions.catalog_changed(others)

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import reduce
 from time import monotonic
@@ -11,15 +11,13 @@ from msgspec.structs import replace
 
 from weightline.catalog import operations
 from weightline.catalog.catalog import Catalog
-from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.controller.chores import Chore
+from weightline.controller.lasting_lists import LastingLists
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
 from weightline.etcd.lasting import Finding, Kept, Lasting, Serial, Setting
-from weightline.origin import layout
-from weightline.origin.bucket import Gone
-from weightline.origin.listing import leave_witness, read_listed, whole_sizes
+from weightline.origin.listing import leave_witness
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
 from weightline.policy.sites import membership
@@ -30,16 +28,19 @@ from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
-from weightline.records.sites import Site
+from weightline.records.sites import NO_ORIGIN, Site
 from weightline.records.versions import Version
+from weightline.sites import Sites
+from weightline.sites.peers import shares_names
 
 RETRY_S = 0.5
 _ORIGIN_RETRY_S = 5.0
 _REFUSED_RETRY_S = 10.0
-_LISTINGS = 10
 _MERGED_AT_ONCE = 100
 _SAVE_EVERY_S = 0.2
-_SECURE_S = 2.0
+_SECURE_S = 7.0
+_TRY_S = 2.0
+_SECURE_TRIES = 3
 _DRILL_NOTICE = (
     "this cluster is a drill: it only reads the origin, commands none of the machines in its backup, "
     "and can never go into service"
@@ -54,18 +55,21 @@ class Recovery:
     """
 
     def __init__(
-        self, config: ControllerConfig, catalog: Catalog, origin: Origin, submitter: Submitter
+        self, config: ControllerConfig, catalog: Catalog, origin: Origin, submitter: Submitter, sites: Sites
     ) -> None:
         self._config = config
         self._catalog = catalog
         self._origin = origin
         self._submitter = submitter
+        self._sites = sites
+        self._lists = LastingLists(origin.bucket, sites)
+        self.lists_at_origin = self._lists.read
         self._lasting = Lasting()
         self._unsaved: list[Lasting] = []
         self._saving = Chore(_SAVE_EVERY_S)
         self._uploading = Chore(_SAVE_EVERY_S, _ORIGIN_RETRY_S)
         self._serials: tuple[int, dict[str, str]] | None = None
-        self._problem = ""
+        self._problem = self._upload_problem = ""
         origin.bucket.check_writable = lambda: self.refuse_in_drill("write to the origin")
 
     async def run(self) -> None:
@@ -78,6 +82,7 @@ class Recovery:
             self._uploading.repeat(self._write_to_origin),
             self._recover_while_leading(),
             self._repeat_own_facts(),
+            self._recall_as_guest(),
         )
 
     @property
@@ -123,34 +128,6 @@ class Recovery:
         cause = f" ({self._problem})" if self._problem else ""
         return [f"the versions that only the origin remembers are still to be saved again{cause}"]
 
-    async def lists_at_origin(
-        self, clusters: Collection[str] | None = None, but: Collection[str] = ()
-    ) -> dict[str, Lasting]:
-        """The facts of those clusters, or of all but some, by their ids."""
-        lists: dict[str, Lasting] = {}
-        read: set[str] = set()
-        # A live cluster writes a longer list and then deletes the old one, perhaps just after it was listed.
-        for _ in range(_LISTINGS):
-            sizes = await whole_sizes(self._origin.bucket, layout.CATALOGS)
-            keys = [
-                key
-                for key in sizes
-                if key not in read and (owner := key.split("/")[2]) not in but
-                if clusters is None or owner in clusters
-            ]
-            found = await in_parallel(
-                lambda listed: self._download(*listed), [(key, sizes[key]) for key in keys]
-            )
-            read.update(keys)
-            for facts in found:
-                if facts and facts.cluster:
-                    lists[facts.cluster] = lists.get(facts.cluster, Lasting()).merged(facts)
-            if None not in found:
-                return lists
-        raise WeightlineError(
-            Code.ORIGIN_UNAVAILABLE, f"the lists in {layout.CATALOGS} keep changing; try again"
-        )
-
     @property
     def facts(self) -> Lasting:
         """What this controller knows without the origin."""
@@ -167,12 +144,32 @@ class Recovery:
     async def secure(self) -> None:
         """Call it between a commit and its acknowledgement, so that a restore repeats what was acknowledged.
 
-        The facts are then on this controller's disk and at the origin, as far as those take writes.
+        It raises unless the facts are at the origin, where the loss of every controller's disk spares them.
         """
         with suppress(TimeoutError):
             async with asyncio.timeout(_SECURE_S):
                 await self._saving.turn()
+                for earlier in range(_SECURE_TRIES):
+                    await asyncio.sleep(earlier * RETRY_S)
+                    if await self._uploading.turn():
+                        return
+        message = (
+            "this is in force, but a restore could undo it until the origin has a record of it "
+            f"({self._upload_problem or 'it has not answered yet'}); retry to learn when it has"
+        )
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "not_yet_lasting")
+
+    async def try_to_secure(self) -> None:
+        """As `secure`, for what a restore should repeat but is not promised to. It never raises."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_TRY_S):
+                await self._saving.turn()
                 await self._uploading.turn()
+
+    @property
+    def _is_guest(self) -> bool:
+        """Also before it has joined, if it was made to be one."""
+        return self._config.origin.url == NO_ORIGIN or is_guest(self._catalog.state.sites)
 
     @property
     def cluster(self) -> str:
@@ -194,11 +191,16 @@ class Recovery:
             generation = catalog.generation
             self._origin.damaged_claims.clear()
             facts, beyond = self.facts, list[Saved]()
-            if not is_guest(catalog.state.sites):
+            if self._is_guest:
+                facts = facts.merged(await self._kept_for_guest() or Lasting())
+            else:
                 await leave_witness(self._origin.bucket)
                 facts = await self._whole_facts()
                 await self._repeat(self._lost(Lasting(sites=facts.sites)))
                 beyond = await self._origin.saved_beyond(set(catalog.state.versions))
+            if shares_names(self._sites):
+                # Whoever names one of the others finishes its vote.
+                beyond = [each for each in beyond if each.is_settled]
             own = savers_of(facts)
             await self._save([each for each in beyond if each.clusters & own], facts)
             foreign = [each for each in beyond if not each.clusters & own]
@@ -267,6 +269,21 @@ class Recovery:
                     else:
                         await asyncio.sleep(_REFUSED_RETRY_S)
 
+    async def _recall_as_guest(self) -> None:
+        """A guest's restore does not wait for other sites, and a new controller has no list of its own."""
+        catalog, done = self._catalog, None
+        while True:
+            await asyncio.sleep(RETRY_S)
+            is_due = (generation := catalog.generation) != done and catalog.loaded and self._is_guest
+            if is_due and (facts := await self._kept_for_guest()) is not None:
+                self.remember(facts)
+                done = generation
+
+    async def _kept_for_guest(self) -> Lasting | None:
+        with suppress(WeightlineError):
+            return await self._lists.read_as_guest(self._catalog.cluster)
+        return None
+
     def _lost(self, facts: Lasting) -> Iterator[commands.Command]:
         catalog = self._catalog
         # A leader of level 2 would take a released key for the machine's own.
@@ -285,27 +302,6 @@ class Recovery:
                 log.warning("cannot yet repeat %s, which the catalog has lost: %s", command, error)
                 whole = False
         return whole
-
-    async def _upload(self, cluster: str) -> None:
-        """Under a new key, since the origin replaces no object. The old list may be the longer one."""
-        bucket, folder = self._origin.bucket, f"{layout.CATALOGS}/{cluster}/{self._config.name}"
-        old = await bucket.sizes(folder)
-        stored = Lasting()
-        for listed in old.items():
-            stored = stored.merged(await self._download(*listed) or Lasting())
-        if self._lasting.cluster == cluster and (merged := stored.merged(self._lasting)) != stored:
-            await bucket.put(f"{folder}/{layout.new_id()}.json", checked_json.encode(merged))
-            for key in old:
-                await bucket.delete(key)
-
-    async def _download(self, key: str, size: int) -> Lasting | None:
-        """None if it has been deleted. One that is damaged counts as empty."""
-        if (content := await read_listed(self._origin.bucket, key, size)) is None:
-            return None
-        try:
-            return lasting.decode(content)
-        except ValueError:
-            return Lasting()
 
     async def _recover_while_leading(self) -> None:
         catalog = self._catalog
@@ -332,12 +328,19 @@ class Recovery:
         return True
 
     async def _write_to_origin(self) -> bool:
-        if (cluster := self._lasting.cluster) and not (self.is_drill or is_guest(self._catalog.state.sites)):
-            try:
-                await self._upload(cluster)
-            except (WeightlineError, Gone) as error:
-                log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
-                return False
+        facts, self._upload_problem = self._lasting, ""
+        if not facts.cluster or self.is_drill:
+            return True
+        try:
+            if self._is_guest:
+                await self._catalog.barrier()
+                await self._lists.write_as_guest(facts)
+            else:
+                await self._lists.write(self._config.name, facts)
+        except WeightlineError as error:
+            log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
+            self._upload_problem = str(error)
+            return False
         return True
 
 

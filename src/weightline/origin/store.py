@@ -36,6 +36,8 @@ class Saved(Data):
     purged: bool
     clusters: frozenset[str]
     """Those that have saved it. An empty id may be any, since claims before release 0.6.0 name none."""
+    is_settled: bool = True
+    """Otherwise a site has claimed it, and nothing shows that most sites have voted for it."""
 
 
 class Origin:
@@ -195,6 +197,23 @@ class Origin:
             raise WeightlineError(Code.VERSION_RETIRED, message)
         return owner
 
+    async def keep_spare(self, claim: Claim) -> None:
+        """A version that is newer than the last backup would otherwise rest on one object."""
+        key = layout.version_key(claim.manifest.version)
+        if not await self._create(spare := layout.spare_key(key), claim.encoded()):
+            with suppress(Gone):
+                if (kept := Claim.read(key, await self.bucket.get(spare))) and kept.taken == claim.taken:
+                    return
+            await self.bucket.delete(spare)
+            await self._create(spare, claim.encoded())
+
+    async def _create(self, key: str, content: bytes) -> bool:
+        try:
+            return await self.bucket.create(key, content)
+        except Gone:
+            message = f"{self.bucket.access.url} answers 404 to a write"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+
     async def note_saved(self, version: str, cluster: str) -> bool:
         """Call it before committing a version that another cluster has claimed. False if that is purged.
 
@@ -286,12 +305,10 @@ class Origin:
         is_due = is_site or (owner or saved).cluster not in ("", cluster)
         if cluster and is_due and not await exists(self.bucket, note):
             await self._put(note)
-        try:
-            if owner is None and await self.bucket.create(key, saved.encoded()):
-                log.warning("wrote the origin's record of %s again, since it was lost or damaged", name)
-        except Gone:
-            message = f"{self.bucket.access.url} answers 404 to a write"
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+        if owner is None and await self._create(key, saved.encoded()):
+            log.warning("wrote the origin's record of %s again, since it was lost or damaged", name)
+        if not await self._read_spare(key):
+            await self.keep_spare(owner or saved)
 
     async def claim_of(self, version: str) -> Claim | None:
         return await self._read_claim(layout.version_key(version))
@@ -328,7 +345,7 @@ class Origin:
     async def saved_beyond(self, known: Collection[str], note_damage: bool = True) -> list[Saved]:
         """Every other version than `known`, whichever cluster has saved it."""
         listed = await whole_sizes(self.bucket, layout.VERSIONS)
-        keys = {key for key in listed if key.endswith(".json")} - set(map(layout.version_key, known))
+        keys = layout.claims_in(listed) - set(map(layout.version_key, known))
         if not keys:
             return []
         held = {key.rpartition("/")[0] for key in await whole_sizes(self.bucket, layout.HOLDS, strict=True)}
@@ -344,23 +361,31 @@ class Origin:
         savers = layout.savers_in(listed)
 
         async def read(key: str) -> Saved | None:
-            content = await read_listed(self.bucket, key, listed[key])
-            if (claim := Claim.read(key, content or b"")) is None and note_damage:
+            claim = None
+            for copy in (key, layout.spare_key(key)):
+                if claim is None and copy in listed:
+                    claim = Claim.read(key, await read_listed(self.bucket, copy, listed[copy]) or b"")
+            if claim is None and note_damage:
                 self.damaged_claims.add(key)
                 log.warning("the origin's record %s is damaged, so its version cannot be saved again", key)
             if claim is None:
                 return None
-            return Saved(
-                claim, await is_purged(claim.manifest), frozenset({claim.cluster, *savers.get(key, ())})
-            )
+            clusters = frozenset({claim.cluster, *savers.get(key, ())})
+            is_settled = not claim.site or key in savers or layout.spare_key(key) in listed
+            return Saved(claim, await is_purged(claim.manifest), clusters, is_settled)
 
         return list(filter(None, await in_parallel(read, sorted(keys))))
 
     async def _read_claim(self, key: str) -> Claim | None:
         try:
-            return Claim.read(key, await self.bucket.get(key))
+            return Claim.read(key, await self.bucket.get(key)) or await self._read_spare(key)
         except Gone:
             return None
+
+    async def _read_spare(self, key: str) -> Claim | None:
+        with suppress(Gone):
+            return Claim.read(key, await self.bucket.get(layout.spare_key(key)))
+        return None
 
     async def purge(
         self, manifest: Manifest, others: Iterable[Manifest], now: float | None = None, *more: Manifest

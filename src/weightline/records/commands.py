@@ -17,7 +17,7 @@ from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.retention import Retention
 from weightline.records.rulings import Fact, Ruling
-from weightline.records.sites import Invitation, Site
+from weightline.records.sites import Bench, Invitation, Site
 from weightline.records.starts import Start, StartSpec
 from weightline.records.teams import NamedToken
 from weightline.records.versions import Claimant, Damage, Terms
@@ -335,7 +335,15 @@ class RemoveSite(Data, tag=True):
     name: str
 
 
-AboutMembership = MergeSites | DescribeSite | Invite | AdmitSite | RemoveSite
+class NoteBench(Data, tag=True):
+    """Adds to this site's `Standing`, unless the bench or the generation has changed. Needs format 4."""
+
+    bench: Bench
+    generation: int
+    is_caught_up: bool = False
+
+
+AboutMembership = MergeSites | DescribeSite | Invite | AdmitSite | RemoveSite | NoteBench
 
 
 class SplitStarts(CreateStarts, tag=True):

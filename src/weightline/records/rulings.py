@@ -1,5 +1,6 @@
 """What all the sites of a fleet record of each version: that its name is taken, and that it is retired."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from hashlib import sha256
 
@@ -8,7 +9,7 @@ from msgspec.structs import astuple, replace
 
 from weightline.records.base import Data
 from weightline.records.retention import Retention
-from weightline.records.teams import NamedToken, Team
+from weightline.records.teams import EVERY_TOKEN, NamedToken, Revocation, Team, latest_of
 from weightline.records.versions import Archived, Terms, Version
 
 MOST_RULINGS = 500
@@ -23,7 +24,7 @@ class Ruling(Data, tag="ruling"):
 
     name: str
     binding: bool = False
-    """Otherwise a cluster retired it before it joined, which affects only sites that import it later."""
+    """Otherwise a cluster retired it before any other had it, which affects those that import it later."""
     forced: bool = False
     """It is retired even where a deployment needs it."""
     purged: bool = False
@@ -50,10 +51,12 @@ class Taken(Data, tag="taken"):
 
     name: str
     contents: tuple[str, ...]
-    """A hash of its files and terms. There are two only if the origin was set back during a cut."""
+    """A hash of its files and terms. There can be two only if the origin was set back."""
     site: str = ""
     """The one that saved it, and so can say which files it has."""
     at: float = 0.0
+    tentative: bool = False
+    """It is only this site's vote. The version is saved once a majority has voted for the same contents."""
 
     @classmethod
     def of(cls, name: str, files: Archived, terms: Terms, site: str, at: float) -> "Taken":
@@ -69,13 +72,16 @@ class Taken(Data, tag="taken"):
 
     @property
     def is_contested(self) -> bool:
-        return len(self.contents) > 1
+        """Clusters that did not ask each other, as before a join, have saved it differently."""
+        return len(self.contents) > 1 and not self.tentative
 
     def merged(self, other: "Taken | None") -> "Taken":
         if other is None:
             return self
+        if self.tentative != other.tentative:
+            return other if self.tentative else self
         contents = tuple(sorted({*self.contents, *other.contents}))
-        return Taken(self.name, contents, *max((self.site, self.at), (other.site, other.at)))
+        return Taken(self.name, contents, *max((self.site, self.at), (other.site, other.at)), self.tentative)
 
     def agrees_with(self, known: "Taken") -> bool:
         return {*self.contents} <= {*known.contents}
@@ -86,13 +92,20 @@ Fact = Taken | Retention | Team | NamedToken
 
 
 def with_revocations(facts: Sequence[Fact], known: Mapping[str, NamedToken]) -> Sequence[Fact]:
-    """Adds that each token, known or among them, is revoked if its principal has been since it was made."""
+    """Adds that each token, known or among them, is revoked if it was made unaware of a revocation."""
     if not (heard := {f.name: f.merged(known.get(f.name)) for f in facts if isinstance(f, NamedToken)}):
         return facts
-    tokens = sorted({**known, **heard}.values(), key=lambda token: token.revoked_at)
-    revoked_at = {token.principal: token.revoked_at for token in tokens}
-    for token in tokens:
-        if not token.revoked and token.made_at < revoked_at[token.principal]:
+    tokens, revoked_at = list({**known, **heard}.values()), defaultdict[tuple[str, bool], float](float)
+    revocations = defaultdict[str, list[Revocation]](list)
+    for revocation in latest_of(each for token in tokens for each in token.revocations):
+        revocations[revocation.principal].append(revocation)
+    for token in sorted(tokens, key=lambda token: token.revoked_at):
+        revoked_at[token.principal, bool(token.revocations)] = token.revoked_at
+    for token in (token for token in tokens if not token.revoked):
+        # Where 0.7.0 has made either the token or the revocation, only their times are on record.
+        at = max(revoked_at[token.principal, False], revoked_at[token.principal, token.scope is None])
+        concerning = (*revocations[token.principal], *revocations[EVERY_TOKEN])
+        if token.made_at < at or any(map(token.is_ended_by, concerning)):
             heard[token.name] = replace(token, revoked=True)
     return [*(fact for fact in facts if not isinstance(fact, NamedToken)), *heard.values()]
 

@@ -1,11 +1,12 @@
 """Who may do what in a fleet that several teams share."""
 
 import secrets
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from hashlib import sha256
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from weightline.records.base import Data
 from weightline.records.ordering import Seen, joined, later_of
@@ -14,6 +15,8 @@ from weightline.records.views import Body, Count, ItsSite, Name, View
 
 Role = Literal["metrics", "read", "publish", "start", "gate", "admin"]
 TOKEN_PREFIX = "wl_"
+EVERY_TOKEN = "*"
+"""Stands for all principals in a revocation. No token can have this name."""
 OVER_QUOTA = "over_quota"
 MAX_TEAMS = 1_000
 MAX_LIVE_TOKENS = 10_000
@@ -40,6 +43,24 @@ class Team(Data, tag="team"):
         return later_of(self, other) or of_both
 
 
+class Revocation(Data, order=True):
+    """It ends each token of its principal and scope that was made without knowledge of it, in any site."""
+
+    principal: str
+    scope: str
+    by: str
+    """The cluster's id and its catalog's generation."""
+    count: int
+    """One more than that of the last with the same other fields."""
+
+
+Revocations = tuple[Revocation, ...]
+
+
+def latest_of(revocations: Iterable[Revocation]) -> Revocations:
+    return tuple({(each.principal, each.scope, each.by): each for each in sorted(revocations)}.values())
+
+
 class NamedToken(Data, tag="token"):
     """A token that was made through the API. All trusted sites keep it, and no revocation is taken back."""
 
@@ -53,10 +74,24 @@ class NamedToken(Data, tag="token"):
     expires_at: float | None = None
     revoked: bool = False
     revoked_at: float = 0.0
-    """When its principal was last revoked. That also ends such tokens of then as turn up only later."""
+    """When its principal was last revoked. Only what 0.7.0 has made or revoked is ordered by these times."""
+    scope: str | None = None
+    """The fleet, or the cluster on its own, in which it was made. 0.7.0 does not say."""
+    seen: Revocations = ()
+    """Those that were known when it was made, and so do not end it."""
+    revocations: Revocations = ()
 
     def merged(self, other: "NamedToken | None") -> "NamedToken":
-        return max(self, other or self, key=lambda token: (token.revoked, token.revoked_at, -token.made_at))
+        both = self, other or self
+        later = max(both, key=lambda token: (token.revoked, token.revoked_at, -token.made_at))
+        fuller = max(both, key=lambda token: (token.scope is not None, token.scope, token.seen))
+        revocations = latest_of(each for token in both for each in token.revocations)
+        return replace(later, scope=fuller.scope, seen=fuller.seen, revocations=revocations)
+
+    def is_ended_by(self, revocation: Revocation) -> bool:
+        """Of two calls that were made apart, nothing shows which came first, so the revocation wins."""
+        is_meant = revocation.principal in (self.principal, EVERY_TOKEN) and revocation.scope == self.scope
+        return is_meant and latest_of((*self.seen, revocation)) != self.seen
 
     def state(self, now: float) -> Literal["valid", "expired", "revoked"]:
         if self.revoked:
@@ -116,6 +151,8 @@ class TeamView(View):
     """Those that count against that quota in this site."""
     preemptible_gpus: int = 0
     site: ItsSite = UNSET
+    unheard: tuple[str, ...] | UnsetType = UNSET
+    """In a write's reply: the trusted sites that have yet to hear of it, if there are any."""
 
 
 class TokenBody(Body):
@@ -140,6 +177,12 @@ class TokenView(View):
     """The secret. Only the call that makes it gives it."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """In a write's reply: the trusted sites that have yet to hear of it."""
+
+
+class RevokedTokens(View):
+    names: tuple[str, ...]
+    unheard: tuple[str, ...]
+    """The trusted sites that have yet to hear of it."""
 
 
 class OriginPass(View):

@@ -50,6 +50,7 @@ class Joining:
         self._answering: set[asyncio.Task[None]] = set()
         self._joining = asyncio.Lock()
         self.require_unadmitted: Callable[[str], Awaitable[None]]
+        self.declare_retirements: Callable[[bool], Awaitable[None]]
         self.begin_register: Callable[[], Awaitable[None]]
 
     async def invite(self, terms: InvitationBody, now: float) -> InvitationToken:
@@ -92,6 +93,8 @@ class Joining:
                 await self._check_origin(token)
             since = max(now, me.since + 1 if me else 0)
             sites = await self._apply(token, Join(replace(wanted, since=since)))
+            if not token.guest and not (me and self._has_neighbours(me)):
+                await self.declare_retirements(False)
             await home.submit(
                 MergeSites(tuple(replace(site, own=site.name == wanted.name) for site in sites))
             )
@@ -131,14 +134,16 @@ class Joining:
         if not wanted.name:
             raise WeightlineError(Code.BAD_REQUEST, "this cluster has no name yet; give it one with --name")
         membership.check_free({}, wanted)
-        has_neighbours = me and any(membership.are_linked(me, site) for site in home.known.values())
-        if me and has_neighbours and (me.fleet, me.name) != (token.fleet, wanted.name):
+        if me and self._has_neighbours(me) and (me.fleet, me.name) != (token.fleet, wanted.name):
             message = f"this cluster is in a fleet already; `weightline site remove {me.name}` leaves it"
             raise WeightlineError(Code.CONFLICT, message, "already_joined")
         was_guest = me and me.guest and me.fleet == token.fleet
         if token.guest and home.catalog.state.versions and not was_guest:
             message = "this cluster has versions of its own, and a guest must be a new cluster"
             raise WeightlineError(Code.CONFLICT, message, "has_versions")
+
+    def _has_neighbours(self, me: Site) -> bool:
+        return any(membership.are_linked(me, site) for site in self._home.known.values())
 
     async def _check_origin(self, token: InvitationToken) -> None:
         """One bucket may have several addresses, so this looks for what the inviter has just written."""
@@ -220,6 +225,9 @@ class Joining:
             if invitation and invitation.guest and not invitation.site:
                 await self.require_unadmitted(site.name)
             await self._claim(site)
+        is_founder = home.me is not None and (home.me.fleet, home.me.tenure) == (home.catalog.cluster, 0)
+        if is_founder or len(home.known) == 1:
+            await self.declare_retirements(True)
         await home.submit(AdmitSite(channel.peer.name, site))
         await self._secure()
         return tuple(home.known.values())

@@ -25,8 +25,9 @@ from weightline.sites.ancestry import Ancestry
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.peers import ask_each, listed, nearest_trusted, shares_names
+from weightline.sites.quorum import NO_MAJORITY, Quorum
 from weightline.sites.registrar import Registrar
-from weightline.sites.rulings import Hearsay
+from weightline.sites.rulings import TELL, Hearsay
 
 WAIT_S = 4.0
 """A caller waits this long. The import goes on, since a large manifest may take longer."""
@@ -64,8 +65,6 @@ class Finding(Data):
 
 
 FIND = Call("find_version", Search, Finding, from_guests=True)
-ADMITS = Call("admits_guest", str, bool)
-TELL = Call("tell", tuple[Fact, ...], bool)
 
 
 class SharedNames:
@@ -87,13 +86,13 @@ class SharedNames:
         self._origin = origin
         self._hearsay = hearsay
         self.registrar = Registrar(sites, origin.bucket)
+        self.quorum = Quorum(sites, hearsay)
+        self.hear_all = hearsay.hear_all
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
         self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
         self._ancestry = Ancestry(lambda: self._catalog.state, self._make_known)
         sites.serve(FIND, self._answer)
         sites.serve(TELL, lambda _, told: self._record(*told))
-        sites.serve(ADMITS, lambda _, guest: self._admits(guest))
-        sites.joining.require_unadmitted = self._require_unadmitted
 
     @property
     def are_shared(self) -> bool:
@@ -138,25 +137,10 @@ class SharedNames:
         return set(peers).difference(told)
 
     async def _record(self, *facts: Fact) -> bool:
-        if news := tuple(filter(self._catalog.state.news_in, facts)):
-            await self._sites.home.submit(commands.HearRulings((), facts=news))
+        await self._hearsay.record(*facts)
         if any(isinstance(fact, Team | NamedToken) for fact in facts):
             await self._secure()
         return True
-
-    async def _require_unadmitted(self, guest: str) -> None:
-        """For a guest that chooses its own name, which must not give it what was meant for another."""
-        answers, silent = await ask_each(self._sites, nearest_trusted(self._sites), ADMITS, guest, WAIT_S)
-        if silent or any(answers.values()) or await self._admits(guest):
-            doubt = f"{listed(silent)} cannot say whether " if silent else ""
-            message = f"{doubt}a version admits {guest}; ask for `weightline site invite {guest} --guest`"
-            raise WeightlineError(Code.CONFLICT, message, "invitation_differs")
-
-    async def _admits(self, guest: str) -> bool:
-        await self._catalog.barrier(WAIT_S)
-        if self._catalog.recovering:
-            raise WeightlineError.of(STILL_RECOVERING)
-        return any(guest in version.terms.guests for version in self._catalog.state.versions.values())
 
     async def run(self) -> None:
         """Tells the origin of imports, behind them. Until then, this site's consent protects their files."""
@@ -220,9 +204,9 @@ class SharedNames:
         if catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
         was_ruled = name in catalog.state.rulings
-        found, is_informed = await asyncio.gather(self._find(name), self._hearsay.catch_up())
+        found, is_informed = await asyncio.gather(self._find_surely(name), self._hearsay.catch_up())
         if name in catalog.state.rulings and not was_ruled:
-            found = await self._find(name)
+            found = await self._find_surely(name)
         if found.claim:
             retired = found.retired or name in catalog.state.rulings
             if not (retired or is_informed or self.is_guest):
@@ -239,7 +223,7 @@ class SharedNames:
         """For a site that may have joined since, and that no other has told."""
         members = {(site.fleet, site.name, site.tenure) for site in self._sites.others().values()}
         with suppress(WeightlineError):
-            knowing = (each for each in (await self._lists()).values() if name in each.retired)
+            knowing = (each for each in (await self._lists()).values() if name in each.rulings)
             return any(
                 s.own and (s.fleet, s.name, s.tenure) in members
                 for each in knowing
@@ -277,10 +261,35 @@ class SharedNames:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "import_failed")
         return Finding(is_free=is_free)
 
+    async def _find_surely(self, name: str) -> Finding:
+        """The origin may have been set back, so only a majority of the sites can show that a name is free."""
+        taken = self._catalog.state.taken
+        before = taken.get(name)
+        if not (found := await self._find(name)).is_free or self.is_guest:
+            return found
+        try:
+            await self.quorum.poll(name)
+        except WeightlineError as error:
+            if error.reason.cause == NO_MAJORITY:
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, str(error), "import_failed") from None
+            raise
+        return found if taken.get(name) == before else await self._find(name)
+
+    async def _is_saved(self, claim: Claim) -> bool:
+        """A claim counts once a majority has voted for it, which the register shows even in a cut."""
+        name, taken = claim.manifest.version, self._catalog.state.taken
+        if name not in taken or taken[name].tentative:
+            await self.consult_register(name)
+        if name not in taken or taken[name].tentative:
+            if not await self.quorum.agree_on(claim.taken):
+                return False
+            await self.registrar.enter(claim.taken)
+        return not self.is_taken_by_another(claim)
+
     async def _ask_origin(self, name: str) -> Finding:
         try:
             claim, was_claimed = await self._origin.sure_claim_of(name)
-            if claim is None or self.is_taken_by_another(claim):
+            if claim is None or not await self._is_saved(claim):
                 is_shown_free = await self.consult_register(name)
                 return Finding(is_free=True, was_claimed=was_claimed or not is_shown_free)
             # One round trip will do, since that site cannot have purged it without a ruling.
@@ -308,11 +317,10 @@ class SharedNames:
     async def _answer(self, sender: Site, search: Search) -> Finding:
         name, state = search.version, self._catalog.state
         if version := state.versions.get(name):
-            found = Finding(
-                Claim.of(await with_files(self._catalog, version)), version.retired, version.purged
-            )
+            # What this site has retired or purged with no ruling holds only for itself.
+            found = Finding(Claim.of(await with_files(self._catalog, version)))
         elif search.beyond and not self.is_guest and _could_exist(name):
-            found = await (self._find if sender.guest else self._ask_origin)(name)
+            found = await (self._find_surely if sender.guest else self._ask_origin)(name)
         else:
             found = Finding()
         if not (found.claim or sender.guest):
@@ -348,5 +356,5 @@ def _could_exist(name: str) -> bool:
 
 
 def _nobody_answers(name: str) -> WeightlineError:
-    message = f"{name} is new to this site, and neither the origin nor a trusted site can tell of it"
+    message = f"{name} is new to this site, and neither the origin nor most trusted sites can tell of it"
     return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "import_failed")

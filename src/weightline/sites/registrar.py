@@ -72,7 +72,8 @@ class Registrar:
         if catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
         names = (name for name in {**state.taken, **state.versions} if shelf_of(name) == number)
-        return [state.taken.get(name) or Taken.by(state.versions[name]) for name in names]
+        known = (state.taken.get(name) or Taken.by(state.versions[name]) for name in names)
+        return [taken for taken in known if not taken.tentative]
 
     def _shelf(self, number: int) -> Shelf:
         return self._shelves(self._sites.me.fleet if self._sites.me else "", number)

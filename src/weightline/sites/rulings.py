@@ -1,6 +1,7 @@
 """Catching up on the rulings and facts that this site has missed, as in a cut or before it joined."""
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 
 from weightline.policy.sites.rulings import TRUSTED, RulingIndex
@@ -30,6 +31,7 @@ class Missed(Data):
 
 
 COMPARE = Call("compare_rulings", Checksums, Missed, from_guests=True)
+TELL = Call("tell", tuple[Fact, ...], bool)
 
 
 class Hearsay:
@@ -42,7 +44,7 @@ class Hearsay:
         self._due: dict[str, None] = {}
         self._linked = asyncio.Event()
         self._caught_up_in: int | None = None
-        self._first: asyncio.Task[None] | None = None
+        self._first: asyncio.Task[bool] | None = None
         sites.serve(COMPARE, self._answer)
         sites.on_linked(self._note_link)
 
@@ -65,7 +67,7 @@ class Hearsay:
                 self._due = {name: None for name in peers if name in self._due}
                 peer = next(iter(self._due), None) or self._home.rng.choice(peers)
                 self._due.pop(peer, None)
-                await self._compare(peer)
+                await self.compare(peer)
             if not (peers and self._due):
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._linked.wait(), EVERY_S)
@@ -78,9 +80,15 @@ class Hearsay:
         """Call it before an import. Says whether this controller has compared rulings since any restore."""
         if not self.is_caught_up and (peers := self._peers()):
             if self._first is None or self._first.done():
-                self._first = asyncio.create_task(self._compare(peers[0]))
+                self._first = asyncio.create_task(self.compare(peers[0]))
             await asyncio.wait([self._first], timeout=FIRST_WAIT_S)
         return self.is_caught_up
+
+    async def hear_all(self) -> None:
+        """Compares with each trusted site that can be reached, and does not wait for a slow one."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(FIRST_WAIT_S):
+                await asyncio.gather(*map(self.compare, self._peers()))
 
     def _peers(self) -> list[str]:
         sites = self._sites
@@ -90,26 +98,35 @@ class Hearsay:
         self._due[site] = None
         self._linked.set()
 
-    async def _compare(self, peer: str) -> None:
-        generation, known = self._home.catalog.generation, self._home.catalog.state.rulings
+    async def record(self, *facts: Fact) -> None:
+        news = tuple(filter(self._home.catalog.state.news_in, facts))
+        for first in range(0, len(news), MOST_RULINGS):
+            await self._home.submit(HearRulings((), facts=news[first : first + MOST_RULINGS]))
+
+    async def record_rulings(self, rulings: Iterable[Ruling]) -> None:
+        known = self._home.catalog.state.rulings
+        news = tuple(each for each in rulings if each.merged(own := known.get(each.name)) != own)
+        for first in range(0, len(news), MOST_RULINGS):
+            await self._home.submit(HearRulings(news[first : first + MOST_RULINGS]))
+
+    async def compare(self, peer: str) -> bool:
+        """Says whether this site now has all that the other had."""
+        generation = self._home.catalog.generation
         asking = asyncio.create_task(self._sites.ask(peer, COMPARE, Checksums(self._index.sums()), ANSWER_S))
         try:
             while not asking.done() and self._sites.is_reachable(peer):
                 await asyncio.wait([asking], timeout=EVERY_S)
             if asking.done():
-                missed = [r for r in asking.result().rulings if r.merged(own := known.get(r.name)) != own]
-                for first in range(0, len(missed), MOST_RULINGS):
-                    await self._home.submit(HearRulings(tuple(missed[first : first + MOST_RULINGS])))
+                await self.record_rulings(asking.result().rulings)
                 self._caught_up_in = generation
                 # A token must not work here before all teams are known.
-                facts = sorted(asking.result().facts, key=lambda fact: type(fact) is not Team)
-                new = tuple(filter(self._home.catalog.state.news_in, facts))
-                for first in range(0, len(new), MOST_RULINGS):
-                    await self._home.submit(HearRulings((), facts=new[first : first + MOST_RULINGS]))
+                await self.record(*sorted(asking.result().facts, key=lambda fact: type(fact) is not Team))
+                return True
         except WeightlineError:
             pass
         finally:
             asking.cancel()
+        return False
 
     async def _answer(self, sender: Site, theirs: Checksums) -> Missed:
         if sender.guest:

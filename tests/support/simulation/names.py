@@ -402,7 +402,10 @@ class SharedNames:
         """One site saves during a cut, the origin loses any of its records, and another tries that name."""
         saver, rival = (self.fleet.sites[name] for name in self.rng.sample(self._trusted(), 2))
         objects, trusted = self.store.objects, self._trusted()
-        self.fleet.cut(self.rng.choice((saver, rival)).name, origin=False)
+        await asyncio.sleep(LOOK_S)
+        self.fleet.cut(alone := self.rng.choice((saver, rival)).name, origin=False)
+        if saver.name == (alone if trusted[2:] else trusted[1]):
+            saver, rival = rival, saver  # Only the side that has a majority can save.
         await self.save(saver, "unheard:1", b"first")
         share = self.rng.choice([0, 0.5, 1])
         for key in sorted(objects):
@@ -414,7 +417,7 @@ class SharedNames:
             await self.save(rival, "unheard:1", b"other")
         await self._try(self.show(rival, "unheard:1"), "show")
         if not share:
-            await self.save(rival, "unheard:2", b"other")
+            await self.save(saver, "unheard:2", b"other")
         self.fleet.heal()
         await self._until(
             lambda: not all(self.fleet.is_linked(each, trusted) for each in trusted) and "no link"
@@ -423,7 +426,7 @@ class SharedNames:
         await asyncio.sleep(2 * LOOK_S)
         self.fleet.cut(rival.name, origin=False)
         beside = (name for n in count(4) if shelf_of(name := f"unheard:{n}") == shelf_of("unheard:3"))
-        await self.save(rival, next(beside), b"other")
+        await self.save(saver, next(beside), b"other")
         self.counts["lost registers"] += share == 1
 
     async def save(self, site: SimulatedSite, name: str, content: bytes) -> None:
@@ -488,42 +491,6 @@ class SharedNames:
         while problem := wrong():
             assert self.now() < until, problem
             await asyncio.gather(asyncio.sleep(0.5), *([mend()] if mend else []))
-
-
-class SetBack(SharedNames):
-    """The origin is restored from a backup during a cut, and each side saves the same name."""
-
-    may_differ = True
-
-    async def run(self) -> None:
-        simulate_surroundings(self.rng)
-        self.now, self.names = asyncio.get_running_loop().time, ["m:1"]
-        a, b, _ = sites = [await self.fleet.add(name, REGIONS[name]) for name in "abc"]
-        self.fleet.cut("a", origin=False)
-        backup = dict(self.store.objects)
-        await self.save(a, "m:1", b"first")
-        await self.start(a, "m:1")
-        self.store.objects = backup
-        if self.may_differ:
-            del self.stories["m:1"]
-        with suppress(WeightlineError):
-            await self.save(b, "m:1", b"other")
-        self.fleet.heal()
-        for site in sites:
-            notices = site.leader.core._hearsay.notices
-            await self._until(lambda notices=notices: "m:1" not in str(notices()) and "nobody is told")
-        for site in sites:
-            await self._try(self.start(site, "m:1"), "start")
-            await self._try(self.scale(site, "m:1"), "scale")
-        assert self.counts[Code.VERSION_CONFLICT.value] == 2 * len(sites), "a name with two contents starts"
-        assert [start.state for start in a.state.starts.values()] == [State.RUNNING]
-        await self.retire(a, "m:1", forcing=0)
-        await self._until(lambda: [each for site in sites for each in site.leader.core._hearsay.notices()])
-
-
-def simulate_set_back(seed: int) -> Counter[str]:
-    with tempfile.TemporaryDirectory(prefix="weightline-names-") as folder:
-        return play(SetBack(seed, Path(folder)), f"--set-back --first {seed} --seeds 1")
 
 
 def simulate_names(seed: int) -> Counter[str]:

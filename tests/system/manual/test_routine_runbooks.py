@@ -106,7 +106,9 @@ def test_replacing_the_authorities(hosts, tmp_path):
     nodes = hosts.nodes
     stolen = Authority(shutil.copytree(hosts.folder("ctl1") / "authority", tmp_path / "stolen"))
     assert "`trust` first" in weightline("authorities", "sign", "--dir", nodes.setup).stderr
-    *updating, renewing = blocks("runbooks/replace-authorities.md")
+    with nodes.client() as client:
+        client.make_token("thiefs", "admin")
+    *updating, renewing, revoking = blocks("runbooks/replace-authorities.md")
     for step in ("trust", "sign", "drop"):
         hosts.export("STEP", step)
         for block in updating:
@@ -115,6 +117,9 @@ def test_replacing_the_authorities(hosts, tmp_path):
         hosts.start_cold(f"before-renewing:{step}")
         hosts.run(renewing)
     hosts.start_cold("renewed:all")
+    hosts.run(revoking)
+    with nodes.client() as client:
+        assert [token.state for token in client.tokens()] == ["revoked"]
 
     forged = stolen.issue(tmp_path / "forged", Role.AGENT, "gpu1")
     shutil.copy(nodes.setup / "ca.pem", forged.authority)

@@ -108,5 +108,7 @@ def test_a_name_takes_no_other_bytes_in_a_site_that_never_met_its_saver_while_th
         lose(lab, layout.VERSIONS)
         lab.fault("restart", "site:s1")
         await_state(lab, "s1", "s0", "unreachable")
-        there.publish("m:2", other, warm=0)
         assert refusal_of(there.publish, "m:1", other, warm=0).cause == "import_failed"
+        there.remove_site("s0")
+        there.publish("m:2", other, warm=0)
+        assert refusal_of(there.publish, "m:1", other, warm=0).code is Code.VERSION_CONFLICT

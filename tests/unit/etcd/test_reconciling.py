@@ -50,7 +50,7 @@ def test_a_list_that_is_older_than_the_backup_says_nothing_of_its_deployments() 
 
 def test_a_controller_that_never_saw_the_id_has_that_of_the_others() -> None:
     catalog = Mock(**{"replica.rejoin.audible.return_value": {"c1": Mock(cluster="ours")}})
-    assert Recovery(Mock(), catalog, Mock(), Mock()).facts.cluster == "ours"
+    assert Recovery(Mock(), catalog, Mock(), Mock(), Mock()).facts.cluster == "ours"
 
 
 def test_no_lost_key_admits_a_machine_and_each_machine_with_one_is_awaited() -> None:

@@ -7,7 +7,16 @@ from msgspec.structs import replace
 
 from weightline.client.calls.base import Caller, segment
 from weightline.records.changes import ChangeView
-from weightline.records.teams import Role, TeamBody, TeamView, TokenBody, TokenView, hash_of, new_secret
+from weightline.records.teams import (
+    RevokedTokens,
+    Role,
+    TeamBody,
+    TeamView,
+    TokenBody,
+    TokenView,
+    hash_of,
+    new_secret,
+)
 from weightline.records.views import Page
 
 
@@ -33,6 +42,10 @@ class TeamCalls(Caller):
     def revoke_token(self, name: str) -> TokenView:
         """Revokes a named token for good."""
         return self._change("DELETE", f"/v1/tokens/{segment(name)}", TokenView)
+
+    def revoke_all_tokens(self) -> RevokedTokens:
+        """Revokes every named token at once, and voids the site's invitations."""
+        return self._change("DELETE", "/v1/tokens", RevokedTokens)
 
     def tokens(self) -> Iterator[TokenView]:
         """Lists the named tokens, also those that have expired or been revoked."""

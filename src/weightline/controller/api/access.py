@@ -58,6 +58,9 @@ async def confine(api: Api, route: Route, viewer: Viewer, arguments: dict[str, A
     for name in _to_own(route, parts):
         if not viewer.owns(name):
             raise _not_its_own(name, viewer)
+    # A version that is new to this site may bring word of the team that owns it.
+    doubtful = (name for name in _versions(parts) if "/" in name and not viewer.owns(name))
+    await api.core.names.make_known(filter(viewer.may_use, doubtful))
     for version in _versions(parts):
         if not viewer.may_use(version):
             raise _not_its_own(version, viewer)

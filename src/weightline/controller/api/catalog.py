@@ -185,7 +185,7 @@ async def _recover_versions(api: Api, before: Collection[str]) -> views.NewGener
             if error.reason.code is not Code.CATALOG_UNAVAILABLE:
                 give_up_at = min(give_up_at, monotonic() + _ORIGIN_PATIENCE_S)
             await asyncio.sleep(RETRY_S)
-    await api.core.recovery.secure()
+    await api.core.recovery.try_to_secure()
     return _new_generation(api, before)
 
 

@@ -52,6 +52,7 @@ ACTIONS: dict[str, tuple[str, type | UnionType | None]] = {
     "set_team": ("team", commands.SetTeam),
     "make_token": ("token", commands.MakeToken),
     "revoke_token": ("revoke", commands.RevokeToken),
+    "revoke_all_tokens": ("revoke-all", commands.RevokeToken),
     "describe_site": ("describe-site", commands.DescribeSite),
     "invite_site": ("invite-site", commands.Invite),
     "join_sites": ("join-sites", None),

@@ -165,8 +165,10 @@ async def _change(
         await api.core.submit(command, key)
     else:
         await _submit_in_slices(api, command, key)
-    if not isinstance(command, SetDuty):
+    if isinstance(command, ForgetMachines):
         await api.core.recovery.secure()
+    elif not isinstance(command, SetDuty):
+        await api.core.recovery.try_to_secure()
     return Page(await api.pacer.collect(_rendered(api, dict.fromkeys(command.machines))))
 
 

@@ -1,12 +1,15 @@
 """Finds out who makes a call: by `tokens.toml`, by a named token, or on the word of a trusted site."""
 
+from collections import ChainMap
+from typing import Any
+
 from aiohttp import web
 
 from weightline.controller.api.connections import Connection, Forwarded
 from weightline.controller.api.viewer import Viewer
 from weightline.controller.core import Core
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.teams import TOKEN_PREFIX, NamedToken, Principal, hash_of
+from weightline.records.teams import NamedToken, Principal, hash_of
 
 
 class Principals:
@@ -38,7 +41,8 @@ class Principals:
         """Like `require`, but it also knows a token that has just been made through another controller."""
         if principal := self.of(request):
             return principal
-        if (token_of(request) or "").startswith(TOKEN_PREFIX):
+        # A caller may have made the secret itself, so nothing in it shows whether it is a named token's.
+        if token_of(request):
             await self._core.barrier()
         return self.require(request)
 
@@ -68,7 +72,7 @@ class Principals:
 
     def viewer(self, request: web.Request, team: str) -> Viewer:
         forwarded, known = forwarded_by(request), self._state.teams
-        return Viewer(team, forwarded.teams.union(known) if forwarded else known)
+        return Viewer(team, ChainMap[str, Any](known, dict.fromkeys(forwarded.teams)) if forwarded else known)
 
 
 def forwarded_by(request: web.Request) -> Forwarded | None:

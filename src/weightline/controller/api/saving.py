@@ -2,7 +2,7 @@
 
 A claim cannot be taken back, since it is what keeps a name's bytes through a restore. So whatever could
 refuse the version is checked before it, the call's key is reserved at the leader, and whoever meets a claim
-that was never committed commits it.
+that was never committed commits it. The origin may be set back, so a site also needs a majority's votes.
 """
 
 import asyncio
@@ -27,6 +27,7 @@ from weightline.records.manifests import Manifest, check_files
 from weightline.records.names import shown
 from weightline.records.parts import check_parts, in_order
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.teams import owner_of
 from weightline.records.versions import Terms
 from weightline.records.views import VersionBody
 
@@ -68,7 +69,9 @@ async def save_new(
     await api.core.survey.precede_save(version.rpartition(":")[0], terms.guests)
     cluster, now = api.core.catalog.cluster, time_of_save(api.state, version, api.core.now())
     member = site.name if site and not site.removed else ""
-    claim = Claim(manifest, body.gpus, body.warm, cluster, terms, member, now)
+    claim = Claim(
+        manifest, body.gpus, body.warm, cluster, terms, member, now, team=owner_of(version, api.state.teams)
+    )
     if base:
         bases = {patch.path: patch.bases for patch in body.patches}
         with_delta = replace(claim, delta=delta_of(manifest, base, await origin.entries(patches), bases))
@@ -93,10 +96,12 @@ async def save_new(
     if member and not await names.consult_register(version) and names.is_taken_by_another(claim):
         await origin.bucket.delete(version_key(version))
         await _give_way(api, version, hold)
+    if names.are_shared and not await names.quorum.agree_on(claim.taken):
+        await _give_way(api, version, hold)
     announcing = asyncio.create_task(names.announce(claim.taken))
     try:
         records = [origin.leave_note(version, cluster), names.registrar.enter(claim.taken)] if member else []
-        await together(origin.confirm_hold(version, hold), *records)
+        await together(origin.confirm_hold(version, hold), origin.keep_spare(claim), *records)
         await api.core.submit(claim.to_save(body.warm), key)
     except WeightlineError as error:
         if error.reason.code in (Code.VERSION_CONFLICT, Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE):

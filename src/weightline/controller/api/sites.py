@@ -37,7 +37,7 @@ async def describe_site(api: Api, body: OwnSiteBody, key: str | None) -> SiteVie
     if addresses is not None and not stated:
         addresses = home.addresses
     await api.core.submit(DescribeSite(home.blank_record(), body.name, body.region, addresses, stated), key)
-    await api.core.recovery.secure()
+    await api.core.recovery.try_to_secure()
     return await _own_view(api)
 
 

@@ -1,6 +1,10 @@
 """Calls about teams."""
 
+import asyncio
 from collections.abc import Iterable
+
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
@@ -34,9 +38,8 @@ async def set_team(api: Api, name: str, body: TeamBody, key: str | None) -> Team
     await api.core.survey.catch_up(Subjects(teams=(name,)))
     await api.core.submit(SetTeam(name, body.gpus, api.core.catalog.cluster), key)
     team = api.state.teams[name]
-    await api.core.recovery.secure()
-    await api.core.names.announce(team)
-    return team_views(api.state, [name])[0]
+    unheard, _ = await asyncio.gather(api.core.names.announce(team), api.core.recovery.secure())
+    return replace(team_views(api.state, [name])[0], unheard=tuple(sorted(unheard)) or UNSET)
 
 
 def team_views(state: CatalogState, names: Iterable[str]) -> list[TeamView]:

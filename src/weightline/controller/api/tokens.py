@@ -10,11 +10,22 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.principals import token_of
 from weightline.controller.api.routes import Lane, Routes
+from weightline.policy.sites.quorum import seat_of
 from weightline.records.commands import MakeToken, RevokeToken
 from weightline.records.joining import DAY_S
+from weightline.records.levels import LEVEL, require_format
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.teams import NamedToken, OriginPass, TokenBody, TokenView, hash_of, new_secret
+from weightline.records.teams import (
+    EVERY_TOKEN,
+    NamedToken,
+    OriginPass,
+    RevokedTokens,
+    TokenBody,
+    TokenView,
+    hash_of,
+    new_secret,
+)
 from weightline.records.views import Page
 
 routes = Routes()
@@ -40,9 +51,15 @@ async def make_token(api: Api, body: TokenBody, key: str | None) -> TokenView:
         )
     await api.require_upgrade("named tokens")
     secret = "" if body.sha256 else new_secret()
-    asked = NamedToken(body.sha256 or hash_of(secret), body.name, body.role, body.team or "")
+    await api.catch_up()
+    # A revocation that this site had missed would end the new token.
+    await api.core.names.hear_all()
+    asked = NamedToken(
+        body.sha256 or hash_of(secret), body.name, body.role, body.team or "", scope=_scope(api)
+    )
     await api.core.submit(MakeToken(asked, body.days and body.days * DAY_S), key)
-    return replace(await _announced(api, [api.state.tokens[asked.name]]), token=secret or UNSET)
+    made = api.state.tokens[asked.name]
+    return replace(_view(api, made), token=secret or UNSET, unheard=await _announce(api, [made]))
 
 
 @routes("DELETE /v1/tokens/{name}", "admin", Lane.WRITE)
@@ -50,12 +67,20 @@ async def revoke_token(api: Api, name: str, key: str | None) -> TokenView:
     """Revoke a token for good. The sites under `unheard` accept it until they can be reached again."""
     check_name("token", name)
     await api.require_upgrade("named tokens")
-    await api.core.submit(RevokeToken(name), key)
-    revoked = [each for each in api.state.tokens.values() if each.principal == name and each.revoked]
+    revoked, unheard = await _revoke(api, name, key)
     if not revoked:
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
-    view, _ = await asyncio.gather(_announced(api, revoked), api.core.recovery.secure())
-    return view
+    return replace(_view(api, max(revoked, key=_order)), unheard=unheard)
+
+
+@routes("DELETE /v1/tokens", "admin", Lane.WRITE)
+async def revoke_all_tokens(api: Api, key: str | None) -> RevokedTokens:
+    """Revoke every named token at once, and void this site's invitations. It is for after a theft."""
+    await api.catch_up()
+    require_format(api.core.catalog.format, LEVEL, "revoking every token")
+    await api.core.names.hear_all()
+    revoked, unheard = await _revoke(api, EVERY_TOKEN, key)
+    return RevokedTokens(tuple(sorted({token.principal for token in revoked})), unheard)
 
 
 @routes("GET /v1/origin-pass", "admin", Lane.READ, also=("publish",))
@@ -65,13 +90,24 @@ async def make_origin_pass(api: Api, request: web.Request) -> OriginPass:
     return OriginPass(api.core.origin_tokens.pass_for(token, api.core.now()) if token else None)
 
 
-async def _announced(api: Api, tokens: list[NamedToken]) -> TokenView:
-    """Tells the other sites of tokens of one name, and shows the latest.
+async def _revoke(api: Api, principal: str, key: str | None) -> tuple[list[NamedToken], tuple[str, ...]]:
+    await api.catch_up()
+    await api.core.submit(RevokeToken(principal, _scope(api), api.core.catalog.cluster), key)
+    revoked = [t for t in api.state.tokens.values() if t.revoked and principal in (t.principal, EVERY_TOKEN)]
+    unheard, _ = await asyncio.gather(_announce(api, revoked), api.core.recovery.secure())
+    return revoked, unheard
 
-    The teams go along, since a site that lacked one would take its versions for nobody's.
-    """
-    unheard = await api.core.names.announce(*api.state.teams.values(), *tokens)
-    return replace(_view(api, max(tokens, key=_order)), unheard=tuple(sorted(unheard)))
+
+async def _announce(api: Api, tokens: list[NamedToken]) -> tuple[str, ...]:
+    """The teams go along, since a site that lacked one would take its versions for nobody's."""
+    return tuple(sorted(await api.core.names.announce(*api.state.teams.values(), *tokens)))
+
+
+def _scope(api: Api) -> str:
+    """A fleet has the id of its founder, whose earlier tokens and revocations are therefore the fleet's."""
+    if (site := api.core.sites.me) is None:
+        return api.core.catalog.cluster
+    return seat_of(site) if site.removed else site.fleet
 
 
 def _order(token: NamedToken) -> str:

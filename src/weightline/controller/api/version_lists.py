@@ -35,6 +35,8 @@ class NamesWanted(Data):
     """Each of these sites names what it has saved itself, so the others need not."""
     hidden: frozenset[str] = frozenset()
     """The teams whose versions are left out."""
+    team: str = ""
+    """The caller's. All others are left out too, since the asking site may not have heard of each."""
 
 
 class ViewsWanted(Data):
@@ -59,7 +61,11 @@ async def page_of_versions(
     asked, names_at = list(filter(sites.is_reachable, peers)), dict[str, list[str]]()
     while len(names_at) < len(asked):
         names_at, failures = await ask_each(
-            sites, asked, NAMES, NamesWanted(after, limit + 1, frozenset(asked), hidden), ANSWER_S
+            sites,
+            asked,
+            NAMES,
+            NamesWanted(after, limit + 1, frozenset(asked), hidden, viewer.team),
+            ANSWER_S,
         )
         if failures:
             asked, names_at = list(names_at), {}
@@ -117,7 +123,8 @@ async def _names_for(api: Api, sender: Site, wanted: NamesWanted) -> list[str]:
     await api.catch_up()
     api.require_all_versions()
     others = wanted.asked & api.core.sites.others().keys()
-    usable = (name for name in api.names.after(Version, wanted.after) if not owner_of(name, wanted.hidden))
+    hidden = wanted.hidden.union(api.state.teams.keys() - {wanted.team} if wanted.team else ())
+    usable = (name for name in api.names.after(Version, wanted.after) if not owner_of(name, hidden))
     shown = _shown_to(sender, api, usable)
     names = (version.name if version and version.claimant.site not in others else None for version in shown)
     return await api.pacer.collect(names, lambda found: len(found) >= min(wanted.limit, MAX_PAGE_ITEMS + 1))
@@ -126,4 +133,11 @@ async def _names_for(api: Api, sender: Site, wanted: NamesWanted) -> list[str]:
 async def _views_for(api: Api, sender: Site, wanted: ViewsWanted) -> Page[VersionView]:
     names = [version.name for version in _shown_to(sender, api, wanted.names[:MAX_PAGE_ITEMS]) if version]
     page = await _views(api, names, wanted.files)
-    return replace(page, items=[replace(view, copies=0, keep=0, last_used_at=None) for view in page.items])
+    return replace(page, items=[_for_others(api, view) for view in page.items])
+
+
+def _for_others(api: Api, view: VersionView) -> VersionView:
+    """Without what holds only in this site."""
+    ruling = api.state.rulings.get(view.version)
+    retired, purged = bool(ruling), bool(ruling and ruling.purged)
+    return replace(view, copies=0, keep=0, last_used_at=None, retired=retired, purged=purged)

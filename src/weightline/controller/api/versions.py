@@ -71,7 +71,7 @@ async def warm_version(api: Api, version: str, body: views.WarmBody, key: str | 
         await api.require_upgrade("warming by label")
     await api.core.submit(WarmVersion(version, body.copies, body.keep, labels=labels), key)
     if body.keep:
-        await api.core.recovery.secure()
+        await api.core.recovery.try_to_secure()
     return api.render.version(api.version(version))
 
 

@@ -3,14 +3,14 @@
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.sites import membership
+from weightline.policy.sites import membership, quorum
 from weightline.policy.sites.membership import own_site
 from weightline.records import commands
 from weightline.records.catalog import Deletion
-from weightline.records.levels import SITES_LEVEL, require_format
+from weightline.records.levels import LEVEL, SITES_LEVEL, require_format
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.sites import UNNAMED, Invitation, Site
+from weightline.records.sites import UNNAMED, Invitation, Site, Standing
 
 
 def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
@@ -29,6 +29,8 @@ def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
             _admit(cache, command)
         case commands.RemoveSite():
             _remove(cache, command.name)
+        case commands.NoteBench():
+            _note_bench(cache, command)
 
 
 def _merge(cache: SchedulerCache, *sites: Site) -> None:
@@ -93,6 +95,20 @@ def _remove(cache: SchedulerCache, name: str) -> None:
     elif len(cache.state.sites) == 1:
         raise WeightlineError(Code.CONFLICT, f"{name} has joined no other site, so it has nothing to leave")
     cache.write(replace(site, removed=True))
+
+
+def _note_bench(cache: SchedulerCache, command: commands.NoteBench) -> None:
+    require_format(cache.format, LEVEL, "a majority of sites")
+    state, own, bench = cache.state, cache.site, command.bench
+    if own is None or (bench, command.generation) != (quorum.bench_of(state.sites), cache.generation):
+        raise WeightlineError(Code.CONFLICT, "the sites have changed meanwhile, or this one was restored")
+    earlier, seat = quorum.benches_in(state, cache.generation), quorum.seat_of(own)
+    for name in sorted(state.standings.keys() - {seat}):
+        cache.write(Deletion(Standing, name))
+    if command.is_caught_up:
+        cache.write(Standing(seat, cache.generation, (bench,)))
+    elif earlier and earlier[-1] != bench:
+        cache.write(Standing(seat, cache.generation, (*earlier, bench)))
 
 
 def check_trusted(own: Site | None, action: str) -> Site:

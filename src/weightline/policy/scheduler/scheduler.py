@@ -357,7 +357,7 @@ class Scheduler:
                 self._pods.allow(command.access)
             case commands.MergeSites() | commands.DescribeSite() | commands.RemoveSite():
                 membership.apply(cache, command)
-            case commands.Invite() | commands.AdmitSite():
+            case commands.Invite() | commands.AdmitSite() | commands.NoteBench():
                 membership.apply(cache, command)
             case _:
                 assert_never(command)

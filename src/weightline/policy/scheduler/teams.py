@@ -4,11 +4,23 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.records.catalog import Deletion
 from weightline.records.commands import MakeToken, RevokeToken, SetTeam
+from weightline.records.levels import LEVEL, require_format
 from weightline.records.names import shown
 from weightline.records.ordering import place_after
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.teams import MAX_LIVE_TOKENS, MAX_TEAMS, NamedToken, Team
+from weightline.records.sites import Invitation
+from weightline.records.teams import (
+    EVERY_TOKEN,
+    MAX_LIVE_TOKENS,
+    MAX_TEAMS,
+    NamedToken,
+    Revocation,
+    Revocations,
+    Team,
+    latest_of,
+)
 
 
 def set_team(cache: SchedulerCache, command: SetTeam) -> None:
@@ -35,23 +47,38 @@ def make_token(cache: SchedulerCache, command: MakeToken) -> None:
         raise WeightlineError(Code.CONFLICT, "that secret has been used before; make another", "token_exists")
     if len(live) >= MAX_LIVE_TOKENS:
         raise WeightlineError(Code.TOO_LARGE, f"a fleet may have {MAX_LIVE_TOKENS:,} valid tokens")
-    # The clock of an earlier revocation may have been ahead of this one.
+    # Sites of 0.7.0 go by the times, and an earlier revocation's clock may have been ahead of this one.
     made_at = max([now, *(each.revoked_at for each in _called(cache, token.principal))])
     expires_at = None if command.valid_s is None else now + command.valid_s
-    cache.write(replace(token, made_at=made_at, expires_at=expires_at))
+    seen = _revocations(cache, token.principal, EVERY_TOKEN)
+    cache.write(replace(token, made_at=made_at, expires_at=expires_at, seen=seen))
 
 
 def revoke_token(cache: SchedulerCache, command: RevokeToken) -> None:
     """Sites that were cut apart may each have made one of that name."""
-    if not (tokens := _called(cache, command.principal)):
+    tokens = _called(cache, command.principal)
+    if command.principal == EVERY_TOKEN:
+        require_format(cache.format, LEVEL, "revoking every token")
+        for name in list(cache.state.invitations):
+            cache.write(Deletion(Invitation, name))
+    elif not tokens:
         message = f"there is no token called {shown(command.principal)}; `weightline tokens` lists them"
         if len(cache.state.sites) > 1:
             message += ". A site that cannot be reached may have one, so revoke that there"
         raise WeightlineError(Code.NOT_FOUND, message, "unknown_token")
+    by = f"{command.cluster}/{cache.generation}"
+    count = max((each.count for each in _revocations(cache, command.principal) if each.by == by), default=0)
+    revocation = Revocation(command.principal, command.scope, by, count + 1)
     for token in tokens:
         if not token.revoked or token is tokens[-1]:
-            cache.write(replace(token, revoked=True, revoked_at=max(cache.now, token.revoked_at)))
+            at, revocations = max(cache.now, token.revoked_at), latest_of((*token.revocations, revocation))
+            cache.write(replace(token, revoked=True, revoked_at=at, revocations=revocations))
 
 
 def _called(cache: SchedulerCache, principal: str) -> list[NamedToken]:
-    return [each for each in cache.state.tokens.values() if each.principal == principal]
+    return [each for each in cache.state.tokens.values() if principal in (each.principal, EVERY_TOKEN)]
+
+
+def _revocations(cache: SchedulerCache, *principals: str) -> Revocations:
+    known = (each for token in cache.state.tokens.values() for each in token.revocations)
+    return latest_of(each for each in known if each.principal in principals)

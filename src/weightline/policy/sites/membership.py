@@ -120,7 +120,9 @@ def admission(known: Mapping[str, Site], invitation: Invitation | None, applican
         raise WeightlineError(
             Code.TOO_LARGE, f"a fleet has at most {MOST_SITES:,} names; reuse a removed site's"
         )
-    return replace(site, tenure=old.tenure + 1 if old else 0)
+    # It is the junior site, whatever its clock says.
+    since = max([site.since, *(each.since + 0.001 for each in known.values() if not each.guest)])
+    return replace(site, tenure=old.tenure + 1 if old else 0, since=since)
 
 
 def check_free(known: Mapping[str, Site], site: Site) -> None:

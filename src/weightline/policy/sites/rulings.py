@@ -10,7 +10,6 @@ from msgspec.structs import astuple
 
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.rulings import Fact, Ruling, Taken
-from weightline.records.versions import Version
 
 SHELVES = 64
 TRUSTED = ""
@@ -18,7 +17,7 @@ TRUSTED = ""
 
 
 class RulingIndex:
-    """Sorts a catalog's rulings onto shelves, each with a checksum. A retired version counts as a ruling."""
+    """Sorts a catalog's rulings onto shelves, each with a checksum."""
 
     def __init__(self) -> None:
         self.contested: set[str] = set()
@@ -29,11 +28,9 @@ class RulingIndex:
 
     def follow(self, state: CatalogState, transitions: Iterable[Transition]) -> None:
         for old, new in transitions:
-            if isinstance(record := new or old, Version | Ruling):
+            if isinstance(record := new or old, Ruling):
                 name, number = record.name, _shelf_of(record.name)
-                ruling, version = state.rulings.get(name), state.versions.get(name)
-                if version and version.retired:
-                    ruling = Ruling(name, guests=version.terms.guests).merged(ruling)
+                ruling = state.rulings.get(name)
                 for each in filter(None, (self._shelves[number].pop(name, None), ruling)):
                     for hearer in (TRUSTED, *each.guests):
                         self._sums[hearer][number] ^= _checksum(each)
@@ -72,4 +69,6 @@ def _shelf_of(name: str) -> int:
 
 
 def _checksum(record: Ruling | Fact) -> int:
-    return int.from_bytes(blake2b(msgpack.encode(astuple(record)), digest_size=8).digest())
+    # Sites of 0.7.0 must get the same sum for a saved name, or they would be sent every name again and again.
+    fields = astuple(record)[:-1] if type(record) is Taken and not record.tentative else astuple(record)
+    return int.from_bytes(blake2b(msgpack.encode(fields), digest_size=8).digest())

@@ -1,4 +1,4 @@
-"""A revocation ends each token that its name has had so far, wherever that turns up, and no later one."""
+"""A revocation ends each token of its name that was made unaware of it, whatever the clocks say."""
 
 import pytest
 
@@ -9,11 +9,11 @@ from weightline.etcd.lasting import Enrolled, Lasting
 from weightline.etcd.reconciling import reconcile
 from weightline.policy.state import CatalogState
 from weightline.records.commands import HearRulings, MakeToken, RegisterAgent, RevokeToken
-from weightline.records.teams import NamedToken
+from weightline.records.teams import EVERY_TOKEN, NamedToken
 
 
-def make(site: QueueFleet, secret: str, name: str = "ci") -> None:
-    assert not site.submit(MakeToken(NamedToken(secret, name, "start"), None)).refusal
+def make(site: QueueFleet, secret: str, name: str = "ci", scope: str | None = "fleet") -> None:
+    assert not site.submit(MakeToken(NamedToken(secret, name, "start", scope=scope), None)).refusal
 
 
 def tell(teller: QueueFleet, hearer: QueueFleet) -> None:
@@ -25,22 +25,49 @@ def valid(state: CatalogState) -> set[str]:
 
 
 @pytest.mark.parametrize("rotator_tells_first", [False, True])
-def test_it_ends_a_token_that_its_site_had_yet_to_hear_of(rotator_tells_first):
+@pytest.mark.parametrize(
+    ("scope", "ahead_s"), [("fleet", 0), ("fleet", 120), pytest.param(None, 0, id="0.7.0")]
+)
+def test_it_ends_a_token_that_its_site_had_yet_to_hear_of(rotator_tells_first, scope, ahead_s):
     rotator, revoker = sites = QueueFleet(1), QueueFleet(1)
-    make(rotator, "old")
+    make(rotator, "old", scope=scope)
     tell(rotator, revoker)
-    rotator.submit(RevokeToken("ci"))
-    make(rotator, "new")
-    make(rotator, "unrelated", "other")
+    rotator.run(ahead_s)
+    rotator.submit(RevokeToken("ci", "fleet", "rotator"))
+    make(rotator, "new", scope=scope)
+    make(rotator, "unrelated", "other", scope)
     revoker.run(60)
-    revoker.submit(RevokeToken("ci"))
+    revoker.submit(RevokeToken("ci", "fleet", "revoker"))
     first, second = sites if rotator_tells_first else reversed(sites)
     for teller, hearer in (first, second), (second, first):
         tell(teller, hearer)
         assert valid(hearer.catalog) - {"unrelated"} == set()
-    make(rotator, "by a clock that is behind")
+    make(rotator, "by a clock that is behind", scope=scope)
     tell(rotator, revoker)
     assert valid(revoker.catalog) == valid(rotator.catalog) == {"unrelated", "by a clock that is behind"}
+
+
+def test_it_spares_a_namesake_in_a_fleet_that_its_cluster_joins_later():
+    member, joiner = QueueFleet(1), QueueFleet(1)
+    make(member, "the fleet's")
+    joiner.run(60)
+    make(joiner, "a trial", scope="alone")
+    joiner.submit(RevokeToken("ci", "alone", "joiner"))
+    tell(joiner, member)
+    tell(member, joiner)
+    assert valid(member.catalog) == valid(joiner.catalog) == {"the fleet's"}
+
+
+def test_revoking_all_also_ends_what_another_site_makes_meanwhile():
+    revoker, other = QueueFleet(1), QueueFleet(1)
+    make(revoker, "stolen")
+    tell(revoker, other)
+    revoker.submit(RevokeToken(EVERY_TOKEN, "fleet", "revoker"))
+    make(other, "the thief's next", "spare")
+    make(revoker, "afterwards")
+    tell(other, revoker)
+    tell(revoker, other)
+    assert valid(revoker.catalog) == valid(other.catalog) == {"afterwards"}
 
 
 def test_it_ends_a_token_that_only_a_backup_has():

@@ -1,0 +1,128 @@
+"""The copies of a cluster's lasting facts at the origin. A guest has a trusted site keep its own there."""
+
+from collections.abc import Callable, Collection
+from functools import reduce
+from typing import TypeVar
+
+from weightline.common import checked_json
+from weightline.etcd import lasting
+from weightline.etcd.lasting import Lasting
+from weightline.origin import layout
+from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.listing import read_listed, whole_sizes
+from weightline.origin.tasks import in_parallel
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import Site
+from weightline.sites import Call, Sites
+from weightline.sites.calls import MAX_BODY_BYTES
+from weightline.sites.peers import nearest_trusted, shares_names
+
+Q = TypeVar("Q")
+R = TypeVar("R")
+
+_LISTINGS = 10
+_COPIES = 2
+"""A cluster may have only one controller, and one damaged object must not undo a revocation."""
+
+KEEP = Call("keep_facts", Lasting, bool, from_guests=True)
+RECALL = Call("recall_facts", str, Lasting, from_guests=True)
+
+
+class LastingLists:
+    """Guests' lists lie apart from those of other clusters, so nobody else ever believes them."""
+
+    def __init__(self, bucket: Bucket, sites: Sites) -> None:
+        self._bucket = bucket
+        self._sites = sites
+        sites.serve(KEEP, self._keep_for)
+        sites.serve(RECALL, self._recall_for)
+
+    async def read(
+        self, clusters: Collection[str] | None = None, but: Collection[str] = ()
+    ) -> dict[str, Lasting]:
+        """The facts of those clusters, or of all but some, by their ids."""
+
+        def is_wanted(key: str) -> bool:
+            return (owner := key.split("/")[2]) not in but and (clusters is None or owner in clusters)
+
+        return await self._read(layout.CATALOGS, is_wanted)
+
+    async def write(self, controller: str, facts: Lasting) -> None:
+        await self._write(f"{layout.CATALOGS}/{facts.cluster}/{controller}", facts)
+
+    async def read_as_guest(self, cluster: str) -> Lasting:
+        try:
+            return await self._ask_any(RECALL, cluster) or Lasting()
+        except WeightlineError as error:
+            if error.reason.cause != "upgrade_unfinished":
+                raise
+            return Lasting()  # All the trusted sites run 0.7.0, so none has kept anything.
+
+    async def write_as_guest(self, facts: Lasting) -> None:
+        await self._ask_any(KEEP, facts)
+
+    async def _ask_any(self, call: Call[Q, R], message: Q) -> R | None:
+        """None if this guest is in no fleet, and so has only its own disks."""
+        failures = []
+        for peer in nearest_trusted(self._sites) if shares_names(self._sites) else ():
+            try:
+                return await self._sites.ask(peer, call, message)
+            except WeightlineError as error:
+                failures.append(error)
+        if failures:
+            raise min(failures, key=lambda error: error.reason.cause == "upgrade_unfinished")
+        return None
+
+    async def _keep_for(self, guest: Site, facts: Lasting) -> bool:
+        await self._write(_folder_of(guest), facts, MAX_BODY_BYTES)
+        return True
+
+    async def _recall_for(self, guest: Site, cluster: str) -> Lasting:
+        return (await self._read(_folder_of(guest), lambda _: True)).get(cluster, Lasting())
+
+    async def _read(self, folder: str, is_wanted: Callable[[str], bool]) -> dict[str, Lasting]:
+        lists: dict[str, Lasting] = {}
+        read: set[str] = set()
+        # A live cluster writes a longer list and then deletes the old one, perhaps just after it was listed.
+        for _ in range(_LISTINGS):
+            sizes = await whole_sizes(self._bucket, folder)
+            keys = [key for key in sizes if key not in read and is_wanted(key)]
+            found = await in_parallel(self._download, [(key, sizes[key]) for key in keys])
+            read.update(keys)
+            for facts in found:
+                if facts and facts.cluster:
+                    lists[facts.cluster] = lists.get(facts.cluster, Lasting()).merged(facts)
+            if None not in found:
+                return lists
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"the lists in {folder} keep changing; try again")
+
+    async def _write(self, folder: str, facts: Lasting, most_bytes: int | None = None) -> None:
+        """Under new keys, since the origin replaces no object. The old list may be the longer one."""
+        bucket = self._bucket
+        try:
+            old = await bucket.sizes(folder)
+            found = await in_parallel(self._download, list(old.items()))
+            merged = reduce(Lasting.merged, [*filter(None, found), facts], Lasting())
+            if found.count(merged) >= _COPIES:
+                return
+            content = checked_json.encode(merged)
+            if most_bytes and len(content) > most_bytes:
+                raise WeightlineError(Code.TOO_LARGE, f"a guest's list holds at most {most_bytes:,} bytes")
+            keys = [f"{folder}/{layout.new_id()}.json" for _ in range(_COPIES)]
+            await in_parallel(lambda key: bucket.put(key, content), keys)
+            await in_parallel(bucket.delete, old)
+        except Gone:
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{bucket.access.url} answers 404") from None
+
+    async def _download(self, listed: tuple[str, int]) -> Lasting | None:
+        """None if it has been deleted. One that is damaged counts as empty."""
+        if (content := await read_listed(self._bucket, *listed)) is None:
+            return None
+        try:
+            return lasting.decode(content)
+        except ValueError:
+            return Lasting()
+
+
+def _folder_of(guest: Site) -> str:
+    return f"{layout.FLEETS}/{guest.fleet}/guests/{guest.name}.{guest.tenure}"

@@ -1,0 +1,82 @@
+"""What a join must settle about versions: whom they admit, and which of them are retired for all."""
+
+from collections.abc import Callable
+
+from weightline.origin import layout
+from weightline.origin.listing import whole_sizes
+from weightline.origin.store import Origin
+from weightline.records.catalog import STILL_RECOVERING
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import Ruling
+from weightline.records.versions import Version
+from weightline.sites.calls import Call
+from weightline.sites.fleet import Sites
+from weightline.sites.peers import ask_each, listed, nearest_trusted
+from weightline.sites.rulings import Hearsay
+
+ANSWER_S = 4.0
+
+ADMITS = Call("admits_guest", str, bool)
+
+
+class Newcomers:
+    def __init__(
+        self, sites: Sites, origin: Origin, hearsay: Hearsay, cluster_ids: Callable[[], set[str]]
+    ) -> None:
+        self._sites = sites
+        self._catalog = sites.home.catalog
+        self._origin = origin
+        self._hearsay = hearsay
+        self._cluster_ids = cluster_ids
+        sites.serve(ADMITS, lambda _, guest: self._admits(guest))
+        sites.joining.require_unadmitted = self._require_unadmitted
+        sites.joining.declare_retirements = self._declare_retirements
+
+    async def _require_unadmitted(self, guest: str) -> None:
+        """For a guest that chooses its own name, which must not give it what was meant for another."""
+        answers, silent = await ask_each(self._sites, nearest_trusted(self._sites), ADMITS, guest, ANSWER_S)
+        if silent or any(answers.values()) or await self._admits(guest) or await self._claim_admits(guest):
+            doubt = f"{listed(silent)} cannot say whether " if silent else ""
+            message = f"{doubt}a version admits {guest}; ask for `weightline site invite {guest} --guest`"
+            raise WeightlineError(Code.CONFLICT, message, "invitation_differs")
+
+    async def _admits(self, guest: str) -> bool:
+        await self._catalog.barrier(ANSWER_S)
+        if self._catalog.recovering:
+            raise WeightlineError.of(STILL_RECOVERING)
+        return any(guest in version.terms.guests for version in self._catalog.state.versions.values())
+
+    async def _claim_admits(self, guest: str) -> bool:
+        """A guest can get any version at the origin, also one that no present site has imported."""
+        beyond = await self._origin.saved_beyond(set(self._catalog.state.versions), note_damage=False)
+        return any(guest in each.claim.terms.guests for each in beyond)
+
+    async def _declare_retirements(self, of_all: bool) -> None:
+        """Turns what this cluster has retired on its own into rulings, for the sites that it is to have.
+
+        A founder's retirements are all the fleet's. Any other cluster speaks only for versions that were
+        nobody's but its own, and for those whose files are gone.
+        """
+        state, own = self._catalog.state, self._cluster_ids()
+        retired = [
+            version
+            for name, version in state.versions.items()
+            if version.retired and (name not in state.rulings or version.purged > state.rulings[name].purged)
+        ]
+        if not retired:
+            return
+        keys = await whole_sizes(self._origin.bucket, layout.VERSIONS)
+        savers, had_others = layout.savers_in(keys), len(state.sites) > 1
+
+        def is_gone(version: Version) -> bool:
+            return version.purged and layout.purged_key(version.name) in keys
+
+        def is_own(version: Version) -> bool:
+            clusters = {version.claimant.cluster, *savers.get(layout.version_key(version.name), ())}
+            return clusters <= own and not (had_others and version.claimant.site)
+
+        await self._hearsay.record_rulings(
+            Ruling(version.name, purged=is_gone(version), guests=version.terms.guests)
+            for version in retired
+            if of_all or is_own(version) or is_gone(version)
+        )

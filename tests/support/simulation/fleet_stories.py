@@ -1,0 +1,212 @@
+"""Short stories of simulated sites, each with one order of faults that chance would seldom find."""
+
+import asyncio
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from types import SimpleNamespace
+
+from tests.support.simulation.clusters import simulate_surroundings
+from tests.support.simulation.fleets import SimulatedSite
+from tests.support.simulation.names import SharedNames
+from tests.support.simulation.world import play
+from weightline.controller.api import access, teams, tokens
+from weightline.controller.api import versions as calls
+from weightline.controller.api.context import Api
+from weightline.controller.api.sites import join_sites
+from weightline.controller.api.viewer import Viewer
+from weightline.origin import layout
+from weightline.records import commands
+from weightline.records.reasons import WeightlineError
+from weightline.records.site_views import JoinBody
+from weightline.records.teams import TeamBody, TokenBody, hash_of
+from weightline.records.views import VersionBody, VersionView
+
+Story = Callable[[SharedNames], Awaitable[None]]
+STORIES: dict[str, Story] = {}
+
+
+def story(told: Story) -> Story:
+    STORIES[told.__name__] = told
+    return told
+
+
+def tell(name: str) -> None:
+    class World(SharedNames):
+        async def run(self) -> None:
+            simulate_surroundings(self.rng)
+            self.now = asyncio.get_running_loop().time
+            await STORIES[name](self)
+
+    with tempfile.TemporaryDirectory(prefix="weightline-story-") as folder:
+        play(World(0, Path(folder)), name)
+
+
+async def _sites(world: SharedNames, names: str) -> list[SimulatedSite]:
+    sites = [await world.fleet.add(name, guest=name == "g", machines=0) for name in names]
+    await asyncio.sleep(5)
+    return sites
+
+
+async def _cause_of(call: Awaitable[object]) -> str | None:
+    try:
+        await call
+    except WeightlineError as error:
+        return error.reason.cause or error.reason.code.value
+    return None
+
+
+async def _view(site: SimulatedSite, name: str) -> VersionView:
+    return await site.call(lambda api: calls.get_version(api, name, SimpleNamespace(headers={})))
+
+
+async def _lose_everything(site: SimulatedSite, backup: bytes) -> None:
+    site.lose_disks(site.controllers)
+    await asyncio.sleep(1)
+    await site.restore(backup)
+    await asyncio.sleep(10)
+    assert site.is_whole
+
+
+@story
+async def what_a_removed_site_withdraws_stays_its_own(world: SharedNames) -> None:
+    a, b, c = await _sites(world, "abc")
+    await world.save(a, "m:1", b"the fleet's")
+    await _view(c, "m:1")
+    await world.fleet.remove("c", by="a")
+    await asyncio.sleep(5)
+    await world.save(c, "own:1", b"its own")
+    await c.call(lambda api: calls.retire_version(api, "own:1", calls.ForceQuery(), None))
+    await c.call(lambda api: calls.retire_version(api, "m:1", calls.ForceQuery(), None))
+    await c.call(lambda api: calls.purge_version(api, "m:1", calls.ForceQuery(), None))
+    await world.fleet.join(c, await world.fleet.invite("a", "c"))
+    await asyncio.sleep(10)
+    world.fleet.cut("a")
+    world.store.is_away = True
+    fleets, own = await _view(b, "m:1"), await _view(b, "own:1")
+    assert (fleets.retired, fleets.purged, own.retired) == (False, False, True)
+
+
+@story
+async def a_nameless_guest_takes_no_name_that_a_claim_admits(world: SharedNames) -> None:
+    _, b = await _sites(world, "ab")
+    body = VersionBody((world._upload("x", b"x"),), warm=0, allow_guest=("partner",))
+    await b.call(lambda api: calls.save_version(api, "m:1", body, None))
+    await world.fleet.remove("b", by="a")
+    await (guest := SimulatedSite("partner", world.fleet)).open()
+    token = str(await world.fleet.invite("a", "", guest=True))
+    joining = guest.call(lambda api: join_sites(api, JoinBody(token=token, name="partner")))
+    assert await _cause_of(joining) == "invitation_differs"
+    await guest.call(lambda api: join_sites(api, JoinBody(token=token, name="another")))
+
+
+@story
+async def a_revocation_is_acknowledged_only_once_it_would_last(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    await a.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    backup, world.store.is_away = await a.back_up(), True
+    assert await _cause_of(a.call(lambda api: tokens.revoke_token(api, "ci", None))) == "not_yet_lasting"
+    assert not await a.call(lambda api: api.principals.look_up("ci"))
+    world.store.is_away = False
+    await a.insist(lambda core: tokens.revoke_token(a.api_of(core), "ci", None))
+    await _lose_everything(a, backup)
+    assert not await a.call(lambda api: api.principals.look_up("ci"))
+
+
+@story
+async def a_restarted_controller_knows_a_token_with_any_secret(world: SharedNames) -> None:
+    async def identify(api: Api) -> str:
+        api.principals._file = SimpleNamespace(role_of=lambda _: None)
+        request = SimpleNamespace(headers={"Authorization": "Bearer home-made"}, protocol=None)
+        return (await api.principals.identify(request)).name
+
+    (a,) = await _sites(world, "a")
+    body = TokenBody("ci", "admin", sha256=hash_of("home-made"))
+    await a.call(lambda api: tokens.make_token(api, body, None))
+    await a.lose_power(1)
+    assert await _cause_of(a.call(identify)) != "unauthorized"
+
+
+@story
+async def a_guests_restore_repeats_what_it_has_forgotten(world: SharedNames) -> None:
+    _, guest = await _sites(world, "ag")
+    await guest.submit(commands.EnrolMachine("m0", "key"))
+    backup = await guest.back_up()
+    await guest.confirm(commands.ForgetMachines(("m0",)))
+    await _lose_everything(guest, backup)
+    assert guest.state.enrolments["m0"].revoked == ("key",)
+
+
+@story
+async def a_version_brings_its_team_to_a_site_that_is_cut_off(world: SharedNames) -> None:
+    async def read_as_ads(api: Api) -> None:
+        route = SimpleNamespace(takes=(), path="/v1/versions/", method="GET", role="read")
+        await access.confine(api, route, Viewer("ads", api.state.teams), {"version": "search/m:1"})
+
+    a, b = await _sites(world, "ab")
+    world.fleet.cut("b", origin=False)
+    assert (await a.call(lambda api: teams.set_team(api, "search", TeamBody(), None))).unheard == ("b",)
+    await world.save(a, "search/m:1", b"secret")
+    assert await _cause_of(b.call(read_as_ads)) == "not_its_own"
+
+
+@story
+async def a_restore_outlasts_the_loss_of_either_record_of_a_version(world: SharedNames) -> None:
+    (a,), objects = await _sites(world, "a"), world.store.objects
+    backup, names = await a.back_up(), ["gone:1", "rotten:1", "spare:1"]
+    for name in names:
+        await world.save(a, name, name.encode())
+    gone, rotten, spare = map(layout.version_key, names)
+    del objects[gone], objects[layout.spare_key(spare)]
+    objects[rotten] = objects[rotten].replace(b'"x"', b'"y"')
+    await _lose_everything(a, backup)
+    assert sorted(a.state.versions) == names
+    world._check_catalogs()
+
+
+@story
+async def a_claim_that_no_majority_has_recorded_is_shown_to_nobody(world: SharedNames) -> None:
+    a, b, _ = await _sites(world, "abc")
+    backup, claim = dict(world.store.objects), a.leader.core.origin.claim
+
+    async def claim_and_lose_touch(wanted: layout.Claim) -> layout.Claim:
+        world.fleet.cut("a", origin=False)
+        return await claim(wanted)
+
+    for controller in a.controllers:
+        controller.core.origin.claim = claim_and_lose_touch
+    assert await _cause_of(world.save(a, "m:1", b"first")) == "no_majority"
+    assert await _cause_of(_view(a, "m:1")) == "import_failed"
+    await _lose_everything(a, await a.back_up())
+    assert await _cause_of(_view(a, "m:1")) == "import_failed"
+    world.store.objects = backup
+    await world.save(b, "m:1", b"other")
+    world.fleet.heal()
+    await asyncio.sleep(10)
+    await world.show(a, "m:1")
+    assert not a.state.taken["m:1"].is_contested
+
+
+@story
+async def a_name_that_clusters_saved_differently_before_they_joined_starts_nowhere(
+    world: SharedNames,
+) -> None:
+    a, b = sites = await _sites(world, "ab")
+    await a.add_machine()
+    await world.fleet.remove("b", by="a")
+    await asyncio.sleep(5)
+    backup, world.names = dict(world.store.objects), ["m:1"]
+    await world.save(a, "m:1", b"first")
+    await world.start(a, "m:1")
+    world.store.objects = backup
+    del world.stories["m:1"]
+    await world.save(b, "m:1", b"other")
+    await world.fleet.join(b, await world.fleet.invite("a", "b"))
+    await asyncio.sleep(10)
+    for site in sites:
+        assert "m:1" in str(site.leader.core._hearsay.notices())
+        for call in (world.start, world.scale):
+            assert await _cause_of(call(site, "m:1")) == "version_conflict"
+    assert [start.state for start in a.state.starts.values()] == ["running"]
+    await world.retire(a, "m:1", forcing=0)
+    await world._until(lambda: [each for site in sites for each in site.leader.core._hearsay.notices()])
