@@ -76,8 +76,8 @@ def wishes_changed(state: CatalogState, transitions: Iterable[Transition]) -> It
 def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: int) -> CustodyOrders:
     """It takes time in proportion to the machine's copies, so keep it until `leases_changed` names that."""
     inventory = state.inventories.get(machine)
-    names = dict.fromkeys((*inventory.versions, *inventory.remains, *inventory.begun) if inventory else ())
-    held, last, sole, evictable, guarded, prove = [], [], [], [], [], []
+    names = dict.fromkeys((*inventory.versions, *inventory.unlisted) if inventory else ())
+    held, last, sole, evictable, guarded, prove, thin = [], [], [], [], [], [], []
     reads: dict[str, Read] = {}
     for record in filter(None, map(state.custody.get, names | state.custody_on.get(machine, {}))):
         name, is_current = record.name, record.generation == generation
@@ -87,13 +87,15 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
             sole += [name] * record.sole
             if own.read and is_current:
                 reads[name] = own.read
-        elif record.covered and is_current:
+        elif record.marks_others and is_current:
             evictable.append(name)
         else:
             guarded.append(name)
+            thin += [name] * (record.covered and is_current)
         if machine in record.proving:
             prove.append(name)
-    retired = [version for version in map(state.holdable, names) if version and version.retired]
+    versions = list(filter(None, map(state.holdable, names)))
+    retired = [version for version in versions if version.retired]
     deltas = (*inventory.deltas, *filter(is_delta, inventory.begun)) if inventory else ()
     spent = (name for name in deltas if (made := state.versions.get(version_of(name))) and made.purged)
     return CustodyOrders(
@@ -107,6 +109,8 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
         tuple(version.name for version in retired),
         (*(version.name for version in retired if version.purged), *spent),
         room_bytes,
+        tuple(thin),
+        tuple(version.name for version in versions if version.origin_broken and not version.purged),
     )
 
 
@@ -121,10 +125,13 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
             machines[record.machine] = None
         elif isinstance(record, Version):
             concerns_all = record.retired or (isinstance(old, Version) and old.retired)
+            concerns_all |= record.origin_broken != (isinstance(old, Version) and old.origin_broken)
         elif isinstance(record, Custody):
             both = [each for each in (old, new) if isinstance(each, Custody)]
             machines |= {name: None for each in both for name in (*each.machines, *each.proving)}
-            concerns_all = len(both) == 1 or len({(each.covered, each.generation) for each in both}) > 1
+            concerns_all = (
+                len(both) == 1 or len({(each.covered, each.thin, each.generation) for each in both}) > 1
+            )
         if record and concerns_all:
             for name in copy_names(record) if isinstance(record, Version) else [record.name]:
                 machines |= state.holders.get(name, {}) | state.remains_on.get(name, {})

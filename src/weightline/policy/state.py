@@ -208,6 +208,10 @@ class CatalogState:
             found = found | holders.get(other, {})
         return found
 
+    def writing_back(self, name: str) -> dict[str, None]:
+        """The machines whose copies of it are verified, and have yet to reach their disks."""
+        return {machine: None for machine in self.unsynced_on if name in self.inventories[machine].unsynced}
+
     def rebuild_on(self, machine: str, copy: str) -> Rebuild | None:
         """From the nearest base that the machine holds, even if it has yet to write it all to its disk."""
         for way in self.lineage.ways(copy):
@@ -422,9 +426,9 @@ class CatalogState:
         self.unsynced_on.pop(machine, None)
         if new and new.unsynced:
             self.unsynced_on[machine] = None
-        for version in (*old.remains, *old.begun) if old else ():
+        for version in old.unlisted if old else ():
             self.remains_on[version].pop(machine, None)
-        for version in (*new.remains, *new.begun) if new else ():
+        for version in new.unlisted if new else ():
             self.remains_on[version][machine] = None
         for delta in old.deltas if old else ():
             del self.delta_holders[delta][machine]

@@ -35,11 +35,18 @@ class Custody(Data, tag="custody"):
     """Of the catalog. What a backup says of soundness counts for nothing."""
     custodians: tuple[Custodian, ...]
     covered: bool = False
-    """A sound custodian answers and stays, so every other copy is marked as evictable."""
+    """A sound custodian answers and stays, so no other copy needs a read before it goes."""
     proving: tuple[str, ...] = ()
     """Machines that want to give up their copies and that no holder can relieve. The origin is to be read."""
     sole: bool = False
     """There is one custodian, and no other holder could take over from it."""
+    thin: bool = False
+    """Fewer than three such custodians cover it, and none has just read its copy."""
+
+    @property
+    def marks_others(self) -> bool:
+        """Whether the other copies may go with no check at all."""
+        return self.covered and not self.thin
 
     @property
     def machines(self) -> list[str]:
@@ -71,6 +78,10 @@ class CustodyOrders(Data):
     """These are to go as soon as they may."""
     room_bytes: int = 0
     """The size of the largest version that a start could ask for."""
+    thin: tuple[str, ...] = ()
+    """Those of `guarded` that may go after a look at the origin, while the orders are recent."""
+    broken: tuple[str, ...] = ()
+    """The origin is known to have lost or damaged these, which a look might not show."""
 
 
 class CustodyReport(Data):

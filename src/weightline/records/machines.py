@@ -163,6 +163,11 @@ class Inventory(Data, tag="inventory"):
         """Every version of which good files would go with the machine."""
         return (*self.versions, *self.unsynced, *self.remains)
 
+    @property
+    def unlisted(self) -> tuple[str, ...]:
+        """The versions of which it has something on its disk, but no copy."""
+        return (*self.remains, *self.begun, *self.latent)
+
     def outlasts_reboot(self, version: str) -> bool:
         """For one of `versions` or `unsynced`."""
         return version in self.restorable if version in self.in_memory else version not in self.unsynced

@@ -4,6 +4,9 @@ import math
 
 from weightline.records.base import Data
 
+FRESH_S = 5.0
+"""A look or a read ends only once every file has been seen within this time, however long it took."""
+
 
 class Attempt(Data):
     """Somebody needs to know that the origin has some files. It asks for a turn, or says how that went."""
@@ -31,3 +34,5 @@ class Turn(Data):
     """Another's read counts for it, and for so much longer."""
     lost: tuple[str, ...] = ()
     """For a guest: the SHA-256s that the origin lacks."""
+    age_s: float = 0.0
+    """For one that takes another site's word: every file has been seen within this time."""

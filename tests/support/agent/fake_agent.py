@@ -129,6 +129,8 @@ class FakeAgent:
     wrong_deltas: set[str] = field(default_factory=set)
     hashed: list[str] = field(default_factory=list)
     called_off: list[str] = field(default_factory=list)
+    only_looked_for: set[str] = field(default_factory=set)
+    """The versions whose latest question to the origin asks for no read."""
     answers: list[actions.AnswerVerify] = field(default_factory=list)
     rotten: set[File] = field(default_factory=set)
     """Files that are wrong on the disk, beneath pages that are right."""
@@ -279,6 +281,9 @@ class FakeAgent:
                     self.volume_answers[action.target] = action.refusal
                 case actions.ConfirmElsewhere():
                     doubtful.append(action.version)
+                    (self.only_looked_for.add if action.only_look else self.only_looked_for.discard)(
+                        action.version
+                    )
                 case actions.CallOffConfirmation():
                     self.called_off.append(action.version)
                 case actions.ScanMounts():

@@ -235,6 +235,8 @@ class ConfirmElsewhere(Data):
     manifest: Manifest | None
     ahead: bool = False
     """No eviction waits for it."""
+    only_look: bool = False
+    """It is enough that the files are there, so no large one is read."""
 
 
 StoreAction = (

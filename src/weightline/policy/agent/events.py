@@ -288,6 +288,8 @@ class LookedElsewhere(Data):
     """It says nothing."""
     counts_s: float = 0.0
     """For how long the read counts. Until then a repeat takes only a quick look."""
+    age_s: float = 0.0
+    """Every file has been seen within this time."""
 
 
 class MeetingChosen(Data):
