@@ -77,7 +77,8 @@ def sandbox(shared: Mapping[str, Path]) -> Iterator[Sandbox]:
     ]
     outer = ["mount -t tmpfs -o mode=755 none /run", *binds, "mount --rbind /run /mnt"]
     inner = [f"mount -t tmpfs -o mode=755 none {folder}" for folder in ("/run", "/var/lib", "/var/log")]
-    inner += ["mount -t tmpfs none /tmp", "mount --make-rshared /", "ip link set lo up"]
+    inner += [f"mount -t tmpfs none {folder}" for folder in ("/tmp", "/dev/shm")]
+    inner += ["mount --make-rshared /", "ip link set lo up"]
     with ExitStack() as stack:
         # The shell says that it is ready, and then lasts until its input is closed, as when we are killed.
         wait = "echo; read -r || true"

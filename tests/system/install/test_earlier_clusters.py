@@ -29,7 +29,7 @@ from weightline.client import Client
 def old(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[RealCluster]:
     with cluster_of(build(request.param, tmp_path)) as cluster:
         assert len(server_ids(cluster)) == 2
-        if request.param != "0.6.0":
+        if request.param < "0.6.0":
             end_servers(cluster)
         yield cluster
 

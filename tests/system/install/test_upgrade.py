@@ -1,4 +1,4 @@
-"""A cluster of 0.6.0 is upgraded node by node, and nodes of an earlier release are refused."""
+"""A cluster of 0.6.0 or 0.7.0 is upgraded node by node, and nodes of an earlier release are refused."""
 
 import json
 import shutil
@@ -27,10 +27,17 @@ from tests.support.publish.deltas import nudged
 from weightline.cli.deployments import scale
 from weightline.records.reasons import WeightlineError
 
+FORMATS = {"0.6.0": 2, "0.7.0": 3}
+
+
+@pytest.fixture(scope="module", params=FORMATS)
+def number(request: pytest.FixtureRequest) -> str:
+    return request.param
+
 
 @pytest.fixture(scope="module")
-def release(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return build("0.6.0", tmp_path_factory.mktemp("release"))
+def release(number: str, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return build(number, tmp_path_factory.mktemp("release"))
 
 
 @pytest.fixture
@@ -63,14 +70,14 @@ def check_a_count_undoes_no_release(cluster: RealCluster) -> None:
         client.delete_deployment("raced")
 
 
-def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
+def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster, number: str) -> None:
     backup, servers = old.root / "backup", server_ids(old)
     generation = json.loads(old.run("catalog", "backup", backup, "--json"))["generation"]
     versions = stored(old)["versions"]
 
     old.release = None
     for surge, name in enumerate(old.controllers, 1):
-        assert stored_formats(old) == {2}
+        assert stored_formats(old) == {FORMATS[number]}
         old.stop(name)
         old.start("controller", name)
         old.await_voters()
