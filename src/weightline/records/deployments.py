@@ -116,6 +116,8 @@ class Deployment(Wish, tag="deployment"):
     """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
     room_due: dict[str, int] = {}
     """By machine, how many free GPUs it keeps for itself."""
+    room_after_failure: bool = False
+    """A failure freed them, so a higher priority may take them."""
     turn: int | None = None
     """Its place in the queue for GPUs, while it lacks room."""
     room_awaited: dict[str, int] = {}

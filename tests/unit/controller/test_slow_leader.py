@@ -2,7 +2,7 @@
 
 import asyncio
 from random import Random
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
@@ -12,9 +12,11 @@ from weightline.controller.leader.term import Term
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import PeerHeartbeat, Submit
 from weightline.etcd.supervisor.upkeep import Limits
+from weightline.policy.scheduler.scheduler import Step
 from weightline.records.catalog import Fence
-from weightline.records.commands import CreateStarts
+from weightline.records.commands import CreateStarts, StopStarts
 from weightline.records.limits import MAX_REPLICAS
+from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec
 
 
@@ -74,3 +76,35 @@ def test_a_standby_waits_that_long_unless_the_leader_has_gone(busy_s, hangs_up, 
     standby = Leadership(config, clock, catalog, mesh, Mock(), Mock(), Random(0))
     clock.awake_s = quiet_s
     assert standby._is_time_to_campaign() == campaigns
+
+
+async def test_a_leader_that_lost_its_term_over_a_long_step_warns_before_it_meets_that_again(monkeypatch):
+    def step(*_: object) -> Step:
+        host.now += 5
+        return Step([], {}, False)
+
+    host = Mock(now=0.0)
+    monkeypatch.setattr("time.thread_time", lambda: host.now)
+    monkeypatch.setattr("weightline.controller.leader.leadership.Scheduler", MagicMock())
+    history = AsyncMock(upkeep=lambda _: [])
+    monkeypatch.setattr("weightline.controller.leader.term.History", lambda *_: history)
+    catalog, mesh = MagicMock(generation=1, limits=Limits(), fence=None), Mock()
+    catalog.commit = catalog.barrier = AsyncMock(return_value=None)
+    clock = Mock(monotonic=lambda: host.now, now=lambda: host.now)
+    leadership = Leadership(Mock(wan_bytes_per_s=None), clock, catalog, mesh, Mock(), Mock(), Random(0))
+    leadership.scheduler.step = step
+    await leadership._lead(Fence("c0", 1, 0))
+    assert not mesh.pulse.called
+    await leadership._lead(Fence("c0", 3, 0))
+    assert mesh.pulse.call_args.args[0] > 5
+
+
+async def test_a_command_on_which_the_scheduler_fails_is_answered_and_so_not_sent_to_the_next_leader():
+    catalog, reply = Mock(generation=1, limits=Limits(), fence=None, shortage=None), Mock()
+    catalog.read = AsyncMock(return_value={})
+    term = Term(Fence("c0", 1, 0), Clock(), catalog, Mock(submit=Mock(side_effect=KeyError)), Mock())
+    term._history = AsyncMock()
+    term.submit(Submit(0, "key", StopStarts(("s-1",))), reply)
+    with pytest.raises(KeyError):
+        await term.run()
+    assert reply.call_args.args[0].refusal.code is Code.INTERNAL

@@ -12,6 +12,7 @@ from weightline.catalog.catalog import Catalog
 from weightline.common.config import ControllerConfig
 from weightline.controller.clock import Clock
 from weightline.controller.hearing import Hearing
+from weightline.controller.leader.long_steps import LongSteps
 from weightline.controller.leader.term import DeposedError, Term
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import Decided, Guide, Submit
@@ -88,6 +89,7 @@ class Leadership:
         self._hearing = hearing
         self._telemetry = telemetry
         self._term: Term | None = None
+        self._long_steps = LongSteps(clock.monotonic)
         self._unheard: dict[str, None] = {}
         self._news_left = NEWS_A_STEP
         self._fence: Fence | None = None
@@ -247,7 +249,7 @@ class Leadership:
         log.info("leading", extra={"epoch": new.epoch})
         self._term = Term(new, self._clock, catalog, self.scheduler, self._send_guidance)
         self._term.after_step, self._news_left = lambda: self._catch_up(NEWS_A_STEP), NEWS_A_STEP
-        self._term.on_long_step = self._mesh.pulse
+        self._term.on_long_step, self._term.long_steps = self._mesh.pulse, self._long_steps
         with self._guard(), suppress(DeposedError):
             await self._term.run()
         log.info("no longer leading", extra={"epoch": new.epoch})

@@ -24,6 +24,7 @@ from weightline.controller.leader.history import (
     START_KEY_PREFIX,
     History,
 )
+from weightline.controller.leader.long_steps import LongSteps
 from weightline.controller.leader.sizes import refusal_for_size
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
@@ -89,6 +90,7 @@ _KEYS_FULL = Reason(
     f"no key, or one of the form valid:FROM-UNTIL:ANYTHING that ends within {BRIEF_S:g} s",
     "keys_full",
 )
+_DEFECT = Reason(Code.INTERNAL, "the leader failed on this request; its log has the details")
 _canonical = msgpack.Encoder(order="deterministic").encode
 
 
@@ -125,6 +127,7 @@ class Term:
         self._send_guidance = send_guidance
         self._generation = catalog.generation
         self._monotonic = asyncio.get_running_loop().time
+        self.long_steps = LongSteps(self._monotonic)
         self._history = History(catalog, self._monotonic, catalog.limits.quota_bytes)
         self._waiting: deque[_Waiting] = deque()
         self._unanswered: dict[str, _Waiting] = {}
@@ -170,6 +173,7 @@ class Term:
         """Ends with DeposedError."""
         await self._persist(self._history.open)
         self._scheduler.lead(self.fence.epoch, self._clock.now())
+        self.long_steps.begin_term()
         beat_at = 0.0
         while True:
             self._woken.clear()
@@ -177,15 +181,19 @@ class Term:
             if (most := max((_starts_in(each.submit.command) for each in taken), default=0)) >= MANY_STARTS:
                 # This leaves while the keys are being read.
                 self.on_long_step(min(most * S_A_START, LONGEST_STEP_S))
+            if warning_s := self.long_steps.warning_s:
+                self.on_long_step(warning_s)
+                await asyncio.sleep(IDLE_STEP_S)
             keys = list(dict.fromkeys(key for waiting in taken for key in _keys_read_for(waiting.submit)))
             used = await self._persist(partial(self._catalog.read, Request, keys)) if keys else {}
-            with DECIDING.time():
+            with DECIDING.time(), self.long_steps.timing():
                 outcomes, changes = self._decide(taken, used)
             # Even a refusal waits for a commit: only that proves that this scheduler's view was current.
             if changes or outcomes or self._monotonic() >= beat_at:
                 beat_at = self._monotonic() + (BEAT_S if self._catalog.members[1:] else LONE_BEAT_S)
                 with COMMITTING.time():
                     revision = await self._commit(changes, taken[: len(outcomes)])
+                self.long_steps.committed()
                 for waiting, outcome in zip(taken, outcomes, strict=False):
                     self._unanswered.pop(waiting.submit.key, None)
                     for reply in waiting.replies.values():
@@ -222,7 +230,13 @@ class Term:
         offered, behind = len(taken), self._monotonic() > self._level_at + BEHIND_S
         until = self._clock.now() + (BATCH_WHILE_BEHIND_S if behind else BATCH_DECIDING_S)
         for waiting in taken:
-            outcomes.append(self._apply_once(waiting.submit, used, changes))
+            try:
+                outcomes.append(self._apply_once(waiting.submit, used, changes))
+            except Exception:
+                # The term ends with nothing committed. Unanswered, this would go on to end the next.
+                for reply in waiting.replies.values():
+                    reply(Outcome(refusal=_DEFECT), 0)
+                raise
             if self._clock.now() > until:
                 break
         if len(outcomes) == len(taken) < self._most_taken:

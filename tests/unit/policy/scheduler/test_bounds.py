@@ -4,11 +4,17 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from tests.support.policy.attaching import AttachingFleet
 from tests.support.policy.scheduling import Fleet
+from weightline.net.channel import MAX_MESSAGE_BYTES
 from weightline.policy.orders import orders_for
 from weightline.policy.scheduler import load
+from weightline.policy.scheduler.attachments import spreading
 from weightline.records import commands
-from weightline.records.reasons import Code
+from weightline.records.limits import MAX_MACHINE_ATTACHMENTS, MAX_MACHINE_START_BYTES
+from weightline.records.loads import Load, Step
+from weightline.records.names import MAX_VERSION_LENGTH
+from weightline.records.reasons import Code, Reason
 from weightline.records.starts import StartSpec, State
 
 
@@ -75,3 +81,22 @@ def test_a_known_clone_stays_out_while_an_idle_original_restarts():
     assert fleet.submit(clone).refusal.cause == "key_shared"
     fleet.submit(commands.DeclareDead(("m0",)))
     assert fleet.submit(clone).refusal is None
+
+
+def test_a_machine_takes_no_more_attachments_than_its_orders_can_carry(monkeypatch):
+    monkeypatch.setattr(spreading, "MAX_MACHINE_ATTACHMENTS", 10, raising=False)
+    fleet = AttachingFleet(1)
+    fleet.scale(StartSpec("m:1", 0), 4)
+    fleet.run(2)
+    refusals = [fleet.attach(f"adapter-{number}", "a:1") for number in range(4)]
+    fleet.scale(StartSpec("m:1", 0), 8)
+    fleet.run(10)
+    assert [each and each.cause for each in refusals] == [None, None, None, "too_many_attachments"]
+    assert len(fleet.catalog.bound_on["m0"]) == 10
+
+
+def test_the_limits_of_a_machine_together_fit_one_message():
+    longest = "x" * MAX_VERSION_LENGTH
+    load = Load(longest, f"{longest}~63", 2**63, Step.UNLOADING, Reason(Code.STALLED, "x" * 1_000))
+    attachments = MAX_MACHINE_ATTACHMENTS * len(msgpack.encode(load))
+    assert MAX_MACHINE_START_BYTES + attachments < MAX_MESSAGE_BYTES

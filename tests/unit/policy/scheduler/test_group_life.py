@@ -178,8 +178,9 @@ def test_stops_name_replicas_and_never_members():
     assert (stopped.name, stopped.state) == (replica.name, State.STOPPED) and not fleet.catalog.starts
 
 
-@pytest.mark.parametrize("fault", ["crash", "silence", "death"])
-@pytest.mark.parametrize("machines", [7, 12])
+@pytest.mark.parametrize(
+    ("fault", "machines"), [("crash", 7), ("crash", 12), ("death", 7), ("death", 12), ("silence", 7)]
+)
 def test_a_replacement_takes_the_survivors_machines(fault, machines):
     fleet = deployed(machines, 2)
     old, other = serving(fleet)
@@ -187,7 +188,7 @@ def test_a_replacement_takes_the_survivors_machines(fault, machines):
     crash(fleet, hit) if fault == "crash" else fleet.silence(hit.machine)
     if fault == "death":
         fleet.submit(commands.DeclareDead((hit.machine,)))
-    fleet.run(18 if fault == "silence" else 3)
+    fleet.run(18 + chat(fleet).limits.drain_s if fault == "silence" else 3)
     (new,) = (each for each in serving(fleet) if each.name != other.name)
     assert new.name != old.name and set(old.machines) - {hit.machine} < set(new.machines)
 
@@ -210,6 +211,29 @@ def test_a_silent_member_is_waited_for_if_nothing_could_replace_it():
     fleet.restore(old.machines[1])
     fleet.run(1)
     assert [each.name for each in serving(fleet)] == [old.name]
+
+
+@pytest.mark.parametrize("machines", [4, 6])
+def test_a_group_with_a_silent_member_gets_its_drain_and_is_replaced_first_if_there_is_room(machines):
+    fleet = deployed(machines, 1, drain_s=30)
+    (old,) = serving(fleet)
+    head = fleet.catalog.bookings(old)[0]
+    fleet.loads = lambda start: fleet.age_s(start) < 20
+    fleet.silence(old.machines[1])
+    run_until(fleet, lambda: fleet.latest(head).state is not State.RUNNING)
+    assert bool(serving(fleet)) == (machines == 6)
+    fleet.run(29)
+    assert fleet.latest(head).stop_at is not None
+    fleet.run(30)
+    assert fleet.latest(head).state is State.STOPPED and len(serving(fleet)) == 1
+    assert fleet.latest(old).state is State.STOPPING
+
+
+def test_two_broken_groups_go_together_if_only_that_makes_room():
+    fleet = deployed(4, 2, size=2)
+    fleet.silence(*(each.machines[1] for each in serving(fleet)))
+    fleet.run(30)
+    assert len(serving(fleet)) == 1
 
 
 def test_servers_that_miss_a_lost_peer_do_not_count_against_their_release():

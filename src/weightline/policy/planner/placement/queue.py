@@ -32,12 +32,18 @@ class Entry:
     """Set while it waits for room. Within a priority, the lowest goes first."""
     kept: Mapping[str, int] = field(default_factory=dict)
     """GPUs that its own replicas have freed. They are still its own, wherever it stands."""
+    after_failure: bool = False
+    """They were freed by a failure outside a roll, so any higher priority may have them."""
     disks: frozenset[str] = frozenset()
     """The machines on which it frees disk room too."""
     awaited: Mapping[str, int] = field(default_factory=dict)
     """GPUs that nobody behind it may take as they come free."""
     lent: int = 0
     """How many of those it has let others have since it took its turn."""
+    long_shots: frozenset[str] = frozenset()
+    """The awaited machines that have room for it only once another deployment's replica has left."""
+    replaces: bool = False
+    """It needs room in place of replicas that it has had, and not for a higher count."""
 
     @property
     def most_lent(self) -> int:
@@ -96,7 +102,7 @@ class Queue:
             self._seen_by.clear()
         if not leading:
             self._set_turn(entry, deployment.turn)
-            entry.lent = deployment.room_lent
+            entry.lent, entry.after_failure = deployment.room_lent, deployment.room_after_failure
             self._seen_by.clear()
             self._reserve(entry, deployment.room_due, (), deployment.room_awaited)
 
@@ -142,16 +148,25 @@ class Queue:
             entry.lent = entry.most_lent
             self._seen_by.clear()
 
-    def set_awaited(self, entry: Entry, gpus: Mapping[str, int]) -> None:
+    def set_after_failure(self, entry: Entry, after_failure: bool) -> None:
+        if entry.after_failure != after_failure:
+            entry.after_failure = after_failure
+            self._seen_by.clear()
+
+    def set_awaited(self, entry: Entry, gpus: Mapping[str, int], long_shots: Iterable[str] = ()) -> None:
+        if (long_shots := frozenset(long_shots)) != entry.long_shots:
+            entry.long_shots = long_shots
+            self._seen_by.clear()
         self._reserve(entry, entry.kept, entry.disks, gpus)
 
     def against(self, spec: StartSpec, deployment: str | None) -> Reserved:
         if not self.reserving:
             return NOTHING_RESERVED
-        own = self.waiting.get(deployment or "") or self.reserving.get(deployment or "")
-        key = own, spec.priority, spec.preemptible, spec.gpus
+        own = self.waiting.get(name := deployment or "") or self.reserving.get(name)
+        replaces = name in self.entries and self.entries[name].replaces
+        key = own, replaces, spec.priority, spec.preemptible, spec.gpus
         if (reserved := self._seen_by.get(key)) is None:
-            reserved = self._seen_by[key] = self._look(spec, own or Entry("", spec))
+            reserved = self._seen_by[key] = self._look(spec, own or Entry("", spec, replaces=replaces))
         return reserved
 
     def reserved_on(self, machine: str, spec: StartSpec, deployment: str) -> int:
@@ -207,6 +222,10 @@ def _in_the_way(entry: Entry, machine: str, own: Entry, spec: StartSpec) -> int:
         return 0
     kept = WHOLE_MACHINE if machine in entry.disks else entry.kept.get(machine, 0)
     awaited = 0 if entry.lends and entry.spec.priority == spec.priority else entry.awaited.get(machine, 0)
+    if entry.after_failure and spec.priority > entry.spec.priority:
+        kept = 0
+    if own.replaces and machine in entry.long_shots and spec.priority >= entry.spec.priority:
+        awaited = 0
     return max(
         kept if kept and not entry.spec.gives_way_to(spec) else 0,
         awaited if awaited and entry.place < own.place and not spec.gives_way_to(entry.spec) else 0,

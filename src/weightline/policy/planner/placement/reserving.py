@@ -73,7 +73,9 @@ class Reserving:
         search.progress = {host: search.progress.get(host, (need.room_on(host), now)) for host in hosts}
         # Others' copies would keep its disk full, so there it waits for the whole machine.
         roomy = [host for host in hosts if fleet.has_room(host, need.versions)]
-        self._queue.set_awaited(entry, {h.name: need.gpus if h in roomy else h.spec.gpus for h in hosts})
+        gpus = {host.name: need.gpus if host in roomy else host.spec.gpus for host in hosts}
+        long_shots = (host.name for host in hosts if self._gpus_beside(host, need, None) < need.gpus)
+        self._queue.set_awaited(entry, gpus, long_shots)
 
     def _search(self, entry: Entry, size: int) -> _Search:
         for search in self._searches.values() if self._stirred else ():

@@ -12,7 +12,12 @@ from weightline.policy.scheduler.attachments.bindings import (
     Bindings,
     inability,
 )
-from weightline.policy.scheduler.attachments.spreading import Moves, Spreading, crowded_above
+from weightline.policy.scheduler.attachments.spreading import (
+    Moves,
+    Spreading,
+    crowded_above,
+    has_full_machine,
+)
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deletions import note_detach
 from weightline.policy.scheduler.versions import refuse_if_retired
@@ -20,7 +25,7 @@ from weightline.records.attachments import CANNOT_ATTACH, START_ENDED, Attachmen
 from weightline.records.catalog import Deletion
 from weightline.records.commands import Attach, Detach
 from weightline.records.deployments import Deployment
-from weightline.records.limits import MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
+from weightline.records.limits import MAX_MACHINE_ATTACHMENTS, MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
 from weightline.records.loads import Ability
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
@@ -230,9 +235,12 @@ class Attachments:
     def _check_room(self, command: Attach) -> None:
         state, target = self._state, command.target
         counts = [len(state.bindings_on.get(each.name, ())) for each in state.replicas_of(target)]
+        full = [has_full_machine(state, each) for each in state.replicas_of(target)]
         taken = (min if command.replicas else max)(counts, default=0)
         if max(taken, target.is_start * len(state.attachments_of.get(target, ()))) >= MAX_SERVER_ATTACHMENTS:
             message = f"{target} has no room for it: a server takes {MAX_SERVER_ATTACHMENTS:,} attachments"
+        elif any(full) and (all(full) or not command.replicas):
+            message = f"{target} has no room for it: a machine takes {MAX_MACHINE_ATTACHMENTS:,} attachments"
         elif max(len(state.attachments), len(state.bindings)) >= MAX_SITE_ATTACHMENTS:
             message = f"a site's servers take {MAX_SITE_ATTACHMENTS:,} attachments in all"
         else:

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.attachments.bindings import Bindings, inability
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.state import CatalogState
 from weightline.records.attachments import Attachment, Binding, Stage, Target
-from weightline.records.limits import MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
+from weightline.records.limits import MAX_MACHINE_ATTACHMENTS, MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
 from weightline.records.loads import HOOK_REFUSED
 from weightline.records.starts import Start, State
 
@@ -34,6 +35,10 @@ def crowded_above(counts: Collection[int]) -> float:
     return 8 + 1.5 * sum(counts) / max(1, len(counts))
 
 
+def has_full_machine(state: CatalogState, replica: Start) -> bool:
+    return any(len(state.bound_on.get(name, ())) >= MAX_MACHINE_ATTACHMENTS for name in replica.machines)
+
+
 class Spreading:
     def __init__(self, cache: SchedulerCache, bindings: Bindings, moves: Moves, wish: Attachment) -> None:
         self._cache, self._state = cache, cache.state
@@ -53,9 +58,9 @@ class Spreading:
         chosen = self._choose(wanted) if wanted else self._with_room()
         for replica in chosen:
             known = self._current.get(replica.name)
-            if known is None:
+            if known is None and (replica.name in self._outdated or self._has_room(replica)):
                 self._sort(self._bindings.begin(self._wish, replica, self._paused_s))
-            elif known.stage is Stage.DRAINING:
+            elif known and known.stage is Stage.DRAINING:
                 self._current[replica.name] = self._bindings.move(known, Stage.ATTACHED)
         self._load([replica for replica in chosen if replica.name in self._current], may_try)
         if len(chosen) == wanted:
@@ -90,15 +95,18 @@ class Spreading:
 
     def _with_room(self) -> list[Start]:
         """The replicas that have it, or could be given it now."""
-        most = MAX_SERVER_ATTACHMENTS if len(self._state.bindings) < MAX_SITE_ATTACHMENTS else 0
         return [
             each
             for each in self._state.replicas_of(self._wish.target)
             if each.state in _LAUNCHED
             and each.name not in self._failed
             and not self._has_its_own(each)
-            and (each.name in self._current or each.name in self._outdated or self._count(each) < most)
+            and (each.name in self._current or each.name in self._outdated or self._has_room(each))
         ]
+
+    def _has_room(self, replica: Start) -> bool:
+        is_full = self._count(replica) >= MAX_SERVER_ATTACHMENTS or has_full_machine(self._state, replica)
+        return not is_full and len(self._state.bindings) < MAX_SITE_ATTACHMENTS
 
     def _choose(self, wanted: int) -> list[Start]:
         """Those that serve with it keep it. Then come those that hold the copy, and then the emptiest."""

@@ -5,11 +5,11 @@ from weightline.policy.scheduler.deployments.census import Census
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.outgoing import Lack
 from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGroups
-from weightline.records.reasons import Code, Reason
+from weightline.records.reasons import Reason
 from weightline.records.starts import Start, StartSpec, State
 
 AWAIT_SURVIVORS_S = 15.0
-"""A replacement waits no longer for them to stop. It is a little over the default `stop_grace`."""
+"""A replacement waits no longer after their drain. It is a little over the default `stop_grace`."""
 VACATED_REMEMBERED = 1_000
 
 
@@ -33,22 +33,48 @@ class BrokenGroups:
         self.vacated += [{0: name} for name in machines]
 
     def review(self, census: Census, outgoing: OutgoingGroups) -> None:
-        """Ends each group with a member that has long been silent, unless it could not be replaced.
+        """Stops groups with a member that has long been silent, once they are replaced or to that end.
 
-        Its machine may come back with the server still running, which is then the only hope.
+        Only its agent may be away, so such a group may well be serving. It gets its drain like any other.
         """
-        cache, is_silent = self._cache, self._liveness.is_silent
-        for start in [each for each in census.absent if each.group and not census.is_spared(each)]:
-            members = cache.state.bookings(start)
-            silent = [member for member in members if is_silent(member.machine or "")]
-            if not 0 < len(silent) < len(members):
-                continue
-            fitting = outgoing.fitting(Lack(start.spec, 1), [*census.broken, start])
-            if census.is_replaced or fitting > len(census.broken):
-                message = f"machine {silent[0].machine} stopped answering"
-                roster.doom(cache, silent[0], State.FAILED, Reason(Code.MACHINE_SILENT, message))
+        silent = [s for s in census.absent if self._is_partly_silent(s) and not census.is_spared(s)]
+        if census.is_replaced:
+            for start in silent:
                 census.stop(start, census.absent)
-        self._since = {s.name: self._since.get(s.name, (cache.working_s, s.spec)) for s in census.broken}
+        elif silent:
+            self._make_room(census, outgoing, silent)
+        now_s = self._cache.working_s
+        self._since = {
+            s.name: (now_s, s.spec) if s.stop_at else self._since.get(s.name, (now_s, s.spec))
+            for s in self._ending(census)
+        }
+
+    def _make_room(self, census: Census, outgoing: OutgoingGroups, silent: list[Start]) -> None:
+        plan = census.plan
+        lacks = [Lack(plan.new, census.missing)]
+        if plan.good and plan.good != plan.new:
+            lacks.append(Lack(plan.good, plan.wanted + plan.kept - len(census.current) - len(census.old)))
+        for lack in lacks:
+            room = outgoing.room_after(lack, self._ending(census))
+            while room.fitting < lack.count and (victims := outgoing.fewest(room, silent, len(silent))):
+                room.count_on(victims)
+                for start in victims:
+                    self.ended(start)
+                    census.stop(start, census.absent)
+                    silent.remove(start)
+
+    def _ending(self, census: Census) -> list[Start]:
+        """The groups that have lost a member, and whose others are stopping."""
+        groups = (start for start in census.stopping if start.group)
+        return [
+            start
+            for start in groups
+            if roster.group_of(start).fate not in (None, State.STOPPED) or self._is_partly_silent(start)
+        ]
+
+    def _is_partly_silent(self, start: Start) -> bool:
+        members = self._cache.state.bookings(start)
+        return 0 < sum(self._liveness.is_silent(member.machine or "") for member in members) < len(members)
 
     def warm_spares(self, census: Census, to_warm: dict[str, list[str]]) -> None:
         """Has another machine fetch a silent member's copies, while the decision to replace it waits.
@@ -57,7 +83,7 @@ class BrokenGroups:
         """
         state, is_silent, before = self._cache.state, self._liveness.is_silent, self._spares
         self._spares = {}
-        groups = [start for start in (*census.current, *census.absent, *census.broken) if start.group]
+        groups = [start for start in (*census.current, *census.absent, *self._ending(census)) if start.group]
         troubled = [] if self._liveness.suspects_itself else [s for s in groups if s.placed_at and s.reason]
         going = [
             each for start in troubled for each in state.bookings(start) if is_silent(each.machine or "")

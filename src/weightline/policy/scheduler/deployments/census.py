@@ -225,11 +225,6 @@ class Census:
         """The stopping replicas whose GPUs will soon be free."""
         return list(filter(self._is_leaving, self.stopping))
 
-    @property
-    def broken(self) -> list[Start]:
-        """The groups that have lost a member, and whose others are stopping."""
-        return [s for s in self.stopping if s.group and s.group.fate not in (None, State.STOPPED)]
-
     def _is_leaving(self, start: Start) -> bool:
         if start.group and start.name not in self._deployment.stuck:
             return any(map(self._is_leaving, self._cache.state.bookings(start)))

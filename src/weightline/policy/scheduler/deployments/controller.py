@@ -1,6 +1,6 @@
 """Applies commands on deployments, and gives each a pass of its state machine when it needs one."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -24,6 +24,8 @@ from weightline.records.starts import LEFTOVER_CAUSES, Start, State
 from weightline.records.teams import Team, owner_of
 from weightline.records.versions import Version
 
+WORK_A_STEP, WORK_A_PASS = 20_000, 20
+"""In replicas looked at. A step that outlasts the standbys' patience costs the leader its term."""
 _SPARES = ""
 """Stands for a deployment in `_warming`."""
 
@@ -36,6 +38,9 @@ class Deployments:
         self._cache = context.cache
         self._rollouts: dict[str, Rollout] = {}
         self._due: dict[str, None] = {}
+        self._changed_versions: dict[str, None] = {}
+        self.unfinished = False
+        """The last step had no time for some that were due."""
         self._queue = context.planner.queue
         self._quotas = context.cache.state.quotas
         self._capped: dict[str, dict[str, None]] = {}
@@ -131,22 +136,41 @@ class Deployments:
     def reconcile(self) -> None:
         self._note_freed_quota()
         state = self._cache.state
-        due = dict.fromkeys(self._queue.waiting if self._room_was_freed else ()) | self._due
+        self._note_changed_versions()
+        due = self._due | dict.fromkeys(self._queue.waiting if self._room_was_freed else ())
         most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
         is_early = self._cache.working_s - self._led_since_s < REPLACE_WITHIN_S
         unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
         if state.deleted_deployments.unknown_since and not (is_early and restoring.awaits_any(self._cache)):
             self._cache.write(replace(state.deleted_deployments, unknown_since=0.0))
         releases = self._queue.releases
-        for name in self._queue.in_order(due):
-            if len(state.starts) >= most_starts or name in unknown:
+        order = self._queue.in_order(due)
+        # Half of the work goes to those that have been due longest, so that each gets its turn.
+        chosen = {*self._within_bounds(order, unknown), *self._within_bounds(due, unknown)}
+        self.unfinished = any(name not in chosen and name not in unknown for name in order)
+        for name in order:
+            if len(state.starts) >= most_starts or name not in chosen:
                 deferred.append(name)
             elif known := state.deployments.get(name):
                 self._advance(known)
         deferred += [name for name in due if name in self._rollouts and self._rollouts[name].unfinished]
         # What was just written needs no second look until something else changes or time passes.
-        self._due = dict.fromkeys(deferred)
+        self._due = dict.fromkeys(filter({*deferred}.__contains__, due))
         self._start_ended, self._openings = False, (self._context.planner.openings, releases)
+
+    def _within_bounds(self, names: Iterable[str], unknown: Container[str]) -> Iterator[str]:
+        work, replicas = 0, self._cache.state.starts_of_deployment
+        for name in (name for name in names if name not in unknown):
+            yield name
+            if (work := work + WORK_A_PASS + len(replicas[name])) >= WORK_A_STEP // 2:
+                return
+
+    def _note_changed_versions(self) -> None:
+        changed, self._changed_versions = self._changed_versions, {}
+        for known in self._cache.state.deployments.values() if changed else ():
+            specs = filter(None, (known.spec, known.last_good, known.previous))
+            if any(version in changed for spec in specs for version in spec.versions):
+                self._due[known.name] = None
 
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
@@ -329,10 +353,12 @@ class Deployments:
             return
         # A roll may have freed a failed replica's room, and needs it for another try or to go back.
         is_rolling = known.last_good not in (None, known.spec)
-        # A group can be replaced only once its last member has gone, so it keeps the room of the first.
-        is_kept = start.state is State.FAILED and (is_rolling or start.member)
+        # A replacement may have to wait for a pause to end, or for its group's last member to go.
+        is_kept = start.state is State.FAILED and (is_rolling or start.member or start.placed_at)
         if start.machine and (start.state is State.STOPPED or is_kept):
             Room(self._context, known).note_freed(start)
+        if is_kept and not is_rolling:
+            Room(self._context, known).note_failure()
         if start.group and start.placed_at and start.state is not State.STOPPED:
             self._rollout(known).broken.ended(start)
         if start.state is State.FAILED and not start.member:
@@ -355,5 +381,5 @@ class Deployments:
             self._due |= {name: None for name in self._rollouts if owner_of(name, [record.name])}
         elif isinstance(record, Machine):
             self.touch_machine(record.name)
-        elif isinstance(record, Version) and (record.retired or old is None):
-            self._due |= dict.fromkeys(self._rollouts)
+        elif isinstance(record, Version) and (record.retired or old is None) and self._rollouts:
+            self._changed_versions[record.name] = None

@@ -48,10 +48,13 @@ class Room:
         if waits:
             self._queue.join(self._name)
         entry = self._entry
+        if not entry.kept:
+            self._queue.set_after_failure(entry, False)
         return replace(
             self._deployment,
             turn=entry.turn,
             room_due={**entry.kept},
+            room_after_failure=entry.after_failure,
             room_awaited={**entry.awaited},
             room_lent=entry.lent,
         )
@@ -63,9 +66,16 @@ class Room:
         """How many more replicas the machine could take if `more` ended too."""
         return self.slots(spec, machine, [*leaving, *more]) - self.slots(spec, machine, leaving)
 
+    def set_replacing(self, replaces: bool) -> None:
+        self._entry.replaces = replaces
+
     def note_freed(self, start: Start) -> None:
         if start.machine and not start.yields_to and not start.awaited_gpus:
             self._queue.keep_more(self._name, start.machine, gpus_of(start))
+
+    def note_failure(self) -> None:
+        """What it keeps through the pause that follows is not kept from a higher priority."""
+        self._queue.set_after_failure(self._entry, True)
 
     def claim_a_spot(self, spec: StartSpec) -> None:
         """Claims free room, for the sake of which a replica was stopped."""
