@@ -2,8 +2,9 @@
 
 import pytest
 
-from tests.support.agent.confined import home, shell
+from tests.support.agent.confined import home, shell, write
 from tests.support.agent.launcher import Launcher, kill_servers, launcher, marked, until
+from weightline.agent import host
 from weightline.agent.launcher import keeper_handle, pin_book, pin_records, processes
 from weightline.policy.agent.events import Booted, ServerExited, ServerReady
 from weightline.records.reasons import Code
@@ -28,6 +29,7 @@ async def test_thousands_share_one_process_and_the_next_agent_finds_exactly_thos
         for start in starts[:-100]:
             agent.servers.stop(start)
         agent.servers.release_reads(starts[-1])
+        await agent.next(starts[-101], ServerExited)
     async with launcher(home, {}) as agent:
         adopted = {each.start.name: each.unconfirmed for each in agent.events[0].adopted}
         assert adopted == dict.fromkeys(starts[-100:], True) | {starts[-1]: False}
@@ -52,14 +54,37 @@ async def test_pins_that_await_their_launch_pass_to_the_next_agent_unless_they_w
         assert sorted(pin.name for pin in agent.events[0].pins) == sorted(pin.name for pin in pins[1::2])
 
 
-async def test_a_reboot_ends_them(home):
+async def test_one_that_runs_outlasts_all_of_the_agents_processes_and_keeps_its_gpus(home):
+    async with launcher(home, {}, gpus=1) as agent:
+        start = await agent.run("pin", gpus=(0,))
+        await agent.stop(await agent.run("pin"))
+    kill_servers(home)
+    await until(lambda: not helpers(agent))
+    async with launcher(home, {}, gpus=1) as agent:
+        assert [each.start.name for each in agent.events[0].adopted] == [start]
+        assert (
+            await agent.next(agent.launch("pin", gpus=(0,)), ServerExited)
+        ).reason.code is Code.NO_CAPACITY
+        assert processes.has_servers(agent.root)
+
+
+async def test_one_that_cannot_be_recorded_is_never_ready(home):
+    (home / "credentials").mkdir()
+    (home / "credentials/pins").touch()
+    async with launcher(home, {}) as agent:
+        await agent.next(start := agent.launch("pin"), ServerExited)
+        assert "cannot record the pin" in agent.trouble(start) and not agent.seen(start, ServerReady)
+
+
+async def test_a_reboot_ends_them(home, monkeypatch):
     async with launcher(home, {}) as agent:
         agent.servers.record_pin(placed("s-1", "pin"))
         await agent.run("pin")
     kill_servers(home)
     await until(lambda: not helpers(agent))
+    monkeypatch.setattr(host, "BOOT_ID", write(home / "boot_id", "another"))
     async with launcher(home, {}) as agent:
-        assert agent.events[0] == Booted()
+        assert agent.events[0] == Booted() and not any((home / "credentials/pins").iterdir())
 
 
 async def test_they_hold_if_their_keeper_is_killed_under_a_running_agent(home, monkeypatch):

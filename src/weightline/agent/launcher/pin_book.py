@@ -2,6 +2,7 @@
 
 They are notes in the record of one keeper, which launches nothing and lasts while there are any. So they need
 no disk, outlive an agent, end with the machine, and cannot reappear with an old disk.
+A start that runs is also among the `running_pins`, which outlast that keeper.
 """
 
 import asyncio
@@ -54,7 +55,7 @@ class PinBook:
             raise
 
     def drop(self, start_id: str) -> None:
-        """The next agent never finds it, even if that costs it all the others."""
+        """The next agent never finds it, even if that costs it the pins that await their launch."""
         if self.entries.pop(start_id, None):
             try:
                 self._append(start_id, None)

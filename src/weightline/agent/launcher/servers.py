@@ -23,11 +23,12 @@ from weightline.agent.launcher.keeper_record import PIN_BOOK, LaunchSpec
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder, mount_of
 from weightline.agent.launcher.pin_records import PinRecords
+from weightline.agent.launcher.running_pins import RunningPins
 from weightline.agent.launcher.runtimes import BUILT_IN, Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_caches import ServerCaches
 from weightline.agent.launcher.server_loads import cannot_load
 from weightline.agent.launcher.server_logs import ServerLogs
-from weightline.agent.launcher.supervision import Supervisor, clean_up, daemon_not_stopped
+from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
 from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
@@ -45,6 +46,7 @@ _OPEN_WITHOUT_WEIGHTS = Reason(
     Code.SERVER_EXITED,
     "the server has ended, and is not run again, since routers would reach it before it has its weights",
 )
+_UNRECORDED = Reason(Code.STALLED, "its agent is still writing the pin to its disk", "slow_disk")
 
 
 @dataclass
@@ -91,6 +93,7 @@ class Servers:
         self._book = self._pins.book
         self._serverless: dict[str, ExitStack] = {}
         """What each running start holds that is only an entry in the book."""
+        self._running_pins = RunningPins(Path(config.credentials))
         self.can_hold_reads = can_hold()
         self._books_before: list[Keeper] = []
         self._found: list[tuple[Keeper, Launched]] = []
@@ -119,10 +122,7 @@ class Servers:
         self._tasks.create_task(self._host.track())
         self._tasks.create_task(self._watcher.watch())
         found = [(keeper, launched, self._hold_again(launched)) for keeper, launched in self._found]
-        entries = self._book.entries.values()
-        serverless = [
-            (json.decode(each.content, type=Launched), each.unconfirmed) for each in entries if each.runs
-        ]
+        serverless = await self._find_serverless()
         for launched, _ in serverless:
             self._run_serverless(launched.start.name, self._hold_again(launched))
         ending = {each.start.name: self._end_orphan(each, self._hold_again(each)) for each in self._orphans}
@@ -213,7 +213,7 @@ class Servers:
         else:
             self._emit(events.ServerLaunched(start.name, *self._facts(launched), launched.holds_reads))
             if start.name in self._serverless:
-                self._emit(events.ServerReady(start.name))
+                self._tasks.create_task(self._offer_serverless(launched))
 
     def release_reads(self, start_id: str, load: LoadKey | None = None) -> None:
         """Says that the disk beneath the start's copies, or the load's, has been read, and is right."""
@@ -233,7 +233,7 @@ class Servers:
             supervisor.stop(reason)
         elif held := self._serverless.pop(start_id, None):
             held.close()
-            self._emit(events.ServerExited(start_id, reason or TOLD_TO_STOP))
+            self._tasks.create_task(self._end_serverless(start_id, reason or TOLD_TO_STOP))
 
     def kill(self, start_id: str) -> None:
         if supervisor := self._supervisors.get(start_id):
@@ -306,6 +306,45 @@ class Servers:
         runtime = self._watcher.runtimes.get(name)
         is_prestarted = start.name in self._prestarted or (runtime and runtime.prestart)
         return not (name in PIN_RUNTIMES or is_prestarted)
+
+    async def _find_serverless(self) -> list[tuple[Launched, bool]]:
+        """With whether each is unconfirmed. Whichever of its two records is missing is made again."""
+        saved = {each.start.name: (each, False) for each in await in_thread("pins", self._running_pins.load)}
+        booked = {
+            name: (json.decode(entry.content, type=Launched), entry.unconfirmed)
+            for name, entry in self._book.entries.items()
+            if entry.runs
+        }
+        for name, (launched, _) in (found := saved | booked).items():
+            try:
+                if name not in booked:
+                    self._pins.launch_serverless(launched, False)
+                elif name not in saved:
+                    await self._running_pins.add(launched)
+            except OSError as error:
+                log.warning("cannot record the pin of %s again: %s", name, error)
+        return [*found.values()]
+
+    async def _offer_serverless(self, launched: Launched) -> None:
+        start_id = launched.start.name
+        slow = events.ServerTrouble(start_id, _UNRECORDED)
+        explaining = asyncio.get_running_loop().call_later(EXPLAIN_AFTER_S, self._emit, slow)
+        try:
+            await self._running_pins.add(launched)
+        except OSError as error:
+            reason = Reason(Code.DISK_ERROR, f"cannot record the pin beside the agent's credentials: {error}")
+            self._emit(events.ServerTrouble(start_id, reason, fatal=True))
+        else:
+            if explaining.when() <= asyncio.get_running_loop().time():
+                self._emit(events.ServerTrouble(start_id, None))
+            self._emit(events.ServerReady(start_id))
+        finally:
+            explaining.cancel()
+
+    async def _end_serverless(self, start_id: str, reason: Reason) -> None:
+        removing = self._tasks.create_task(self._running_pins.remove(start_id))
+        await asyncio.wait([removing], timeout=EXPLAIN_AFTER_S)
+        self._emit(events.ServerExited(start_id, reason))
 
     def _run_serverless(self, start_id: str, held: ExitStack) -> None:
         self._serverless[start_id] = held
