@@ -17,6 +17,7 @@ from weightline.controller.lasting_lists import LastingLists
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
 from weightline.etcd.lasting import Finding, Kept, Lasting, Serial, Setting
+from weightline.etcd.restored_deployments import late_recalls
 from weightline.origin.listing import leave_witness
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
@@ -25,6 +26,7 @@ from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
 from weightline.records.deployments import Deployment
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
@@ -288,7 +290,9 @@ class Recovery:
         catalog = self._catalog
         # A leader of level 2 would take a released key for the machine's own.
         facts = facts if catalog.format >= 3 else replace(facts, released=frozenset())
-        return _commands_for(facts, catalog.state, catalog.generation)
+        if catalog.format >= LEVEL:
+            yield from late_recalls(catalog.state, facts.settings, catalog.generation)
+        yield from _commands_for(facts, catalog.state, catalog.generation)
 
     async def _repeat(self, lost: Iterator[commands.Command]) -> bool:
         """Commits one after another. False if one must wait, as a purge does for live starts."""

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from weightline.etcd.lasting import Lasting, release_digest
+from weightline.etcd.lasting import Lasting
+from weightline.etcd.restored_deployments import restored_deployments
 from weightline.policy.sites import membership
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change, Deletion
@@ -73,9 +74,7 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
     for name, inventory in state.inventories.items():
         # Its machine may have got copies since, and any list that it sends is newer.
         yield Deletion(Inventory, name) if name in forgotten else replace(inventory, sequence=0, partial=True)
-    for name, deployment in state.deployments.items():
-        has_changed = name in facts.settings and facts.settings[name].digest != release_digest(deployment)
-        yield replace(deployment.as_restored(now), stale=deployment.stale or has_changed)
+    yield from restored_deployments(state, facts.settings, now)
     for version in state.versions.values():
         if (updated := _version(version, facts)) != version:
             yield updated

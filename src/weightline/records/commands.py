@@ -6,7 +6,7 @@ from msgspec import UNSET, UnsetType
 
 from weightline.records.anywhere import Dealings, Offer, Split
 from weightline.records.attachments import Target
-from weightline.records.base import Data
+from weightline.records.base import Data, Stamp
 from weightline.records.deadlines import Deadline
 from weightline.records.deltas import Delta
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits, Wish
@@ -183,6 +183,13 @@ class ChangeDeployment(Data, tag=True):
 class DeleteDeployment(Data, tag=True):
     name: str
     if_match: tuple[str, ...] | None = None
+
+
+class RecallDeployments(Data, tag=True):
+    """When lost writes gave these another release, or deleted them. It needs format 4."""
+
+    changed: dict[str, Stamp]
+    deleted: dict[str, Stamp]
 
 
 class Attach(Data, tag=True):
@@ -447,6 +454,7 @@ Command = (
     | SetDeployment
     | ChangeDeployment
     | DeleteDeployment
+    | RecallDeployments
     | Attach
     | Detach
     | SetDuty

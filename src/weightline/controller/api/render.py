@@ -314,7 +314,7 @@ class Renderer:
             updated_at=deployment.updated_at,
             serving=len(serving),
             unconfirmed=sum(map(self.is_unconfirmed, starts)),
-            attachments=len(self._state.attachments_of.get(Target(deployment.name), ())),
+            attachments=len(self._state.attached_to(Target(deployment.name))),
             settled=is_as_planned and pending == deployment.replicas and has_arrived,
             etag=deployment.etag,
             with_versions=spec.with_versions,

@@ -21,6 +21,7 @@ from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.pins import UNLAUNCHED, Hold, Pin
 from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Store
 from weightline.policy.agent.verifier import Verifier
+from weightline.policy.agent.wishes import Wishes
 from weightline.records.base import Data
 from weightline.records.crossings import Flow
 from weightline.records.custody import CustodyReport
@@ -87,6 +88,7 @@ class AgentState:
         self.deadlines = Deadlines(self.holdings, self._actions_due, settings.default_runtime)
         self._container_checks = self.holdings.pods.container_checks
         self._aliases = Aliases()
+        self._wishes = Wishes(self.holdings.holds, self._actions_due)
         self.generation = 0
         self.incarnation = 0
         self.only_a_line_waits = False
@@ -170,7 +172,8 @@ class AgentState:
             self.incarnation,
             0,
             *self._position,
-            holdings=self._aliases.outward(self.holdings.report(self.model_dir, work)),
+            holdings=self._aliases.outward(self._wishes.added_to(self.holdings.report(self.model_dir, work))),
+            wishes=self._wishes.unheard(),
             work=work,
             resident=tuple(copy.version for copy in copies if self.verifier.is_resident(copy)),
             caches=self._caches,
@@ -252,6 +255,7 @@ class AgentState:
                 self.holdings.orders_age_s = event.orders_age_s
             case events.Booted():
                 self.holdings.boot(event, now)
+                self._wishes.boot(event)
                 self.store.survey()
             case events.KeptBefore():
                 self._kept_before, self._alone_from = event.versions, now + GUIDANCE_WAIT_S
@@ -273,9 +277,10 @@ class AgentState:
                 if (event.generation, event.revision) >= max(self._position, (self.generation, 0)):
                     self._position, self._bases = (event.generation, event.revision), event.bases
                     self._guided_from = min(self._guided_from, now + GUIDANCE_WAIT_S)
-                    self.holdings.obey(event := self._aliases.inward(event))
-                    self.deadlines.obey(event, now)
-                    self._obey_leases(event, now)
+                    self.holdings.obey(orders := self._aliases.inward(event))
+                    self._wishes.obey(event)
+                    self.deadlines.obey(orders, now)
+                    self._obey_leases(orders, now)
             case Guidance():
                 self._last_named[Guidance] = set(event.wants.fetch)
                 if (event.epoch, event.sequence) >= (self._guidance.epoch, self._guidance.sequence):

@@ -18,7 +18,7 @@ from weightline.policy.scheduler.change_log import ChangeLog
 from weightline.policy.scheduler.cold_versions import ColdVersions
 from weightline.policy.scheduler.custody import Custodies, end_custody
 from weightline.policy.scheduler.deadlines import Deadlines
-from weightline.policy.scheduler.deployments import Context, Deployments
+from weightline.policy.scheduler.deployments import Context, Deployments, recalling
 from weightline.policy.scheduler.deployments.spares import Spares
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
@@ -321,6 +321,9 @@ class Scheduler:
                 self._deployments.change(command)
             case commands.DeleteDeployment():
                 return self._deployments.delete(command)
+            case commands.RecallDeployments():
+                for record in list(recalling.news_in(self.state, command)):
+                    cache.write(record)
             case commands.Attach():
                 self._attachments.attach(command)
             case commands.Detach():

@@ -34,8 +34,7 @@ def test_neither_a_repeat_nor_later_crashes_undo_a_rollback():
     fleet = deployed(6, 3, drain_s=0)
     change(fleet, version="a:2")
     fleet.run(30)
-    for _ in range(2):
-        assert move(fleet, "rollback") is None
+    assert move(fleet, "rollback") is None and move(fleet, "rollback").cause == "rolling_back"
     fleet.run(30)
     for _ in range(3):
         crash(fleet, *fleet.running())

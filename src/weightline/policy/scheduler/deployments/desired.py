@@ -38,7 +38,8 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
     if command.move and (known.stale or known.unknown_since):
         raise release_unknown(known)
     if command.move == "rollback" and known.rolled_back and not known.halted and _is_rolling(cache, known):
-        return known.desired
+        message = f"{known.name} is rolling back to {known.spec.version} already; set a version to end that"
+        raise WeightlineError(Code.CONFLICT, message, "rolling_back")
     if command.move == "rollback":
         if (previous := known.previous_release) is None:
             message = f"the deployment {known.name} has no earlier release that has served"

@@ -71,12 +71,11 @@ def reviewed(context: Context, deployment: Deployment) -> Deployment:
 
 def confirmed(cache: SchedulerCache, deployment: Deployment) -> Deployment:
     """The record without the marks of the restore, if the writes since then allow that."""
-    named, is_vouched_for = deployment.named, deployment.is_vouched_for
+    named, is_vouched_for, found = deployment.named, deployment.is_vouched_for, _found(cache, deployment)
     if "version" not in named:
-        is_known = "replicas" in named and (is_vouched_for or cache.have_all_reported)
+        is_known = "replicas" in named and (is_vouched_for or (found and cache.have_all_reported))
         if deployment.stale or not (is_known or naming.RELEASE in named):
             return deployment
-    found = _found(cache, deployment)
     if deployment.stale:
         deployment = _as_found(deployment, found)
     if deployment.canary and deployment.last_good in (None, deployment.spec):

@@ -1,0 +1,97 @@
+"""What was asked of each server's deployment and attachments, which a catalog that has lost it gets back.
+
+A server's keeper has a copy, so it lasts exactly as long as the server does.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from weightline.policy.agent.actions import ActionQueue, NoteWishes
+from weightline.policy.agent.events import Booted
+from weightline.policy.agent.pins import Hold
+from weightline.records.attachments import Attachment, Target
+from weightline.records.deployments import Wish
+from weightline.records.orders import Orders
+from weightline.records.reports import UP, Holding
+from weightline.records.starts import Start
+
+
+@dataclass
+class _Kept:
+    hold: Hold
+    wish: Wish | None = None
+    attached: dict[str, Attachment] = field(default_factory=dict)
+    """By the name that the server knows."""
+    lost: tuple[Attachment, ...] = ()
+    """Those of which the latest orders show that the catalog lacks them."""
+
+
+class Wishes:
+    def __init__(self, holds: Mapping[str, Hold], actions_due: ActionQueue) -> None:
+        self._holds = holds
+        self._actions_due = actions_due
+        self._kept: dict[str, _Kept] = {}
+        self._unheard: list[tuple[Hold, Wish]] = []
+
+    def boot(self, booted: Booted) -> None:
+        for server in booted.adopted:
+            attached = {each.alias: each for each in server.attached}
+            self._kept[server.start.name] = _Kept(self._holds[server.start.name], server.wish, attached)
+
+    def obey(self, orders: Orders) -> None:
+        """Call it after the holdings have obeyed, but with the orders as they came."""
+        ordered = {start.server_id: start for start in orders.starts}
+        wishes = {wish.name: wish for wish in orders.wishes}
+        attached = {each.name: each for each in orders.attached}
+        self._kept = {id: kept for id, kept in self._kept.items() if self._holds.get(id) is kept.hold}
+        for id, start in ordered.items():
+            hold = self._holds[id]
+            if (start.deployment or hold.loads) and hold.holds_reads is not None and id not in self._kept:
+                self._kept[id] = _Kept(hold)
+        self._unheard = []
+        for id, kept in self._kept.items():
+            start, before = ordered.get(id, kept.hold.start), kept.wish
+            told = None if start.disowned else wishes.get(start.deployment or "")
+            is_earlier = before is not None and before.revision[0] < orders.generation
+            if before and is_earlier and not (told and told.copied >= before.revision):
+                self._unheard.append((kept.hold, before))
+            elif told and id in ordered:
+                kept.wish = told
+            news = _follow_attached(kept, start, attached) if kept.hold.loads or kept.attached else {}
+            if kept.hold.phase in UP and (news or kept.wish != before):
+                self._actions_due.add(NoteWishes(id, kept.wish, news))
+
+    def unheard(self) -> tuple[Wish, ...]:
+        """The newest of each deployment."""
+        wishes = sorted((wish for hold, wish in self._unheard if hold.phase in UP), key=lambda w: w.revision)
+        return tuple({wish.name: wish for wish in wishes}.values())
+
+    def added_to(self, holdings: Iterable[Holding]) -> Iterator[Holding]:
+        for held in holdings:
+            kept = self._kept.get(held.start_id)
+            yield replace(held, attachments=kept.lost) if kept and kept.lost else held
+
+
+def _follow_attached(
+    kept: _Kept, start: Start, asked: Mapping[str, Attachment]
+) -> dict[str, Attachment | None]:
+    """Returns what has changed."""
+    loads = kept.hold.loads
+    aliases = dict.fromkeys(alias for alias, _, _ in loads if alias)
+    unordered = {key[0] for key, load in loads.items() if not load.is_ordered}
+    targets = Target(start.replica_id, is_start=True), Target(start.deployment or "")
+    news: dict[str, Attachment | None] = {alias: None for alias in kept.attached if alias not in aliases}
+    lost = []
+    for alias in aliases:
+        own = kept.attached.get(alias)
+        told = asked.get(targets[0].attachment(alias)) or asked.get(targets[1].attachment(alias))
+        if own and (alias in unordered or (told and told.revision < own.revision)):
+            lost.append(own)
+        elif told and alias not in unordered and (own is None or own.revision < told.revision):
+            news[alias] = told
+    kept.lost = tuple(lost)
+    if news:
+        kept.attached = {alias: each for alias, each in (kept.attached | news).items() if each}
+    return news

@@ -1,0 +1,32 @@
+"""What follows from word that lost writes gave deployments other releases, or deleted them."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler.deletions import DELETIONS_KEPT
+from weightline.policy.state import CatalogState
+from weightline.records.commands import RecallDeployments
+from weightline.records.deployments import DeletedDeployments, Deployment, Tombstone
+
+
+def news_in(state: CatalogState, recall: RecallDeployments) -> Iterator[Deployment | DeletedDeployments]:
+    """For a catalog that is open already."""
+    for name, at in (recall.changed | recall.deleted).items():
+        known = state.deployments.get(name)
+        if known and "version" not in known.named and max(known.basis, known.copied) < at:
+            yield replace(known, restored=True, stale=True, basis=at)
+    if (unrecorded := with_recalled(state, recall)) != state.deleted_deployments:
+        yield unrecorded
+
+
+def with_recalled(state: CatalogState, recall: RecallDeployments) -> DeletedDeployments:
+    known = state.deleted_deployments
+    stones = dict(known.tombstones)
+    for name, at in recall.deleted.items():
+        if (stone := stones.get(name, Tombstone(()))).at < at:
+            stones[name] = replace(stone, at=at)
+    latest = sorted(stones.items(), key=lambda each: (each[1].at, each[0]))[-DELETIONS_KEPT:]
+    changes = {*known.changed_at.items(), *recall.changed.items()}
+    lacking = sorted((at, name) for name, at in changes if name not in state.deployments)[-DELETIONS_KEPT:]
+    return replace(known, tombstones=dict(latest), changed_at={name: at for at, name in lacking})

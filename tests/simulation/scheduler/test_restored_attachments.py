@@ -1,0 +1,58 @@
+"""A restore changes no server's attachments, and undoes no later detach."""
+
+import pytest
+
+from tests.support.simulation.restores import Restores
+from weightline.records import commands
+from weightline.records.attachments import Target
+
+CHAT = Target("chat")
+pytestmark = pytest.mark.parametrize("old_agents", [False, True])
+
+
+def serving(old_agents: bool) -> Restores:
+    fleet = Restores(old_agents=old_agents)
+    fleet.change(version="a:1", replicas=3, drain_s=0)
+    return fleet
+
+
+def attach(fleet: Restores, version: str, replicas: int | None = None, to: Target = CHAT) -> None:
+    assert fleet.submit(commands.Attach(to, "sql", version, replicas)) is None
+    fleet.run(15)
+
+
+def test_each_replica_keeps_its_own(old_agents):
+    fleet = serving(old_agents)
+    backup, asked = fleet.back_up(), dict(zip(fleet.servers(), ("sql:1", "sql:2"), strict=False))
+    for id, version in asked.items():
+        attach(fleet, version, to=Target(id, is_start=True))
+    fleet.restore(backup)
+    fleet.run(20)
+    assert fleet.adapters() == asked
+    assert old_agents or {each.target.name for each in fleet.catalog.attachments.values()} == asked.keys()
+
+
+def test_one_that_was_widened_since_the_backup_is_not_narrowed(old_agents):
+    fleet = serving(old_agents)
+    attach(fleet, "sql:1", 1)
+    backup = fleet.back_up()
+    attach(fleet, "sql:2")
+    for name in fleet.agents:
+        fleet.restart(name)
+    fleet.restore(backup)
+    fleet.change(replicas=5)
+    assert list(fleet.adapters().values()) == ["sql:2"] * (3 if old_agents else 5)
+
+
+def test_a_late_machine_undoes_no_detach(old_agents):
+    fleet = serving(old_agents)
+    backup = fleet.back_up()
+    attach(fleet, "sql:1")
+    fleet.cut = {"m1"}
+    fleet.restore(backup)
+    fleet.run(3)
+    assert fleet.submit(commands.Detach(CHAT, "sql")) is None
+    fleet.run(3)
+    fleet.cut = set()
+    fleet.run(10)
+    assert not fleet.adapters() and not fleet.catalog.attachments

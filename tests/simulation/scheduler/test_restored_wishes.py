@@ -1,0 +1,222 @@
+"""After a restore, no guess stops or replaces a server, and a write confirms only what it names."""
+
+import pytest
+
+from tests.support.simulation.restores import Restores
+from weightline.etcd.restored_deployments import late_recalls
+from weightline.records import commands
+from weightline.records.deployments import DeploymentChanges
+
+either_agents = pytest.mark.parametrize("old_agents", [False, True])
+either_facts = pytest.mark.parametrize("with_facts", [True, False])
+
+
+def serving(replicas: int = 4, **how: object) -> Restores:
+    fleet = Restores(**how)
+    fleet.change(version="a:1", replicas=replicas, drain_s=0, max_surge=4)
+    return fleet
+
+
+@either_agents
+@either_facts
+@pytest.mark.parametrize("after_s", [0, 5])
+def test_a_count_does_not_bring_the_backups_release_back(old_agents, with_facts, after_s):
+    fleet = serving(2, old_agents=old_agents)
+    backup = fleet.back_up()
+    fleet.change(version="a:2", replicas=3)
+    before = fleet.servers()
+    fleet.restore(backup, with_facts)
+    fleet.run(after_s)
+    fleet.change(replicas=3)
+    assert fleet.servers() == before
+    fleet.change(replicas=5)
+    assert fleet.versions() == ["a:2"] * (3 if old_agents else 5)
+    fleet.change(replicas=1)
+    assert fleet.versions() == ["a:2"]
+
+
+@either_agents
+def test_a_version_does_not_bring_the_backups_count_back(old_agents):
+    fleet = serving(1, old_agents=old_agents)
+    backup = fleet.back_up()
+    fleet.change(replicas=4)
+    fleet.restore(backup)
+    fleet.change(version="a:2")
+    assert fleet.versions() == ["a:2"] * 4
+
+
+def test_a_count_does_not_bring_a_deleted_deployment_back():
+    fleet = serving()
+    backup = fleet.back_up()
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.run(5)
+    fleet.restore(backup)
+    fleet.change(replicas=3)
+    assert not fleet.servers() and fleet.ask(params={"size": "1"}).cause == "release_unknown"
+    fleet.change(version="a:2")
+    before = fleet.servers()
+    fleet.restore(backup)
+    fleet.run(20)
+    assert len(before) == 3 and fleet.servers() == before
+
+
+@either_agents
+@either_facts
+@pytest.mark.parametrize("after_s", [0, 5])
+def test_setting_the_version_again_undoes_no_promotion(old_agents, with_facts, after_s):
+    fleet = serving(old_agents=old_agents)
+    fleet.change(version="a:2", canary=1)
+    backup = fleet.back_up()
+    fleet.change(canary=None)
+    before = fleet.servers()
+    fleet.restore(backup, with_facts)
+    fleet.run(after_s)
+    fleet.change(version="a:2", replicas=4)
+    assert fleet.servers() == before and fleet.chat.canary is None and not fleet.chat.restored
+
+
+@either_agents
+@pytest.mark.parametrize(("is_in_backup", "after_s"), [(True, 0), (True, 5), (False, 5)])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_canary_that_is_set_again_runs_beside_todays_release(old_agents, is_in_backup, after_s, seed):
+    fleet = Restores(seed=seed, old_agents=old_agents)
+    backups = [fleet.back_up()]
+    fleet.change(version="a:1", replicas=4, drain_s=0, max_surge=4)
+    backups.append(fleet.back_up())
+    fleet.change(version="a:2")
+    fleet.change(version="a:3", canary=1)
+    before = fleet.servers()
+    fleet.restore(backups[is_in_backup])
+    fleet.run(after_s)
+    fleet.change(version="a:3", canary=1, replicas=4)
+    assert fleet.servers() == before
+    fleet.change(replicas=5)
+    assert fleet.versions() == ["a:2"] * 4 + ["a:3"]
+
+
+@either_agents
+@pytest.mark.parametrize("lost", ["a:1", "a:2", "all"])
+def test_a_restored_canary_keeps_its_share_through_losses(old_agents, lost):
+    fleet = serving(old_agents=old_agents)
+    fleet.change(version="a:2", canary=1)
+    fleet.restore(fleet.back_up())
+    for name in fleet.agents if lost == "all" else ():
+        fleet.restart(name, loses_power=True)
+    fleet.run(5)
+    if lost != "all":
+        fleet.crash(lost)
+    fleet.run(30)
+    assert fleet.versions() == ["a:1"] * 3 + ["a:2"] and fleet.chat.reason is None
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_the_wish_outlasts_agents_and_restores_and_yields_only_to_the_fields_named_since(is_in_backup):
+    fleet = Restores()
+    backups = [fleet.back_up()]
+    fleet.change(version="a:1", replicas=2, drain_s=0)
+    backups.append(fleet.back_up())
+    fleet.change(version="a:2", params={"size": "1", "mode": "x"}, max_surge=2)
+    fleet.change(drain_s=1)
+    for _ in range(2):
+        for name in fleet.agents:
+            fleet.restart(name)
+        fleet.restore(backups[is_in_backup])
+        fleet.run(5)
+    assert (fleet.chat.spec.version, fleet.chat.previous_release.version) == ("a:2", "a:1")
+    fleet.restore(backups[is_in_backup])
+    fleet.change(version="a:3", replicas=3, params={"size": "2"})
+    assert (fleet.chat.spec.params, fleet.chat.limits.drain_s) == ({"mode": "x", "size": "2"}, 1)
+    assert fleet.versions() == ["a:3"] * 3
+
+
+def test_a_rollback_does_not_go_by_the_backup():
+    fleet = serving()
+    fleet.change(version="a:2")
+    backup = fleet.back_up()
+    fleet.change(version="a:3")
+    fleet.restore(backup, with_facts=False)
+    rollback = commands.ChangeDeployment("chat", DeploymentChanges(), move="rollback")
+    assert fleet.submit(rollback).cause == "release_unknown"
+    fleet.run(5)
+    assert fleet.submit(rollback) is None
+    fleet.run(30)
+    assert fleet.versions() == ["a:2"] * 4
+
+
+@either_facts
+def test_a_late_machines_earlier_wish_replaces_no_later_one(with_facts):
+    fleet = Restores()
+    backup = fleet.back_up()
+    fleet.change(version="a:1", replicas=3, drain_s=0, max_surge=4)
+    fleet.cut = {"m0"}
+    fleet.change(version="a:2")
+    fleet.restore(backup, with_facts)
+    fleet.run(20)
+    fleet.change(replicas=3)
+    fleet.cut = set()
+    fleet.run(20)
+    assert fleet.versions() == ["a:2"] * 3
+
+
+@pytest.mark.parametrize("is_deletion_lost", [False, True])
+def test_a_deleted_deployments_server_is_not_adopted_by_its_namesake(is_deletion_lost):
+    fleet = Restores(2)
+    backup = fleet.back_up()
+    fleet.change(version="a:1", replicas=2, gpus=4, drain_s=0)
+    fleet.cut = {"m1"}
+    if not is_deletion_lost:
+        fleet.restore(backup)
+        fleet.run(3)
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.change(version="a:2", replicas=2, gpus=4)
+    if is_deletion_lost:
+        fleet.restore(backup)
+        fleet.change(version="a:2", replicas=2)
+    fleet.cut = set()
+    fleet.run(1)
+    assert {each.spec.version for each in fleet.catalog.starts_of_deployment["chat"].values()} == {"a:2"}
+    fleet.run(20)
+    assert fleet.versions() == ["a:2"] * 2
+
+
+def test_no_deployment_is_called_unknown_until_the_machines_have_reported():
+    fleet = Restores()
+    backup = fleet.back_up()
+    fleet.change(version="a:1", replicas=3)
+    fleet.cut = {"m1"}
+    fleet.restore(backup)
+    assert fleet.catalog.deleted_deployments.is_unknown(fleet.now)
+    fleet.run(5)
+    assert fleet.chat.is_unknown(fleet.now)
+    fleet.cut = set()
+    fleet.run(2)
+    assert not (fleet.chat.unknown_since or fleet.catalog.deleted_deployments.unknown_since)
+    assert len(fleet.catalog.starts) == 3
+
+
+@pytest.mark.parametrize("is_scaled", [False, True])
+def test_a_deletion_that_is_recalled_late_stops_what_the_backup_has_started(is_scaled):
+    fleet = serving()
+    backup = fleet.back_up()
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.run(5)
+    fleet.restore(backup, with_facts=False)
+    fleet.change(**{"replicas": 3} if is_scaled else {})
+    (recall,) = late_recalls(fleet.catalog, fleet.facts.settings, fleet.generation)
+    fleet.submit(recall)
+    fleet.run(10)
+    assert not fleet.servers() and not any(
+        late_recalls(fleet.catalog, fleet.facts.settings, fleet.generation)
+    )
+
+
+def test_a_machine_that_is_dead_only_in_the_backup_is_awaited():
+    fleet = serving()
+    fleet.cut = {"m1"}
+    fleet.run(5)
+    assert fleet.submit(commands.DeclareDead(("m1",))) is None
+    fleet.restore(fleet.back_up())
+    fleet.run(10)
+    assert fleet.chat.is_unknown(fleet.now)
+    fleet.run(10)
+    assert not fleet.chat.unknown_since
