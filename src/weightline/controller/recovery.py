@@ -25,7 +25,7 @@ from weightline.policy.sites import membership
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
-from weightline.records.deployments import Deployment
+from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
@@ -108,7 +108,7 @@ class Recovery:
             facts = facts.merged(Lasting(serials=serials, predecessors=catalog.predecessors))
         if findings := dict(_findings_in(transitions, seen, catalog.recovering)):
             facts = facts.merged(Lasting(findings=findings))
-        if settings := dict(_settings_in(transitions, seen, catalog.recovering)):
+        if settings := dict(_settings_in(transitions, seen)):
             facts = facts.merged(Lasting(settings=settings))
         if any(type(new) is Site for _, new in transitions):
             facts = facts.merged(Lasting(sites=dict(catalog.state.sites)))
@@ -363,10 +363,10 @@ def _findings_in(
             yield new.name, Finding(seen, tuple(each.sha256 for each in new.damage))
 
 
-def _settings_in(
-    transitions: list[Transition], seen: tuple[int, int], recovering: bool
-) -> Iterator[tuple[str, Setting]]:
+def _settings_in(transitions: list[Transition], seen: tuple[int, int]) -> Iterator[tuple[str, Setting]]:
     """What a restore brings back or drops is no operator's word."""
+    notes = (new.in_generation(seen[0]) for _, new in transitions if type(new) is DeletedDeployments)
+    deleted = {name for each in notes for name in each.names}
     for old, new in transitions:
         if type(new) is Deployment and not new.restored:
             if (
@@ -376,7 +376,7 @@ def _settings_in(
             ):
                 set_at = (new.revision[0], new.revision[1]) if new.revision else seen
                 yield new.name, Setting(set_at, lasting.release_digest(new))
-        elif type(old) is Deployment and new is None and not recovering:
+        elif type(old) is Deployment and new is None and old.name in deleted:
             yield old.name, Setting(seen, "")
 
 

@@ -1,11 +1,14 @@
 """After a restore, no guess stops or replaces a server, and a write confirms only what it names."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.simulation.restores import Restores
+from weightline.controller.recovery import _settings_in
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
+from weightline.records.starts import StartSpec
 
 either_agents = pytest.mark.parametrize("old_agents", [False, True])
 either_facts = pytest.mark.parametrize("with_facts", [True, False])
@@ -220,3 +223,50 @@ def test_a_machine_that_is_dead_only_in_the_backup_is_awaited():
     assert fleet.chat.is_unknown(fleet.now)
     fleet.run(10)
     assert not fleet.chat.unknown_since
+
+
+def test_nothing_is_preempted_for_the_backups_count():
+    fleet = Restores(1)
+    fleet.change(version="a:1", replicas=4, priority=10, drain_s=0)
+    backup = fleet.back_up()
+    fleet.change(replicas=0)
+    fleet.submit(commands.CreateStarts("key", StartSpec("a:2", preemptible=True), 4))
+    fleet.run(5)
+    fleet.restore(backup)
+    fleet.run(30)
+    assert fleet.versions() == ["a:2"] * 4
+    fleet.change(replicas=1)
+    assert fleet.versions() == ["a:1"] + ["a:2"] * 3
+
+
+@either_agents
+def test_setting_the_version_again_revives_no_halt(old_agents):
+    fleet = serving(old_agents=old_agents)
+    good = fleet.chat.spec
+    fleet.change(version="a:2")
+    before = fleet.servers()
+    fleet.restore(
+        [*fleet.back_up(), replace(fleet.chat, halted=True, last_good=good, revision=fleet.chat.id)]
+    )
+    fleet.change(version="a:2", replicas=4)
+    assert fleet.servers() == before and not fleet.chat.halted
+
+
+def test_setting_it_again_makes_it_no_more_preemptible_and_its_release_no_more_retirable():
+    fleet = serving()
+    fleet.change(preemptible=True)
+    backup = fleet.back_up()
+    fleet.change(version="a:2", preemptible=False)
+    fleet.restore(backup)
+    fleet.run(5)
+    assert fleet.submit(commands.RetireVersion("a:2")).cause == "version_in_use"
+    fleet.change(version="a:2", replicas=4)
+    assert not any(start.spec.preemptible for start in fleet.catalog.starts.values())
+
+
+def test_a_deletion_becomes_a_lasting_fact_and_a_record_that_a_restore_drops_does_not():
+    fleet = serving()
+    gone, seen = (fleet.chat, None), (fleet.generation, fleet.revision)
+    fleet.submit(commands.DeleteDeployment("chat"))
+    assert dict(_settings_in([gone, (None, fleet.catalog.deleted_deployments)], seen))
+    assert not dict(_settings_in([gone], seen))

@@ -136,5 +136,5 @@ class Restores:
         self.revision += 1
         self.scheduler.committed(self.generation, self.revision, self.now)
         self._due.update(machines_in(transitions, (Machine,)), wishes_changed(self.catalog, transitions))
-        settings = dict(_settings_in(transitions, (self.generation, self.revision), False))
+        settings = dict(_settings_in(transitions, (self.generation, self.revision)))
         self.facts = self.facts.merged(Lasting(settings=settings))

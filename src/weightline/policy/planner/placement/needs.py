@@ -60,6 +60,9 @@ class Needs:
         return need._replace(spec=spec, versions=tuple(map(self._index.version, spec.versions)))
 
     def preempting(self, need: Need) -> Need:
+        known = self._state.deployments.get(need.deployment or "")
+        if known and known.restored and not (known.is_vouched_for or "replicas" in known.named):
+            return need  # Only a backup says that it wants this replica.
         return need._replace(gains=self._yielding.gains(need.spec.priority)) if need.gpus else need
 
     def ways_to_meet(self, need: Need, suspects: Collection[str]) -> Iterator[Need]:
