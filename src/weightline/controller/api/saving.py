@@ -25,7 +25,7 @@ from weightline.records.keys import OUT_OF_TIME
 from weightline.records.limits import MAX_COMMIT_BYTES
 from weightline.records.manifests import Manifest, check_files
 from weightline.records.names import shown
-from weightline.records.parts import check_parts, in_order
+from weightline.records.parts import check_parts, check_repeats, in_order
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import owner_of
 from weightline.records.versions import Terms
@@ -60,6 +60,7 @@ async def save_new(
 ) -> None:
     origin, hold, site = api.core.origin, new_id(), own_site(api.state.sites)
     names = api.core.names
+    check_repeats(len(files), terms.parts)
     check_places(terms, api.state.sites)
     base = await _base_of(api, body)
     patches = [(patch.path, patch.bytes, patch.sha256) for patch in body.patches]

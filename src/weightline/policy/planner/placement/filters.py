@@ -117,6 +117,10 @@ def _reserved_objection(host: MachineEntry, need: Need) -> str:
     entry = need.reserved.holders[host.name]
     if host.name not in entry.kept and host.name not in entry.disks:
         return f"has its GPUs held back for deployment {entry.name}, which is ahead in the queue"
+    if entry.after_failure:
+        return (
+            f"has its GPUs held back for deployment {entry.name}, which is about to replace a failed replica"
+        )
     return f"has no room to spare: a roll keeps room on {host.name} for deployment {entry.name}"
 
 
