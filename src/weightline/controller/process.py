@@ -2,6 +2,9 @@
 
 import ctypes
 import gc
+import logging
+import os
+import sys
 
 from weightline.common.config import ControllerConfig
 from weightline.common.node import announce_ready, run_until_stopped
@@ -9,10 +12,13 @@ from weightline.controller import api, console, readiness
 from weightline.controller.core import Core
 from weightline.controller.sessions import enrolment
 from weightline.controller.surroundings import Surroundings
+from weightline.etcd.supervisor.straying import StrayedError
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.policy.scheduler.settings import Amendment
 
 _M_ARENA_MAX = -8
+
+log = logging.getLogger(__name__)
 
 
 def run(config: ControllerConfig, amend: Amendment | None = None, network: Network = HOST_NETWORK) -> None:
@@ -21,7 +27,11 @@ def run(config: ControllerConfig, amend: Amendment | None = None, network: Netwo
     # A full collection walks the whole mirror, so it must be rare.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
-    run_until_stopped(config.name, lambda: _serve(config, amend, network))
+    try:
+        run_until_stopped(config.name, lambda: _serve(config, amend, network))
+    except StrayedError as error:
+        log.error("%s", error)
+        os.execv(sys.executable, sys.orig_argv)
 
 
 async def _serve(config: ControllerConfig, amend: Amendment | None, network: Network) -> None:

@@ -170,6 +170,8 @@ class ReplicaNews(Data, tag="replica"):
     """Its disk hangs or cannot be read. Nobody knows what it holds, so the replica counts as absent."""
     room: Room | None = None
     """None until its disk has been measured."""
+    stored_membership: int = 0
+    """The version of the list of controllers in the copy on its disk."""
 
     @property
     def gist(self) -> "ReplicaNews":

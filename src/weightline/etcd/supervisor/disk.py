@@ -167,6 +167,13 @@ class ReplicaDisk:
                 (self.folder / old.copy).rename(kept)
         self.tidy()
 
+    def set_aside(self) -> None:
+        """Leaves the replica empty, but keeps its copy, which may have writes that no other has."""
+        if self.label and self.current:
+            self.current.rename(self.folder / f"generation-{self.label.generation}-era-{self.label.era}")
+            (self.folder / "label").unlink()
+            self.label = None
+
     def replace_copy(self, copy: Path) -> None:
         """`copy` holds the same writes as the one that counts, and takes its place."""
         if self.label:

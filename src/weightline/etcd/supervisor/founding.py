@@ -14,6 +14,7 @@ from weightline.etcd.client import SLOW_CALL_S, Etcd, slices
 from weightline.etcd.lasting import Lasting, new_cluster_id
 from weightline.etcd.reconciling import Restoration, reconcile
 from weightline.etcd.supervisor.rejoin import Bootstrap, Rejoin
+from weightline.etcd.supervisor.straying import StrayedError, has_strayed
 from weightline.etcd.supervisor.upkeep import make_room
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import CATALOG_FORMAT
@@ -59,6 +60,8 @@ async def found(
         if stored := await etcd.get(codec.FENCE_KEY):
             fence = replace(codec.decode_fence(stored), sequence=-1)
             writes.append((codec.FENCE_KEY, codec.seal(codec.FENCE_KEY, fence)))
+    if founding.term is not None and has_strayed(header, rejoin.audible(monotonic())):
+        raise StrayedError
     header = replace(
         header,
         generation=founding.generation,

@@ -38,6 +38,7 @@ from weightline.etcd.supervisor.rejoin import (
 )
 from weightline.etcd.supervisor.room import lack_of_room
 from weightline.etcd.supervisor.slowness import LagWatch, slow_minority
+from weightline.etcd.supervisor.straying import StrayedError
 from weightline.etcd.supervisor.surveyor import REVIEW_S, Surveyor
 from weightline.etcd.supervisor.upkeep import Limits, keep_up
 from weightline.net.network import HOST_NETWORK, Network
@@ -258,7 +259,9 @@ class Replica:
             await self._on_disk(self.disk.open)
             if label := self.disk.label:
                 rejoin.learn(label.membership)
-                rejoin.update(generation=label.generation, era=label.era)
+                rejoin.update(
+                    generation=label.generation, era=label.era, stored_membership=label.membership.version
+                )
             rejoin.promised = self.disk.promised
             rejoin.update(serial=revocation.serial_of(Credentials(self.config.etcd_credentials)))
             await asyncio.to_thread(listen_urls, self.config)
@@ -315,6 +318,9 @@ class Replica:
                 why, cause = str(error), _Cause.ERROR
             except codec.DamagedError as error:
                 why, cause = str(error), _Cause.DAMAGE
+            except StrayedError:
+                await self._on_disk(self.disk.set_aside)
+                raise
         log.warning("the catalog replica stopped: %s", why)
         if rejoin.own.phase == ReplicaPhase.FOUNDING:
             if cause is _Cause.DAMAGE or (
