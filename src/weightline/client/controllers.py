@@ -52,7 +52,7 @@ _LOCAL = (
 )
 """These can come from one controller's certificate, tokens, network or release, so the others are asked."""
 _OUTCOME_UNKNOWN = (Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE, Code.INTERNAL)
-_OF_OTHER_SITES = (SITE_UNREACHABLE, RECALLING_SHARES)
+_OF_OTHER_SITES = ("no_majority", "not_yet_lasting", SITE_UNREACHABLE, RECALLING_SHARES)
 
 
 @dataclass(frozen=True)

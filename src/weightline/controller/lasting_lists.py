@@ -34,6 +34,7 @@ class LastingLists:
     def __init__(self, bucket: Bucket, sites: Sites) -> None:
         self._bucket = bucket
         self._sites = sites
+        self._written: tuple[str, set[str]] | None = None
         sites.serve(KEEP, self._keep_for)
         sites.serve(RECALL, self._recall_for)
 
@@ -48,7 +49,14 @@ class LastingLists:
         return await self._read(layout.CATALOGS, is_wanted)
 
     async def write(self, controller: str, facts: Lasting) -> None:
-        await self._write(f"{layout.CATALOGS}/{facts.cluster}/{controller}", facts)
+        folder = f"{layout.CATALOGS}/{facts.cluster}/{controller}"
+        self._written = folder, await self._write(folder, facts)
+
+    async def is_as_written(self) -> bool:
+        """It is not if the origin has been restored from a backup, or has lost its disk."""
+        return (
+            self._written is None or (await self._bucket.sizes(self._written[0])).keys() == self._written[1]
+        )
 
     async def read_as_guest(self, cluster: str) -> Lasting:
         try:
@@ -96,21 +104,22 @@ class LastingLists:
                 return lists
         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"the lists in {folder} keep changing; try again")
 
-    async def _write(self, folder: str, facts: Lasting, most_bytes: int | None = None) -> None:
-        """Under new keys, since the origin replaces no object. The old list may be the longer one."""
+    async def _write(self, folder: str, facts: Lasting, most_bytes: int | None = None) -> set[str]:
+        """Returns the keys, which are new since the origin replaces no object. The old list may be longer."""
         bucket = self._bucket
         try:
             old = await bucket.sizes(folder)
             found = await in_parallel(self._download, list(old.items()))
             merged = reduce(Lasting.merged, [*filter(None, found), facts], Lasting())
             if found.count(merged) >= _COPIES:
-                return
+                return set(old)
             content = checked_json.encode(merged)
             if most_bytes and len(content) > most_bytes:
                 raise WeightlineError(Code.TOO_LARGE, f"a guest's list holds at most {most_bytes:,} bytes")
             keys = [f"{folder}/{layout.new_id()}.json" for _ in range(_COPIES)]
             await in_parallel(lambda key: bucket.put(key, content), keys)
             await in_parallel(bucket.delete, old)
+            return set(keys)
         except Gone:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{bucket.access.url} answers 404") from None
 

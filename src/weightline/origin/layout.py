@@ -5,10 +5,10 @@
     data/ID             the bytes of a copy, unless they fit in one chunk
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
     versions/VERSION    the manifest and terms that own a name, for ever, and the list of its delta files
-    versions/*.spare    a second copy of that, written once the name is settled
     versions/*.purged   the version of that name has been purged
     versions/*.purging  its purge has begun and not ended, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
+    spares/VERSION      a second copy of versions/VERSION, written once the name is settled
     catalogs/ID/...     that cluster's lists of what a restore must not undo
     fleets/ID/...       the site that owns each name in that fleet, and a trace of each invitation
     fleets/ID/guests/   each guest's lists of what a restore must not undo
@@ -43,6 +43,7 @@ DATA = f"{FORMAT}/data"
 DATA_MARKS = f"{FILES}/data"
 HOLDS = f"{FORMAT}/holds"
 VERSIONS = f"{FORMAT}/versions"
+SPARES = f"{FORMAT}/spares"
 CATALOGS = f"{FORMAT}/catalogs"
 FLEETS = f"{FORMAT}/fleets"
 HINTS = f"{FORMAT}/hints"
@@ -52,7 +53,6 @@ ABANDONED_S = 7 * 24 * 3600
 """An interrupted publish can be resumed for this long."""
 
 _CHECKSUM = b',"checksum":"'
-_SPARE = ".spare"
 _SAVER = ".by-"
 _MARK = "doomed"
 """Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
@@ -256,12 +256,12 @@ def version_key(version: str) -> str:
 
 
 def spare_key(claim_key: str) -> str:
-    return claim_key.removesuffix(".json") + _SPARE
+    return claim_key.replace(VERSIONS, SPARES, 1)
 
 
 def claims_in(keys: Iterable[str]) -> set[str]:
-    """The keys of the claims of which a listing of versions/ has either copy."""
-    return {f"{key.rpartition('.')[0]}.json" for key in keys if key.endswith((".json", _SPARE))}
+    """The keys of the claims of which listings of versions/ and spares/ have either copy."""
+    return {key.replace(SPARES, VERSIONS, 1) for key in keys if key.endswith(".json")}
 
 
 def purged_key(version: str) -> str:

@@ -345,6 +345,7 @@ class Origin:
     async def saved_beyond(self, known: Collection[str], note_damage: bool = True) -> list[Saved]:
         """Every other version than `known`, whichever cluster has saved it."""
         listed = await whole_sizes(self.bucket, layout.VERSIONS)
+        listed |= await whole_sizes(self.bucket, layout.SPARES)
         keys = layout.claims_in(listed) - set(map(layout.version_key, known))
         if not keys:
             return []
@@ -383,7 +384,8 @@ class Origin:
             return None
 
     async def _read_spare(self, key: str) -> Claim | None:
-        with suppress(Gone):
+        """A publisher's pass may not read it."""
+        with suppress(Gone, WeightlineError):
             return Claim.read(key, await self.bucket.get(layout.spare_key(key)))
         return None
 
