@@ -18,6 +18,7 @@ from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
 from weightline.etcd.lasting import Finding, Kept, Lasting, Serial, Setting
 from weightline.etcd.restored_deployments import late_recalls
+from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
@@ -40,7 +41,9 @@ _ORIGIN_RETRY_S = 5.0
 _REFUSED_RETRY_S = 10.0
 _MERGED_AT_ONCE = 100
 _SAVE_EVERY_S = 0.2
-_SECURE_S = 7.0
+_CHECK_EVERY_S = 5.0
+_GUEST_RESENDS_S = 30.0
+_SECURE_S = 4.0
 _TRY_S = 2.0
 _SECURE_TRIES = 3
 _DRILL_NOTICE = (
@@ -85,6 +88,7 @@ class Recovery:
             self._recover_while_leading(),
             self._repeat_own_facts(),
             self._recall_as_guest(),
+            self._mend_list_at_origin(),
         )
 
     @property
@@ -280,6 +284,13 @@ class Recovery:
             if is_due and (facts := await self._kept_for_guest()) is not None:
                 self.remember(facts)
                 done = generation
+
+    async def _mend_list_at_origin(self) -> None:
+        while True:
+            await asyncio.sleep(_GUEST_RESENDS_S if self._is_guest else _CHECK_EVERY_S)
+            with suppress(WeightlineError, Gone):
+                if self._sites.home.leads and (self._is_guest or not await self._lists.is_as_written()):
+                    self._uploading.request()
 
     async def _kept_for_guest(self) -> Lasting | None:
         with suppress(WeightlineError):

@@ -210,3 +210,28 @@ async def a_name_that_clusters_saved_differently_before_they_joined_starts_nowhe
     assert [start.state for start in a.state.starts.values()] == ["running"]
     await world.retire(a, "m:1", forcing=0)
     await world._until(lambda: [each for site in sites for each in site.leader.core._hearsay.notices()])
+
+
+@story
+async def an_origin_that_is_set_back_learns_the_revocations_again(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    await a.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    backup, objects = await a.back_up(), dict(world.store.objects)
+    await a.call(lambda api: tokens.revoke_token(api, "ci", None))
+    await asyncio.sleep(5)
+    world.store.objects = objects
+    await asyncio.sleep(10)
+    await _lose_everything(a, backup)
+    assert not await a.call(lambda api: api.principals.look_up("ci"))
+
+
+@story
+async def a_retired_name_that_only_the_controllers_remember_is_not_saved_again(world: SharedNames) -> None:
+    await (alone := SimulatedSite("alone", world.fleet)).open()
+    backup, objects = await alone.back_up(), dict(world.store.objects)
+    await world.save(alone, "m:1", b"first")
+    await alone.call(lambda api: calls.retire_version(api, "m:1", calls.ForceQuery(), None))
+    world.store.objects = objects
+    await alone.restore(backup)
+    await asyncio.sleep(5)
+    assert await _cause_of(world.save(alone, "m:1", b"other")) == "version_retired"

@@ -62,6 +62,9 @@ async def save_new(
     names = api.core.names
     check_repeats(len(files), terms.parts)
     check_places(terms, api.state.sites)
+    if version in api.core.recovery.facts.retired and version not in api.state.versions:
+        message = f"{version} was retired before the catalog and the origin lost it; publish under a new tag"
+        raise WeightlineError(Code.VERSION_RETIRED, message)
     base = await _base_of(api, body)
     patches = [(patch.path, patch.bytes, patch.sha256) for patch in body.patches]
     manifest = await origin.complete_manifest(
