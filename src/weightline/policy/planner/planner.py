@@ -113,6 +113,7 @@ class Planner:
         steering = self._steering = Steering(
             index, warmer, self._requests, self._bursts, background, self._newcomers, self._advisor
         )
+        self.fits_only_in_memory = self._requests.fits_only_in_memory
         self.wants = steering.wants
         self.next_call_at = steering.next_call_at
 

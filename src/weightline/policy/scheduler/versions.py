@@ -94,6 +94,12 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
     sized = (part_names(version) or [version.name]) if command.copies and not command.was_accepted else ()
     if reason := next(filter(None, map(planner.too_large, sized)), None):
         raise WeightlineError.of(reason)
+    if command.keep and any(map(planner.fits_only_in_memory, sized)):
+        message = (
+            f"{version.name} is only in memory, and no disk has room to keep it; "
+            "stop servers, or keep fewer copies of other versions"
+        )
+        raise WeightlineError(Code.NO_DISK_SPACE, message)
     labels = command.labels if command.copies else {}
     carried = (machine.spec.labels.items() for machine in cache.state.machines.values())
     if labels and not command.was_accepted and not any(labels.items() <= each for each in carried):

@@ -73,6 +73,11 @@ class Requests:
         """Names some requests for more copies than there is room for."""
         return list(islice(filter(None, map(self._shortage, self.in_force)), 10))
 
+    def fits_only_in_memory(self, name: str) -> bool:
+        """Whether it has copies, of which none would outlast a reboot, and no disk has room for one."""
+        version, staying = self._index.version(name), self._fleet.staying
+        return bool(version.holders & staying) and not self._room(version, 1, staying, staying)
+
     def _shortage(self, version: VersionState) -> str | None:
         fleet, (keep, asked, last) = self._fleet, self._counts(version)
         name = f"copies of {version.name} ({format_bytes(version.room_bytes)})"
@@ -105,8 +110,9 @@ class Requests:
 
     def _room(self, version: VersionState, wanted: int, counted: Mask, able: Mask) -> int:
         """How many of the `counted` machines have it, and of the `able` ones could, up to `wanted`."""
-        fleet, held = self._fleet, (version.holders & counted).bit_count()
-        passed_over = version.holders | self._warmer.stalled.get(version, 0)
+        lasting = self._index.lasting(version)
+        fleet, held = self._fleet, (lasting & counted).bit_count()
+        passed_over = lasting | self._warmer.stalled.get(version, 0)
         others = without(able & fleet.not_known_cramped((version,)), passed_over)
         roomy = (i for i in members(others) if fleet.hosts[i].has_room((version,)))
         return held + len(list(islice(roomy, max(0, wanted - held))))

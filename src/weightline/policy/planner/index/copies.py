@@ -122,6 +122,14 @@ class CopyIndex:
         inventories, hosts = self._state.inventories, (self.fleet.hosts[i] for i in members(version.holders))
         return sum(host.bit for host in hosts if version.name not in inventories[host.name].in_memory)
 
+    def lasting(self, version: VersionState) -> Mask:
+        """Its holders, but for those that would lose it in a reboot."""
+        inventories, on_disk = self._state.inventories, self.on_disk(version)
+        others = (self.fleet.hosts[i] for i in members(without(version.holders, on_disk)))
+        return on_disk | sum(
+            host.bit for host in others if inventories[host.name].outlasts_reboot(version.name)
+        )
+
     def custody_on(self, host: MachineEntry) -> Collection[str]:
         return self._state.custody_on.get(host.name, ())
 
