@@ -52,6 +52,7 @@ from weightline.sites.consent import Consents
 from weightline.sites.feeding import Feeding
 from weightline.sites.home import Home
 from weightline.sites.joining import Joining
+from weightline.sites.losses import Losses
 from weightline.sites.messages import AboutSites
 from weightline.sites.names import SharedNames
 from weightline.sites.newcomers import Newcomers
@@ -162,6 +163,8 @@ class Core:
         self._submitter.prepare = self.names.prepare
         self._sessions.on_proving = SeniorSites(self.sites, holders, proofs).answer
         self.audit.ask_trusted_site = proofs.damage_for_guest
+        losses = Losses(self.sites, self.audit.broken)
+        self.audit.found_elsewhere, self.audit.site_with = losses.found_elsewhere, losses.site_with
 
         self.now = clock.now
         self.monotonic = clock.monotonic

@@ -1,6 +1,7 @@
 """Last copies in a lab of sites: on whose word a site or a guest gives one up."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -113,6 +114,18 @@ def test_a_forced_purge_frees_all_but_what_the_absent_site_may_need(up, tmp_path
         assert holder.purge("old:1", force=True).freed_bytes == 0
         lab.fault("heal", "site:b")
         use(other, "new:1")
+
+
+def test_rot_that_one_site_has_found_has_the_others_keep_their_copies(up):
+    lab = up(sites=SITES[:2], machines=1, controllers=1)
+    publish(lab, "rotten:1", MODEL_BYTES, warm=0)
+    with lab.client("a") as holder, lab.client("b") as finder:
+        use(holder, "rotten:1")
+        flip_byte(max(map(Path, OriginDisk(lab.layout.disk("origin")).weights()), key=os.path.getsize))
+        with suppress(WeightlineError):
+            finder.verify(version="rotten:1")
+        eventually(lambda: any("a copy in site a" in notice for notice in finder.status().notices))
+        eventually(lambda: [copy.kept for copy in holder.copies(version="rotten:1")] == [True])
 
 
 def test_a_senior_whose_copy_has_rotted_does_not_cost_the_junior_its_sound_one(up):

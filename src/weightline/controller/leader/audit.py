@@ -66,6 +66,9 @@ class Audit:
     ) -> None:
         self.ask_trusted_site: Callable[[Version], Awaitable[list[Damage]]]
         """A guest has it read the origin in its place."""
+        self.found_elsewhere: Callable[[], set[tuple[str, str]]] = set
+        """The other sites' findings, in the form of `_heeded`."""
+        self.site_with: Callable[[str], str | None] = lambda _: None
         self._origin = origin
         self._reports = reports
         self._catalog = catalog
@@ -80,7 +83,7 @@ class Audit:
         """SHA-256s that one version has lost or regained, and that others may share."""
         self._marks_due = False
         self._heeded: set[tuple[str, str]] = set()
-        """The machines and SHA-256s of the agents' findings that have been looked into."""
+        """The machines or sites, and the SHA-256s, of the findings that have been looked into."""
         self._to_read: asyncio.Queue[str] = asyncio.Queue()
         """Versions with one damaged file, whose other files are then read too."""
         self._passes: dict[object, tuple[asyncio.Task[_Findings], bool]] = {}
@@ -119,9 +122,12 @@ class Audit:
         """A restore drops the damage that was found since the backup, but the origin has its marks."""
         self._marks_due = True
 
-    def notices(self) -> list[str]:
+    def broken(self) -> list[Version]:
         versions = self._catalog.state.versions
-        broken = [versions[name] for name in sorted(self._broken) if name in versions]
+        return [versions[name] for name in sorted(self._broken) if name in versions]
+
+    def notices(self) -> list[str]:
+        broken = self.broken()
         notices = [self.describe(version.name, version.damage) for version in broken[:MOST_NOTICES]]
         if more := len(broken) - len(notices):
             notices.append(
@@ -131,13 +137,15 @@ class Audit:
 
     def describe(self, name: str, damage: Sequence[Damage]) -> str:
         files = (shown(damage[0].path) + (" and other files" if damage[1:] else "")) if damage else "a file"
-        if holders := self._catalog.state.holders.get(name):
+        if holders := self._catalog.state.holders.get(name) or self._catalog.state.writing_back(name):
             source = f"the copy on {min(holders)} (`weightline copies {name}` gives its path)"
         elif self._catalog.state.holding_any(name):
             source = (
                 "the model's original folder or URL, or one folder into which you copy a part of each rank "
                 f"(`weightline copies {name}` gives their paths)"
             )
+        elif site := self.site_with(name):
+            source = f"a copy in site {site} (`weightline copies {name}` gives its path there)"
         else:
             source = "the model's original folder or URL, since no machine has a copy"
         return (
@@ -345,9 +353,10 @@ class Audit:
                 await self._record(version, [Damage(file.path, sha256) for sha256, file in files.items()], ())
 
     async def _heed_agents(self) -> None:
-        """Reads what agents have found wanting, in any fetch or when they were about to evict it."""
+        """Reads what other sites have found wanting, or agents in a fetch or before an eviction."""
         reports = list(self._reports.values())
         findings = {(report.machine, sha256) for report in reports for sha256 in report.lost_files}
+        findings |= self.found_elsewhere()
         self._heeded &= findings
         unread = await self.look_into({sha256 for _, sha256 in findings - self._heeded})
         self._heeded |= {finding for finding in findings if finding[1] not in unread}
@@ -400,7 +409,7 @@ class Audit:
 
     def _held_on(self, machines: Iterable[str]) -> list[str]:
         inventories = filter(None, map(self._catalog.state.inventories.get, machines))
-        return self._unpurged(sorted({name for inventory in inventories for name in inventory.versions}))
+        return self._unpurged(sorted({name for inventory in inventories for name in inventory.held}))
 
     def _unpurged(self, copies: Iterable[str]) -> list[str]:
         versions, names = self._catalog.state.versions, dict.fromkeys(map(version_of, copies))
