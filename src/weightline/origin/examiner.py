@@ -6,7 +6,7 @@ a file whose damage is on record, since a backup of the origin may have been put
 """
 
 import asyncio
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -16,14 +16,17 @@ from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies, Place
 from weightline.origin.errors import Denied
+from weightline.origin.glance import still_there
 from weightline.origin.layout import Kind, StoredCopy, new_id
 from weightline.origin.read_window import ReadWindow
 from weightline.origin.tasks import in_parallel, together
+from weightline.records.limits import MAX_FILES
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Damage
 
 _FILES_AT_ONCE = 16
+_SOUND_REMEMBERED = 4 * MAX_FILES
 _RANGE_BYTES = 8 * 1024 * 1024
 _RANGE_S = 120.0
 """For a whole range, or for each piece of it once the origin has proved slower than that."""
@@ -67,6 +70,8 @@ class Examiner:
         """By URL, so that a slow bucket holds up no other."""
         self.linked_in: dict[str, str] = {}
         """By SHA-256: the bucket in which a file that was published in place was last found sound."""
+        self._sound = OrderedDict[str, StoredCopy]()
+        """By SHA-256: the copy that was last found sound."""
         self._is_slow = False
         self._verdicts: dict[str, tuple[object, bool]] = {}
         """By the id of a doubtful copy: its ETag and date when it was last read, and whether it was right."""
@@ -110,6 +115,12 @@ class Examiner:
             raise Unfinished(next(iter(unknown.values())), unknown.keys(), damage)
         return damage
 
+    async def missing_since(self, files: Sequence[FileEntry]) -> list[FileEntry]:
+        """Those of them that are not where they were last found. It is far quicker than `damage_in`."""
+        known = {file.sha256: self._sound[file.sha256] for file in files if file.sha256 in self._sound}
+        there = await still_there(self._bucket, self._copies, known)
+        return [file for file in files if file.bytes and file.sha256 not in there]
+
     async def _examine(
         self,
         file: FileEntry,
@@ -124,6 +135,10 @@ class Examiner:
             doubted = known is not None and not (known.newest and copy.id > known.newest and not copy.unfit)
             try:
                 if await self._is_sound(copy, read, closely, doubted, proved):
+                    self._sound[file.sha256] = copy
+                    self._sound.move_to_end(file.sha256)
+                    if len(self._sound) > _SOUND_REMEMBERED:
+                        self._sound.popitem(last=False)
                     self.linked_in.pop(file.sha256, None)
                     if copy.kind is Kind.LINKED:
                         self.linked_in[file.sha256] = (await self._copies.place(copy)).bucket.access.url
