@@ -13,33 +13,36 @@ if TYPE_CHECKING:
     from weightline.controller.core import Core
 
 LOOK_EVERY_S = 5.0
-RETRY_S = 0.5
+TICK_S = 0.2
 
 log = logging.getLogger(__name__)
 
 
 async def keep_telling_neighbours(core: "Core") -> None:
     catalog, told = core.catalog, set[str]()
+    looked: object = None
     while True:
-        await asyncio.sleep(RETRY_S)
+        await asyncio.sleep(TICK_S)
         leads = catalog.loaded and catalog.format >= SITES_LEVEL and core.leader() == core.config.name
-        if leads and not (core.recovery.is_drill or core.names.is_guest):
+        occasion = catalog.generation, catalog.recovering, core.monotonic() // LOOK_EVERY_S
+        if leads and occasion != looked and not (core.recovery.is_drill or core.names.is_guest):
+            looked = occasion
             try:
                 await _tell(core, told)
             except Exception as error:  # Nothing that the origin answers may stop the controller.
                 log.debug("cannot tell other clusters of this one yet: %s", error)
-            await asyncio.sleep(LOOK_EVERY_S)
 
 
 async def _tell(core: "Core", told: set[str]) -> None:
     catalog, cluster, bucket = core.catalog, core.catalog.cluster, core.origin.bucket
     facts = await neighbours.read(bucket, cluster)
     heirs = facts[TAKEN_OVER].get(cluster, set()) - facts[OUTLIVED].get(cluster, set())
-    due = {key_of(lost, TAKEN_OVER, cluster) for lost in catalog.predecessors if lost} - told
-    for key in sorted(due.union(key_of(cluster, OUTLIVED, heir) for heir in heirs)):
-        await bucket.put(key, b"")
-        told.add(key)
-    if cluster not in facts[NOTED] and not catalog.recovering:
+    for heir in sorted(heirs):
+        await bucket.put(key_of(cluster, OUTLIVED, heir), b"")
+    takeovers = {key_of(lost, TAKEN_OVER, cluster) for lost in catalog.predecessors if lost} - told
+    if (takeovers or cluster not in facts[NOTED]) and not catalog.recovering:
         old = [each.name for each in catalog.state.versions.values() if not (each.claimant.at or each.purged)]
         await in_parallel(lambda name: core.origin.leave_note(name, cluster), old)
-        await bucket.put(key_of(cluster, NOTED), b"")
+        for key in (*sorted(takeovers), key_of(cluster, NOTED)):
+            await bucket.put(key, b"")
+        told |= takeovers

@@ -12,6 +12,7 @@ from weightline.catalog.archive import with_files
 from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
 from weightline.origin.tasks import in_parallel
+from weightline.policy.needs import refuse_new_purge
 from weightline.policy.scheduler.versions import require_retired
 from weightline.policy.sites.membership import news_in, own_site
 from weightline.policy.sites.places import unknown_version
@@ -81,6 +82,9 @@ async def withdraw(
     core.names.refuse_in_guest("purge a version")
     await core.names.make_known([name])
     state, everywhere, consenting = core.catalog.state, core.names.are_shared, set[str]()
+    if name in state.versions and state.versions[name].retired:
+        async with final():
+            refuse_new_purge(state, name)
     if everywhere and not force:
         async with final():
             require_retired(_saved(core, name))

@@ -35,6 +35,8 @@ REST = (9.0, 600.0)
 """A purge lists the whole origin. So a rest of so many times its length follows, up to so many seconds."""
 RECHECK_S = 3600.0
 MOST_AT_ONCE = 64
+RULES_A_LOOK = 100
+"""They share one turn of questions. Many more would keep the leader from its commits."""
 ANSWER_S = 3.0
 GATE_POLL_S = 0.05
 SAVE_S = 3.0
@@ -124,7 +126,15 @@ class Retainer:
     async def _look(
         self, rules: Sequence[Retention], as_new: bool = False
     ) -> list[tuple[Retention, RetentionView]]:
-        """Gives each rule as it is once it has heard of every upheaval. One turn of questions serves all."""
+        """Gives each rule as it is once it has heard of every upheaval."""
+        looks = []
+        for first in range(0, len(rules), RULES_A_LOOK):
+            looks += await self._look_at_some(rules[first : first + RULES_A_LOOK], as_new)
+        return looks
+
+    async def _look_at_some(
+        self, rules: Sequence[Retention], as_new: bool
+    ) -> list[tuple[Retention, RetentionView]]:
         sites, peers = self._core.sites, nearest_trusted(self._core.sites)
         crowded = {rule.name: names for rule in rules if (names := self._to_look_at(rule))}
         by_rule = defaultdict[str, dict[str, list[Tag]]](dict)

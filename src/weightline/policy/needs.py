@@ -16,10 +16,11 @@ from weightline.records.leases import Lease
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.names import version_of
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
-from weightline.records.retention import LastUse, Retention
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, LastUse, Retention
 from weightline.records.rulings import Consent, Ruling, Taken
 from weightline.records.sites import Invitation, Site, Standing
-from weightline.records.starts import Start
+from weightline.records.starts import Start, State
 from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Version
 
@@ -31,7 +32,7 @@ class Use(Enum):
     """What a deployment makes up its count with."""
     HALTED_RELEASE = auto()
     STAND_IN = auto()
-    """What replaces a deployment's losses until its roll has ended."""
+    """What replaces a deployment's losses until its roll has ended, or what it runs after a restore."""
     WAY_BACK = auto()
     DEPLOYMENT_ATTACHMENT = auto()
     START_ATTACHMENT = auto()
@@ -43,17 +44,16 @@ class Use(Enum):
     NEXT_POD = auto()
     LOST_SERVER = auto()
     KEPT = auto()
+    UNHEARD_RELEASE = auto()
+    """It may be the release that a restored deployment really has."""
+    UNHEARD_SERVER = auto()
 
 
-BARS_RETIRING = {Use.RELEASE, Use.STAND_IN, Use.DEPLOYMENT_ATTACHMENT}
-BARS_PURGING = {
-    Use.RELEASE,
-    Use.DEPLOYMENT_ATTACHMENT,
-    Use.START_ATTACHMENT,
-    Use.START,
-    Use.LOAD,
-    Use.POD,
-}
+BARS_RETIRING = {Use.RELEASE, Use.STAND_IN, Use.DEPLOYMENT_ATTACHMENT, Use.UNHEARD_RELEASE}
+BARS_PURGING = {Use.RELEASE, Use.DEPLOYMENT_ATTACHMENT, Use.START_ATTACHMENT, Use.START, Use.LOAD}
+_BARS_A_NEW_PURGE = {Use.POD, Use.LOST_SERVER, Use.UNHEARD_SERVER}
+"""A purge that has been decided, by another site or before a restore, does not wait for these."""
+_UNHEARD = "{} may serve it, until that reports after the restore or an operator declares it dead"
 _REASONS = {
     Use.RELEASE: "the deployment {} names it",
     Use.HALTED_RELEASE: "the deployment {} names it",
@@ -66,7 +66,9 @@ _REASONS = {
     Use.AWAITED_LOAD: "a start has it",
     Use.POD: "a Pod names it",
     Use.NEXT_POD: "a Pod named it a moment ago",
-    Use.LOST_SERVER: "a server may still use it on {}, until that answers or is forgotten",
+    Use.LOST_SERVER: "a server may still use it on {}, until that answers or an operator declares it dead",
+    Use.UNHEARD_RELEASE: _UNHEARD,
+    Use.UNHEARD_SERVER: _UNHEARD,
     Use.KEPT: "its copies are kept",
 }
 
@@ -92,7 +94,15 @@ def needs_for(state: CatalogState, versions: Iterable[str]) -> list[Need]:
     """In the order of `Use`, also for versions of which there is no record. It reads every live start."""
     wanted = dict.fromkeys(versions)
     found = (need for record in _records(state, wanted) for need in _among(wanted, state, record))
-    return sorted(found, key=lambda need: need.use.value)
+    return sorted((*found, *_unheard_needs(state, wanted)), key=lambda need: need.use.value)
+
+
+def refuse_new_purge(state: CatalogState, version: str) -> None:
+    """It need not be in the commit, since nothing can begin to use a retired version."""
+    known = state.versions.get(version)
+    for need in () if known and known.purged else needs_for(state, [version]):
+        if need.use in _BARS_A_NEW_PURGE:
+            raise WeightlineError(Code.CONFLICT, f"{version} stays, since {need.reason}", "version_in_use")
 
 
 def in_use(state: CatalogState) -> set[str]:
@@ -106,8 +116,26 @@ def still_lost(state: CatalogState, use: LastUse) -> dict[str, str]:
     return {
         name: server
         for name, server in use.lost.items()
-        if (machine := state.machines.get(name)) and server in machine.lost
+        if (machine := state.machines.get(name)) and server in machine.lost and not machine.is_given_up
     }
+
+
+def _unheard_needs(state: CatalogState, versions: Iterable[str]) -> Iterator[Need]:
+    """A machine can have been given only what was saved before the restore."""
+    if machine := _unheard_machine(state):
+        gap, is_stale = state.last_uses.get(EVERY_VERSION), any(d.stale for d in state.deployments.values())
+        for version in filter(None, map(state.versions.get, versions)):
+            if not version.purged and (gap is None or version.claimant.at <= gap.at + USE_GRAIN_S):
+                yield Need(version.name, Use.UNHEARD_SERVER, machine)
+                if is_stale:
+                    yield Need(version.name, Use.UNHEARD_RELEASE, machine)
+
+
+def _unheard_machine(state: CatalogState) -> str:
+    """One that has not said since a restore what it runs, and that no operator has given up."""
+    names = [name for name, each in state.inventories.items() if each.partial and not each.sequence]
+    names += [name for name, each in state.enrolments.items() if each.unheard and not state.is_alive(name)]
+    return min((n for n in names if not (n in state.machines and state.machines[n].is_given_up)), default="")
 
 
 def _records(state: CatalogState, versions: Iterable[str]) -> Iterator[MirroredRecord]:
@@ -138,6 +166,9 @@ def _needs_of(state: CatalogState, record: MirroredRecord) -> Iterator[tuple[Ite
         yield record.target.versions, Use.RELEASE, record.name
         yield record.spec.versions, Use.HALTED_RELEASE, record.name
         yield record.needed_versions, Use.STAND_IN, record.name
+        for replica in state.starts_of_deployment.get(record.name, {}).values() if record.restored else ():
+            if replica.state is not State.STOPPING:
+                yield replica.spec.versions, Use.STAND_IN, record.name
         for spec in filter(None, (record.previous, record.previous_release)):
             yield spec.versions, Use.WAY_BACK, record.name
     elif isinstance(record, Attachment):

@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from weightline.policy.needs import needs_for
-from weightline.policy.sites.membership import own_site
 from weightline.policy.state import CatalogState
 from weightline.records.base import Data
 from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, Retention, Upheaval
@@ -31,12 +30,11 @@ class Tag(Data):
     damaged: bool = False
     let_go: bool = False
     """A rule has retired it, and was interrupted."""
-    site: str = ""
 
 
 def tags_in(state: CatalogState, names: Sequence[str], now: float) -> list[Tag]:
     needs = {need.version: need for need in reversed(needs_for(state, names))}
-    site, pods = own_site(state.sites), state.pod_needs
+    pods = state.pod_needs
     is_gate_silent = pods.answered != pods.question and abs(now - pods.asked_at) > GATE_S
 
     def tag_of(name: str) -> Tag:
@@ -45,7 +43,7 @@ def tags_in(state: CatalogState, names: Sequence[str], now: float) -> list[Tag]:
         version, ruling = state.versions.get(name), state.rulings.get(name)
         uses = filter(None, map(state.last_uses.get, (name, EVERY_VERSION) if version else (name,)))
         used_at = max([version.published_at if version else 0.0, *(use.at + USE_GRAIN_S for use in uses)])
-        tag = Tag(name, None, False, False, now - used_at, need, site=site.name if site else "")
+        tag = Tag(name, None, False, False, now - used_at, need)
         if version is None:
             return tag
         tag = replace(tag, age=_age(version), retired=version.retired, purged=version.purged)
@@ -86,9 +84,7 @@ def _doubts(upheaval: Upheaval, tag: Tag) -> bool:
     """A restore or a removal may have lost what needs it. A join brings a rule and tags together."""
     if not (tag.age and upheaval.spares_until and tag.age[1] <= upheaval.spares_until):
         return False
-    if upheaval.guest:
-        return upheaval.site in tag.guests
-    return upheaval.kind != "join" or upheaval.site == tag.site
+    return not upheaval.guest or upheaval.site in tag.guests
 
 
 def reason_to_keep(rule: Retention, tag: Tag) -> str:

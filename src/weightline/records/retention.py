@@ -13,6 +13,9 @@ from weightline.records.views import Body, ItsSite, View
 USE_GRAIN_S = 5.0
 """A version's `LastUse` is written at most once in this time, so it may be early by that much."""
 EVERY_VERSION = "*"
+MAX_RULES = 5_000
+MAX_RULES_OF_A_TEAM = 1_000
+"""Withdrawn rules count, since every site keeps them for good."""
 
 
 class Upheaval(Data, order=True):
@@ -48,7 +51,7 @@ class Retention(Data, tag="retention", order=True):
 
     def merged(self, other: "Retention | None") -> "Retention":
         """Two that were set apart become one that keeps whatever either would."""
-        if other is None:
+        if other is None or other == self:
             return self
         if later := later_of(self, other):
             return later

@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager
 
+from weightline.policy.needs import refuse_new_purge
 from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import GiveConsent, HearRulings
@@ -155,6 +156,8 @@ class Consents:
             await self._await_fleet()
             if catalog.recovering:
                 raise WeightlineError.of(STILL_RECOVERING)
+            if motion.consent.purge:
+                refuse_new_purge(catalog.state, motion.consent.version)
             if motion.consent.rule:
                 await self._hear_gate(motion.consent.version)
             await self._home.submit(motion.consent)

@@ -104,6 +104,7 @@ class Survey:
             catalog.recovering,
             [*filter(None, rules), *filter(None, teams)],
             {model: latest_save(state, model) for model in subjects.models},
+            frozenset(m for m in subjects.models if any(map(state.versions.get, state.tags.get(m, ())))),
         )
 
 

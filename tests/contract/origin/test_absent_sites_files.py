@@ -16,12 +16,16 @@ async def test_a_file_is_free_only_if_the_register_shows_that_no_name_is_unaccou
     async def is_spared() -> bool:
         return any(each.needed for each in await shared.uses_of(frozenset({FILE.sha256}), (FILE,)))
 
-    sites = Mock(me=Site("a", fleet="f"), others=lambda: {"b": Site("b")})
+    sites = Mock(me=Site("a", fleet="f", own=True), others=lambda: {"b": Site("b")})
     sites.home.catalog.state, sites.round_trip_s, sites.is_reachable = CatalogState(), {}.get, {}.get
+    sites.home.catalog.state.sites.update(a=sites.me, b=Site("b", since=1))
     shared = SharedFiles(sites, Mock(), writer := origin.writer())
     assert await is_spared()
     for number in range(SHELVES):
         await Shelf(writer.bucket, "f", number).enter([], are_all=True)
     assert not await is_spared()
+    sites.home.catalog.state.sites["c"] = Site("c")
+    assert await is_spared()
+    del sites.home.catalog.state.sites["c"]
     await Shelf(writer.bucket, "f", shelf_of("unheard:1")).enter([Taken("unheard:1", ("0" * 24,))])
     assert await is_spared()

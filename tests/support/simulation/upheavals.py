@@ -38,7 +38,7 @@ class Upheavals(SharedNames):
                 controller.clock_error_s = error_s
         await asyncio.sleep(QUIET_S)
         await self._set_rule(self.a)
-        steps = [self.restore, self.guests_restore, self.pods, self.settings_apart]
+        steps = [self.restore, self.guests_restore, self.pods, self.settings_apart, self.saves_apart]
         for step in (*self.rng.sample(steps, len(steps)), self.removal, self.join):
             await step()
             await self._check_that_only_later_tags_go()
@@ -85,6 +85,22 @@ class Upheavals(SharedNames):
         self.needed.clear()
         await self._set_rule(second)
 
+    async def saves_apart(self) -> None:
+        """The two savers never hear each other, and the clock of the first is ahead."""
+        first, second = sorted([self.a, self.c], key=lambda site: -site.leader.core.now())
+        self.fleet.cut(second.name, origin=False)
+        await asyncio.sleep(QUIET_S)
+        older = await self._save(first)
+        saving = asyncio.create_task(self._save(second))
+        await asyncio.sleep(QUIET_S)
+        self.fleet.heal()
+        self.fleet.cut(first.name, origin=False)
+        newer = await saving
+        self.fleet.heal()
+        self.needed.add(newer)
+        await self._await_purge(older)
+        self.needed.clear()
+
     async def removal(self) -> None:
         """The site may be about to come back, as after a takeover."""
         await self._deploy(self.b)
@@ -94,6 +110,7 @@ class Upheavals(SharedNames):
         """Each side has tags of a name for which the other has a rule."""
         await self._set_rule(self.b, model="theirs")
         await self._set_rule(self.a, model="ours")
+        self.needed.add(await self._save(self.a, "ours"))
         for _ in range(2):
             self.needed.update([await self._save(self.a, "theirs"), await self._save(self.b, "ours")])
         await self.fleet.join(self.b, await self.fleet.invite("a", self.rng.choice(["b", "renamed"])))

@@ -147,6 +147,9 @@ def test_a_lost_cluster_that_comes_back_takes_nothing_from_its_heir(production: 
         heir.run("catalog", "recover-versions")
         restore_over(heir, backup)
         assert shown(heir)[1] == UNTOUCHED[1] | {"both:1": False}
+        heir.run("retire", "later:1")
+        assert "m0 may serve it" in refusal(heir, "purge", "later:1")
+        heir.run("declare-dead", "m0")
         assert purge(heir, "later:1") == Purged("later:1", 1000)
         eventually(lambda: any((production.root / "origin").rglob(f"*{OUTLIVED}*")))
         assert purge(heir, "both:1").spared_for == (id_of(production),)

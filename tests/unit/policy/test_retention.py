@@ -4,11 +4,12 @@ from msgspec.structs import replace
 
 from tests.support.policy.scheduling import Fleet, manifest
 from weightline.policy.retention import Tag, judge, tags_in, time_of_save
+from weightline.policy.scheduler import retention
 from weightline.records import commands
 from weightline.records.attachments import Attachment, Target
 from weightline.records.retention import USE_GRAIN_S, Retention
 from weightline.records.rulings import Ruling
-from weightline.records.starts import State
+from weightline.records.starts import StartSpec, State
 from weightline.records.versions import Claimant
 
 RULE = Retention("m", 1.0, last=2, used_within_s=60)
@@ -105,6 +106,15 @@ def test_copies_cannot_come_to_be_kept_between_a_consent_and_its_ruling():
     assert not fleet.submit(keep).refusal
 
 
+def test_no_start_comes_between_a_rules_consent_and_its_ruling():
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    assert not fleet.submit(commands.GiveConsent("m:1", "x", rule=set_rule(fleet))).refusal
+    assert fleet.submit(commands.CreateStarts("key", StartSpec("m:1"), 1)).refusal.cause == "being_retired"
+    fleet.submit(commands.HearRulings((), "x"))
+    assert fleet.start("m:1")
+
+
 def test_a_start_between_an_operators_consent_and_its_ruling_is_served_and_holds_up_the_purge():
     fleet = Fleet(1)
     fleet.publish("m:1")
@@ -128,3 +138,14 @@ def test_a_commit_is_refused_for_a_rule_that_has_not_heard_of_a_restore():
     fleet.commit()
     assert "restore" in fleet.submit(commands.RetireVersion("m:1", rule=rule)).refusal.message
     assert not fleet.submit(commands.RetireVersion("m:1", rule=set_rule(fleet))).refusal
+
+
+def test_no_team_takes_all_the_room_for_rules(monkeypatch):
+    monkeypatch.setattr(retention, "MAX_RULES", 2)
+    monkeypatch.setattr(retention, "MAX_RULES_OF_A_TEAM", 1)
+    fleet = Fleet(1)
+    fleet.submit(commands.SetTeam("t"))
+    refused = [
+        n for n in ("t/a", "t/b", "c", "d", "t/a") if fleet.submit(commands.SetRetention(n, 1)).refusal
+    ]
+    assert refused == ["t/b", "d"]

@@ -8,6 +8,7 @@ from weightline.controller.sessions.holders import FileUses, Holders
 from weightline.origin.register import SHELVES, Shelf, shelf_of
 from weightline.origin.store import Origin
 from weightline.origin.tasks import SharedCalls, in_parallel
+from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import WeightlineError
@@ -40,7 +41,11 @@ class SharedFiles:
         answers, me = await self._asking(hashes), self._sites.me
         if answers.keys() >= set(nearest_trusted(self._sites)) and not (me and me.removed):
             return list(answers.values())
-        needed = await self._claimed_among(hashes, set(answers))
+        known = self._catalog.state.sites
+        seats = [seat_of(site) for name, site in known.items() if site.own or name in answers]
+        # The origin may have been set back, and then only a majority knows every name.
+        can_tell = (me and me.removed) or is_majority(bench_of(known), seats)
+        needed = await self._claimed_among(hashes, set(answers)) if can_tell else hashes
         return [*answers.values(), FileUses(tuple(f for f in files if f.sha256 in needed), frozenset())]
 
     async def _ask(self, hashes: frozenset[str]) -> dict[str, FileUses]:

@@ -8,24 +8,43 @@ from weightline.policy.needs import still_lost
 from weightline.policy.retention import reason_to_keep, tags_in
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites.upheavals import known_here
+from weightline.policy.state import CatalogState
 from weightline.records.commands import NoteCleared, SetRetention
 from weightline.records.levels import SITES_LEVEL
 from weightline.records.names import version_of
 from weightline.records.ordering import place_after
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, LastUse, Retention
+from weightline.records.retention import (
+    EVERY_VERSION,
+    MAX_RULES,
+    MAX_RULES_OF_A_TEAM,
+    USE_GRAIN_S,
+    LastUse,
+    Retention,
+)
 from weightline.records.starts import Start, State
+from weightline.records.teams import owner_of
 
 
 def set_rule(cache: SchedulerCache, command: SetRetention) -> None:
     """It knows of every upheaval that this site has heard of, so it spares nothing for them."""
     known = cache.state.retention.get(command.name)
+    if not known:
+        _check_room(cache.state, command.name)
     at, seen = place_after(known, command.cluster, cache.generation, cache.now)
     site = cache.site.name if cache.site else ""
     rule = Retention(command.name, at, command.last, command.used_within_s, site, seen)
     earlier = known.upheavals if known else ()
     restores = [replace(each, spares_until=0.0) for each in earlier if each.kind == "restore"]
     cache.write(rule.noting([*restores, *known_here(cache.state.sites, cache.generation)]))
+
+
+def _check_room(state: CatalogState, name: str) -> None:
+    if len(state.retention) >= MAX_RULES:
+        raise WeightlineError(Code.TOO_LARGE, f"a fleet may set rules for {MAX_RULES:,} names")
+    team = owner_of(name, state.teams)
+    if team and sum(each.startswith(f"{team}/") for each in state.retention) >= MAX_RULES_OF_A_TEAM:
+        raise WeightlineError(Code.TOO_LARGE, f"a team may set rules for {MAX_RULES_OF_A_TEAM:,} names")
 
 
 def refuse_if_spared(cache: SchedulerCache, version: str, rule: Retention) -> None:

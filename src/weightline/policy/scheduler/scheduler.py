@@ -378,6 +378,7 @@ class Scheduler:
             return [self._starts.refuse(command.spec, unadmitted) for _ in range(command.replicas)]
         spec = self._starts.resolve(command.spec)
         refuse_unused(self.state, spec)
+        versions.refuse_under_consent(self._cache, spec)
         self._check_queue(command.replicas * (spec.machines or 1))
         self._deployments.offer_room()
         count, over_quota = self._starts.within_quota(spec, command.replicas)

@@ -20,6 +20,8 @@ class Account(Data):
     settings: list[Retention | Team] = []
     latest: dict[str, float] = {}
     """By model, the place in the order of its newest tag."""
+    has: frozenset[str] = frozenset()
+    """The models of which it has saved or imported a tag."""
 
 
 def informed(rule: Retention, sites: Mapping[str, Site], accounts: Mapping[str, Account]) -> Retention:
@@ -35,7 +37,9 @@ def informed(rule: Retention, sites: Mapping[str, Site], accounts: Mapping[str, 
     foundings = restores(sites, {name: each for name, each in accounts.items() if not each.has_lost_writes})
 
     def is_harmless(each: Upheaval) -> bool:
-        return (each.kind == "join" and len(sites) == 1) or (each in foundings and each.subject not in known)
+        if each.kind == "join":
+            return len(sites) == 1 or rule.name not in accounts.get(each.site, accounts[""]).has
+        return each in foundings and each.subject not in known
 
     news = rule.unaware_of([*joins_and_removals(sites), *restores(sites, accounts)])
     return rule.noting(each if is_harmless(each) else replace(each, spares_until=latest) for each in news)

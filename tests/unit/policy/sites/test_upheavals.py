@@ -20,14 +20,15 @@ def set_among(*sites: Site) -> Retention:
     return Retention("m", 1e12, 1).noting(known_here(by_name(*sites), 1))
 
 
-def spared(rule: Retention, site: str = "a", guests: tuple[str, ...] = ()) -> list[int]:
-    tags = {at: Tag(f"m:{at}", (at, at), False, False, 0, guests=guests, site=site) for at in (1, 2, 3)}
+def spared(rule: Retention, guests: tuple[str, ...] = ()) -> list[int]:
+    tags = {at: Tag(f"m:{at}", (at, at), False, False, 0, guests=guests) for at in (1, 2, 3)}
     return [at for at, tag in tags.items() if reason_to_keep(rule, tag)]
 
 
 def accounts(*others: str, restored: str | None = None) -> dict[str, Account]:
     return {
-        name: Account(1 + (name == restored), name == restored, latest={"m": 2}) for name in ("", *others)
+        name: Account(1 + (name == restored), name == restored, latest={"m": 2}, has=frozenset("m"))
+        for name in ("", *others)
     }
 
 
@@ -47,10 +48,10 @@ def test_a_removal_spares_what_the_site_may_have_needed():
 
 def test_a_join_under_a_new_name_spares_each_sides_tags_from_the_others_rule():
     fleet = by_name(A, GONE, Site("oslo"))
-    ours = informed(set_among(A, GONE), fleet, accounts("oslo"))
-    assert (spared(ours, "a"), spared(ours, "oslo")) == ([], [1, 2])
+    assert spared(informed(set_among(A, GONE), fleet, accounts("oslo"))) == [1, 2]
+    assert spared(informed(set_among(A, GONE), fleet, accounts() | {"oslo": Account(1)})) == []
     theirs = set_among(Site("a"), Site("b", own=True, removed=True))
-    assert spared(informed(theirs, fleet, accounts("oslo")), "a") == [1, 2]
+    assert spared(informed(theirs, fleet, accounts("oslo"))) == [1, 2]
 
 
 def test_a_guests_restore_spares_only_what_admits_it():
