@@ -47,11 +47,19 @@ class Attachment(Data, tag="attachment"):
     adopted: bool = False
     """The catalog had lost it, so `replicas` is how many servers were found with it."""
     trusted: bool = False
-    """A replica has served with it for a while, so only an end in its hook counts against it."""
+    """A replica has served with it for a while, so one crash does not make it a suspect."""
     company: int = 0
     """If it is suspected of ending servers, the most suspects that one may try together with it."""
     revision: Stamp = ()
     """When it was last asked for. It is not that of a deployment which was made later."""
+    crashes: int = 0
+    """How often its servers have crashed while it was trusted. Those that had it together count once."""
+    watched_until: float = 0.0
+    """Until then, one more such crash makes it a suspect."""
+
+    def is_suspect(self, now: float) -> bool:
+        """Whether there are grounds to think that it ends servers."""
+        return bool(self.kills or self.company) or (self.crashes > 1 and now < self.watched_until)
 
 
 class Stage(OpenEnum):
@@ -89,6 +97,8 @@ class Binding(Data, tag="binding"):
     """How long it drains, or how long the next try waits if this one fails."""
     company: int = 0
     """Its attachment's, if this is the trial of a suspect."""
+    watched_until: float = 0.0
+    """Its attachment's when the hook was ordered, which tells whether it came after the latest crash."""
 
     @property
     def is_on_trial(self) -> bool:

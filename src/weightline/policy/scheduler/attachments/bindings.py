@@ -80,6 +80,10 @@ class Bindings:
     def move(self, binding: Binding, stage: Stage) -> Binding:
         return self._write(replace(binding, stage=stage, reason=None))
 
+    def explain(self, binding: Binding, reason: Reason) -> None:
+        if binding.reason is None:
+            self._write(replace(binding, reason=reason))
+
     def release(self, binding: Binding, drains: bool = True) -> None:
         """Takes it away. Routers get as long to notice as they do when its replica stops."""
         replica = self._state.starts[binding.start]

@@ -34,6 +34,8 @@ WORK_PER_STEP = 1_000
 """Attachments and bindings looked at. A lost rack can concern thousands, and commits must go on."""
 HANDOVER_S = 60.0
 """The longest that a replica's stop waits for others to load what it has."""
+SPARED_S = 5.0
+"""How often an attachment that is kept from a replica asks again."""
 
 
 class Attachments:
@@ -53,6 +55,7 @@ class Attachments:
         self._arriving: dict[str, dict[str, str]] = {}
         """By attachment and binding, the replicas that have yet to load it."""
         self._tries_at_s: dict[str, float] = {}
+        self._asks_at_s: dict[str, float] = {}
         cache.listen(Start, self._start_changed)
         cache.listen(Deployment, self._deployment_changed)
         cache.listen(Attachment, self._attachment_changed)
@@ -85,7 +88,7 @@ class Attachments:
             known = Attachment(name, target, alias, command.version, self._bindings.next_serial())
         # Asking again tries again at once.
         known = replace(known, revision=cache.stamp())
-        cache.write(replace(known, replicas=command.replicas, kills=0, reason=None, adopted=False))
+        cache.write(replace(known, replicas=command.replicas, kills=0, crashes=0, reason=None, adopted=False))
         for binding in list(self._state.bindings_of.get(name, {}).values()):
             if binding.stage is Stage.FAILED:
                 self._bindings.delete(binding)
@@ -119,9 +122,10 @@ class Attachments:
     def sweep(self) -> None:
         now_s, leaving = self._cache.working_s, self._moves.replicas
         self._due |= dict.fromkeys((*self._bindings.sweep(), *self._bindings.trials.sweep()))
-        for name in [name for name, at_s in self._tries_at_s.items() if at_s <= now_s]:
-            del self._tries_at_s[name]
-            self._due[name] = None
+        for times in (self._tries_at_s, self._asks_at_s):
+            for name in [name for name, at_s in times.items() if at_s <= now_s]:
+                del times[name]
+                self._due[name] = None
         for id, since_s in list(leaving.items()):
             replica = self._state.starts.get(id)
             if replica and replica.is_serving and self._is_handed_over(replica):
@@ -165,6 +169,8 @@ class Attachments:
                 self._close(wish)
             else:
                 self._open[wish.target][name] = None
+            if spreading.has_spared:
+                self._asks_at_s[name] = self._cache.working_s + SPARED_S
         self._due.pop(name, None)
         return 1 + max(len(before), len(state.bindings_of.get(name, ())))
 
@@ -276,7 +282,7 @@ class Attachments:
 
     def _attachment_changed(self, old: Attachment | None, new: Attachment | None) -> None:
         if new and new.kills > (old.kills if old else 0):
-            pause_s = min(FIRST_PAUSE_S * (4 ** min(new.kills - 1, 8) - 1), LONGEST_PAUSE_S)
+            pause_s = min(FIRST_PAUSE_S * 4 ** min(new.kills - 1, 8), LONGEST_PAUSE_S)
             self._tries_at_s[new.name] = self._cache.working_s + pause_s
         elif old and not (new and new.kills):
             self._tries_at_s.pop(old.name, None)

@@ -7,6 +7,7 @@ from heapq import nsmallest
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.attachments.bindings import Bindings, inability
+from weightline.policy.scheduler.attachments.sparing import SPARED, Sparing
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.state import CatalogState
 from weightline.records.attachments import Attachment, Binding, Stage, Target
@@ -48,6 +49,8 @@ class Spreading:
         """Attached, with the version that the name had before."""
         self._failed: dict[str, Binding] = {}
         self._paused_s = 0.0
+        self._sparing = Sparing(cache, wish)
+        self.has_spared = False
 
     def advance(self, may_try: bool) -> bool:
         """Says whether it has all the replicas that it could want. `may_try` counts until it is proven."""
@@ -65,7 +68,7 @@ class Spreading:
         self._load([replica for replica in chosen if replica.name in self._current], may_try)
         if len(chosen) == wanted:
             self._trim({replica.name for replica in chosen})
-        return len(chosen) == wanted and all(replica.is_serving for replica in chosen)
+        return len(chosen) == wanted and not self.has_spared and all(replica.is_serving for replica in chosen)
 
     def _sort(self, binding: Binding) -> None:
         is_current = binding.version == self._wish.version
@@ -115,6 +118,7 @@ class Spreading:
         shed = {id for id, binding in held.items() if binding.name in moves.bindings}
         staying = (state.starts[id] for id in held if id not in shed and id not in moves.replicas)
         keepers = [each for each in staying if each.is_serving or self._bindings.is_in_hook(held[each.name])]
+        keepers = [each for each in keepers if not self._sparing.spares(each)]
         keepers.sort(key=lambda each: (not self._has_it(each.name), held[each.name].serial))
         if (lack := wanted - len(keepers) - max(0, len(self._failed) - SPARE_TRIES)) <= 0:
             return keepers[:wanted]
@@ -128,7 +132,8 @@ class Spreading:
                 inability(self._cache, replica) is not None,
             )
             fetches = sum(machine not in holders for machine in replica.machines)
-            return unable, not replica.is_serving, id in shed, id not in held, count > crowded, fetches, count
+            hindrances = unable, not replica.is_serving, self._sparing.spares(replica)
+            return *hindrances, id in shed, id not in held, count > crowded, fetches, count
 
         kept = {each.name for each in keepers}
         others = (each for each in able if each.name not in kept and each.name not in moves.replicas)
@@ -158,13 +163,20 @@ class Spreading:
                     continue
                 if not self._wish.proven and (is_tried or not may_try or not replica.is_serving):
                     continue
+                if self._sparing.awaits_verdict:
+                    continue
+                if self._sparing.spares(replica):
+                    self._bindings.explain(binding, SPARED)
+                    self.has_spared = True
+                    continue
                 if self._wish.company and not self._bindings.trials.admit(self._wish, replica.name):
                     continue
                 if replica.group and not self._may_load_in_group(binding, drains):
                     swaps, having = swaps - bool(old), others
                     continue
-                binding = replace(binding, company=self._wish.company)
+                binding = replace(binding, company=self._wish.company, watched_until=self._wish.watched_until)
                 current[replica.name], is_tried = self._bindings.move(binding, Stage.LOADING), True
+                self._sparing.exposed.add(replica.name)
             if old:
                 swaps, having = swaps - 1, others
                 self._bindings.release(outdated.pop(replica.name), drains)
@@ -179,5 +191,9 @@ class Spreading:
         are_ready = all(self._has_it(id) and self._state.starts[id].is_serving for id in chosen)
         for binding in (*self._current.values(), *self._outdated.values(), *self._failed.values()):
             is_pending = binding.stage in (Stage.STAGING, Stage.LOADING)
-            if binding.start not in chosen and (are_ready or is_pending):
+            if (
+                binding.start not in chosen
+                and binding.start not in self._sparing.failing
+                and (are_ready or is_pending)
+            ):
                 self._bindings.release(binding)

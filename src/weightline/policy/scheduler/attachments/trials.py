@@ -3,19 +3,25 @@
 An attachment is *trusted* once a replica has served with it for `TRIAL_S`. A server that crashes makes
 suspects of all that it has and that are not. A suspect is tried on one replica at a time, beside no more
 suspects than its `company`, which halves with each further crash. Only one that was tried alone is convicted.
+
+Trust is not final. A crash that no such suspect explains puts the trusted ones under *watch*, for longer each
+time. They lose their trust if a server that gets them meanwhile crashes too, or if no replica of several is
+left. A replica that had one before the crash, and serves on for `TRIAL_S`, clears its count.
 """
 
 from collections.abc import Iterator
+from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.records.attachments import Attachment, Binding, Stage
+from weightline.records.attachments import Attachment, Binding, Stage, Target
 from weightline.records.loads import HOOK_FAILED, ended_while_loading
 from weightline.records.reasons import Code, Reason
 
 TRIAL_S = 30.0
-_CRASHES = (Code.SERVER_EXITED, Code.NOT_READY)
+FIRST_WATCH_S, LONGEST_WATCH_S = 900.0, 86_400.0
+CRASHES = (Code.SERVER_EXITED, Code.NOT_READY)
 
 
 class Trials:
@@ -49,11 +55,13 @@ class Trials:
 
     def review(self, wish: Attachment) -> None:
         """Times its trials. One begins anew after any pause in its replica's service."""
-        for binding in () if wish.trusted else self._state.bindings_of.get(wish.name, {}).values():
+        if wish.trusted and not wish.crashes:
+            return
+        for binding in self._state.bindings_of.get(wish.name, {}).values():
             is_loaded = binding.stage is Stage.ATTACHED and binding.version == wish.version
             if not (is_loaded and self._state.starts[binding.start].is_serving):
                 self._ends_s.pop(binding.name, None)
-            else:
+            elif not wish.trusted or binding.watched_until != wish.watched_until:
                 self._ends_s.setdefault(binding.name, self._cache.working_s + TRIAL_S)
 
     def sweep(self) -> Iterator[str]:
@@ -62,21 +70,27 @@ class Trials:
             del self._ends_s[name := next(iter(self._ends_s))]
             binding = self._state.bindings[name]
             wish, replica = self.attachment_of(binding), self._state.starts.get(binding.start)
-            if wish and not wish.trusted and replica and replica.is_serving:
+            if not (wish and replica and replica.is_serving):
+                continue
+            if wish.crashes and binding.watched_until != wish.watched_until:
+                self._cache.write(wish := replace(wish, crashes=0))
+            if not wish.trusted:
                 self._trust(wish)
-                yield wish.name
+            yield wish.name
         if self._may_admit_more:
             due, self._turned_away, self._may_admit_more = self._turned_away, {}, False
             yield from due
 
     def server_ended(self, replica: str, why: Reason, in_hook: list[Binding]) -> None:
         """Convicts a suspect that was tried alone, or else those `in_hook`, or else a sole new suspect."""
-        own = self._state.bindings_on[replica].values() if why.code in _CRASHES else ()
+        own = list(self._state.bindings_on[replica].values()) if why.code in CRASHES else []
+        if not (in_hook or any(map(self._is_suspect, own))):
+            self._watch(replica, [each for each in own if self._may_be_loaded(each)])
         loaded = [each for each in own if each not in in_hook and self._is_suspect(each)]
         suspects = [*loaded, *filter(self._is_suspect, in_hook)] if loaded else []
         alone = [each for each in suspects if each.company == 1]
         convicted = alone or in_hook or (suspects if len(suspects) == 1 else [])
-        after = Reason(why.code, f"{replica} ended soon after it was given it: {why.message}", HOOK_FAILED)
+        after = Reason(why.code, f"{replica} ended after it was given it: {why.message}", HOOK_FAILED)
         for binding in convicted:
             if binding in in_hook:
                 self.convict(binding, ended_while_loading(replica, why))
@@ -97,11 +111,34 @@ class Trials:
         known = self._state.attachments.get(binding.attachment)
         return known if known and known.version == binding.version else None
 
+    def _watch(self, replica: str, trusted: list[Binding]) -> None:
+        now, was_last = self._cache.now, lru_cache(partial(self._was_last, replica))
+        for binding in trusted:
+            if not (wish := self.attachment_of(binding)):
+                continue
+            is_watched = bool(wish.crashes) and now < wish.watched_until
+            is_again = is_watched and binding.watched_until == wish.watched_until
+            if is_again or not is_watched:
+                until = now + min(FIRST_WATCH_S * 4 ** min(wish.crashes, 8), LONGEST_WATCH_S)
+                wish = replace(wish, crashes=wish.crashes + 1, watched_until=until)
+                self._cache.write(wish)
+            if is_again or was_last(wish.target):
+                self._cache.write(replace(wish, trusted=False))
+            for name in self._state.bindings_of[wish.name]:
+                self._ends_s.pop(name, None)
+
+    def _was_last(self, replica: str, target: Target) -> bool:
+        """Whether a deployment of several has no other replica that serves."""
+        deployment = None if target.is_start else self._state.deployments.get(target.name)
+        others = (each for each in self._state.replicas_of(target) if each.name != replica)
+        return bool(deployment and deployment.replicas > 1) and not any(each.is_serving for each in others)
+
     def _is_suspect(self, binding: Binding) -> bool:
-        """A server can load a copy that its machine holds, and end, between two reports."""
         wish = self.attachment_of(binding)
-        if not wish or wish.trusted:
-            return False
+        return wish is not None and not wish.trusted and self._may_be_loaded(binding)
+
+    def _may_be_loaded(self, binding: Binding) -> bool:
+        """A server can load a copy that its machine holds, and end, between two reports."""
         if binding.stage is Stage.LOADING:
             return binding.machines[0] in self._state.holding_any(binding.version)
         return binding.is_loaded

@@ -1,0 +1,88 @@
+"""However late an attachment does its harm, the base model goes on serving."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.policy.attaching import AttachingFleet
+from weightline.policy.agent.restarts import DOWN
+from weightline.policy.scheduler.attachments.trials import TRIAL_S
+from weightline.records.loads import Step
+from weightline.records.reports import Holding, Phase
+from weightline.records.starts import Start
+
+
+class HesitantFleet(AttachingFleet):
+    """As a real agent does, it reports a server as down, with no loads, before it reports its end."""
+
+    def _holding(self, start: Start) -> Holding:
+        held = super()._holding(start)
+        if held.phase is Phase.EXITED and held.reason and start.is_serving:
+            return replace(held, phase=Phase.STARTING, reason=replace(held.reason, cause=DOWN), loads=())
+        return held
+
+
+def trusting(size: int, replicas: int | None, aliases: tuple[str, ...] = ("bad",)) -> AttachingFleet:
+    fleet = HesitantFleet(size + 2)
+    fleet.scale("m:1", size)
+    fleet.run(5)
+    for machine in fleet.catalog.machines:
+        fleet.hold(machine, "a:1")
+    for alias in aliases:
+        fleet.attach(alias, "a:1", replicas)
+    fleet.run(2 * TRIAL_S)
+    return fleet
+
+
+def fewest_serving(fleet: AttachingFleet, seconds: float) -> int:
+    counts = []
+    fleet.run(seconds, lambda: counts.append(sum(each.is_serving for each in fleet.running())))
+    return min(counts)
+
+
+def crash(fleet: AttachingFleet, *replicas: str) -> None:
+    fleet.breaks = lambda start: start.name in replicas
+
+
+@pytest.mark.parametrize(("size", "replicas"), [(2, 1), (3, 1), (3, 2)])
+def test_one_that_begins_to_end_servers_late_does_not_go_round_them(size: int, replicas: int) -> None:
+    fleet = trusting(size, replicas)
+    fleet.breaks = lambda start: "bad" in fleet.loaded(start.name)
+    assert fewest_serving(fleet, 200) >= 1
+    assert fleet.view("bad").state == "failed" and len(fleet.ended) <= 7
+
+
+@pytest.mark.parametrize("aliases", [("bad",), ("a", "bad", "c")])
+def test_one_that_passes_every_trial_is_kept_from_one_replica(aliases: tuple[str, ...]) -> None:
+    fleet, fewest = trusting(3, None, aliases), []
+    for _ in range(6):
+        crash(fleet, *fleet.routed("bad"))
+        fewest.append(fewest_serving(fleet, 5 * TRIAL_S))
+    assert min(fewest[2:]) >= 1
+    assert len(fleet.routed("bad")) == 2 and fleet.view("bad").reason.cause == "on_trial"
+    fleet.attach("bad", "a:1")
+    fleet.run(3)
+    assert len(fleet.routed("bad")) == 3
+
+
+def test_one_that_hangs_servers_does_not_move_to_the_last() -> None:
+    fleet = trusting(3, 1)
+    for _ in range(10):
+        fleet.unhealthy.update(fleet.routed("bad"))
+        assert fewest_serving(fleet, 1) >= 1
+
+
+def test_the_first_end_in_a_hook_is_followed_by_a_pause() -> None:
+    fleet = trusting(4, None, ())
+    fleet.breaks = lambda start: any(x.step is Step.LOADING for x in fleet.held.get(start.name, {}).values())
+    fleet.attach("bad", "a:1", 1)
+    fleet.run(5)
+    assert len(fleet.ended) == 1
+
+
+def test_crashes_that_other_replicas_outlive_cost_it_nothing() -> None:
+    fleet = trusting(3, None, ("good",))
+    for _ in range(4):
+        crash(fleet, fleet.running()[-1].name)
+        fleet.run(TRIAL_S / 2)
+        assert len(fleet.routed("good")) == 3
+        fleet.run(TRIAL_S)
