@@ -74,7 +74,7 @@ The figures are three runs each on 256 MiB of ext4, on a loaded host.
 | Split the large pages before the lock, with `MADV_COLD` on a part of each | It took 21 to 25 ms, and unmapped all 256 MiB, which ends their proof. Mapping and locking again took 18 to 56 ms, and the whole copy would need a new hash |
 | Shield only what lies in pages of 2 MiB, of which we saw none unmapped | Everything else then waits for the disk, and the kernel gives such pages only when it has them |
 
-So the installation's setting stays the cure, and the test stays marked as failing.
+So the installation's setting stayed the cure in 0.7.0. [Who is shielded](who-is-shielded.md) has what closed it later, and why the lock came back in front of the launch.
 
 ## A lost lock that routers cannot hear of
 

@@ -17,7 +17,7 @@ from weightline.agent import kept, kernel, metrics
 from weightline.agent.deadline_files import DeadlineFiles
 from weightline.agent.host import default_memory_bytes, hardware_facts, hardware_id, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
-from weightline.agent.launcher.runtimes import CHECKSUMS, RuntimesWatcher
+from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
 from weightline.agent.passages import Passages
 from weightline.agent.pods.service import PodService
@@ -266,6 +266,9 @@ class Agent:
                 self._servers.launch(start, copy.manifest, copy.staged, action.unconfirmed)
             case actions.ReleaseReads():
                 self._servers.release_reads(action.start_id, action.load)
+            case actions.TieServer():
+                if tie := self._servers.tie(action.start_id, action.load):
+                    self._storage.tie(action.job, *tie)
             case actions.PauseServer():
                 self._servers.pause(action.start_id, action.load)
             case actions.MoveLoad(wanted=wanted):
@@ -385,14 +388,9 @@ class Agent:
     def _announce_runtimes(self) -> None:
         runtimes = self._watcher.runtimes
         names = {None: self._config.default_runtime or ""} | {name: name for name in runtimes}
-        loadings = {key: runtimes[name].loading for key, name in names.items() if name in runtimes}
-        self_checking = frozenset(key for key in names if names[key] in CHECKSUMS)
-        cache_only = frozenset(key for key in loadings if runtimes[names[key]].direct_io is False)
-        prestarting = frozenset(key for key in loadings if runtimes[names[key]].prestart)
-        unheld = frozenset(() if self._servers.can_hold_reads else loadings) - cache_only - self_checking
-        # What a daemon runs can be neither held nor paused.
-        unshielded = unheld | {key for key in loadings if runtimes[names[key]].daemon}
-        self._emit(events.RuntimesLoaded(loadings, self_checking, cache_only, prestarting, unshielded))
+        known = {key: runtimes[name] for key, name in names.items() if name in runtimes}
+        readings = {key: runtime.reading(self._servers.can_hold_reads) for key, runtime in known.items()}
+        self._emit(events.RuntimesLoaded(readings, frozenset(key for key in known if known[key].prestart)))
 
     def _samples(self) -> list[metrics.Sample]:
         return list(metrics.samples(self._state, self._transfers, self._link.welcomed))

@@ -46,6 +46,8 @@ class Check(Data, tag="check"):
     spec: StartSpec
     shown: Shown
     direct_io: bool = False
+    request: str = ""
+    """The same in all calls for one container. The disk is read after the first of them."""
 
 
 class Release(Data, tag="release"):

@@ -65,7 +65,7 @@ async def test_a_direct_read_waits_until_it_is_released_and_plain_ones_do_not(ho
     async with launcher(home, reader(call)) as agent:
         agent.add_copy("m:1", w="weights")
         start = await agent.run("r", unconfirmed=True)
-        assert agent.seen(start, ServerLaunched)[0].holds_reads
+        assert agent.seen(start, ServerLaunched)[0].reading.can_shield
         await agent.next(start, ReadsWaiting)
         await asyncio.sleep(0.2)
         assert await agent.output(start) == "weights ready\nplain calls pass\n"
@@ -149,14 +149,17 @@ async def test_a_held_server_ends_without_ever_going_on(home, ending):
 
 
 @pytest.mark.parametrize("case", ["confirmed", "says it reads the cache", "daemon", "old kernel"])
-async def test_where_nothing_is_held_the_agent_is_not_told_otherwise(home, monkeypatch, case):
+async def test_where_nothing_is_held_the_agent_is_told_whether_the_server_can_be_shielded(
+    home, monkeypatch, case
+):
     if case == "old kernel":
         monkeypatch.setattr(servers, "can_hold", lambda: False)
     settings = {"says it reads the cache": {"direct_io": False}, "daemon": {"daemon": {"stop": ["true"]}}}
     async with launcher(home, reader(**settings.get(case, {}))) as agent:
         agent.add_copy("m:1", w="weights")
         start = await agent.run("r", unconfirmed=case != "confirmed")
-        assert not agent.seen(start, ServerLaunched)[0].holds_reads
+        can_shield = case in ("confirmed", "says it reads the cache")
+        assert agent.seen(start, ServerLaunched)[0].reading.can_shield == can_shield
         await goes_on_twice(agent, start)
 
 
@@ -186,3 +189,29 @@ async def test_all_of_a_paused_server_stands_still_until_some_agent_releases_it(
         assert stopped() == {True}
         agent.servers.release_reads(start)
         await until(lambda: stopped() == {False})
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+async def test_with_no_agent_the_keeper_pauses_a_server_whose_tie_ends_before_it_is_undone(home, is_undone):
+    async with launcher(home, runtimes := {"r": shell("true")}) as agent:
+        server = agent.server(start := await agent.run("r", unconfirmed=True))
+        keeper = server.parent()
+        file, note = agent.servers.tie(start)
+        await until(lambda: keeper.num_threads() == 3)
+    async with launcher(home, runtimes) as agent:
+        assert not agent.servers._supervisors[start]._keeper.notes.is_paused
+    with file:
+        file.write(note * is_undone)
+    await until(lambda: keeper.num_threads() == 2)
+    await until(lambda: is_undone or server.status() == psutil.STATUS_STOPPED)
+    async with launcher(home, runtimes) as agent:
+        assert agent.servers._supervisors[start]._keeper.notes.is_paused is not is_undone
+
+
+async def test_an_adopted_server_with_an_unread_disk_and_no_tie_is_paused(home):
+    async with launcher(home, runtimes := {"r": shell("true")}) as agent:
+        server = agent.server(start := await agent.run("r", unconfirmed=True))
+    async with launcher(home, runtimes) as agent:
+        await until(lambda: server.status() == psutil.STATUS_STOPPED)
+        agent.servers.release_reads(start)
+        await until(lambda: server.status() != psutil.STATUS_STOPPED)

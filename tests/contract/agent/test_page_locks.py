@@ -4,6 +4,8 @@ import errno
 import os
 import signal
 import time
+from contextlib import suppress
+from io import FileIO
 from pathlib import Path
 from random import Random
 
@@ -13,7 +15,7 @@ import pytest
 from tests.support.agent.loop_disk import can_mount, drop_cache, loop_disk, page_out
 from tests.support.clusters.local import eventually
 from weightline.agent import kernel
-from weightline.agent.store import files, mapper, rereading
+from weightline.agent.store import files, mapper, page_references, rereading
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.page_locks import PageLock
@@ -122,14 +124,14 @@ def test_a_lock_that_has_been_released_takes_nothing(subject):
 
 @pytest.mark.parametrize("is_reclaimed", [False, True])
 def test_a_page_that_the_kernel_unmaps_despite_its_lock_is_locked_again_or_else_reported(
-    subject, is_reclaimed
+    subject, monkeypatch, is_reclaimed
 ):
+    monkeypatch.setattr(page_references, "are_needed", lambda: False)
     with open(subject.path, "rb") as file:
         held = mapper._MappedFile(os.dup(file.fileno()), kernel.READ_LEASE)
         held.fill(0, SIZE)
         held.lock(1)
         subject.rot()
-        # As compaction does, when it has to split a large page.
         assert kernel.libc.madvise(held._address + 20 * BLOCK_BYTES, BLOCK_BYTES, MADV_DONTNEED_LOCKED) == 0
         if is_reclaimed:
             drop_cache(subject.path)
@@ -141,8 +143,8 @@ def test_a_page_that_the_kernel_unmaps_despite_its_lock_is_locked_again_or_else_
         del held
 
 
-@pytest.mark.xfail(strict=True, reason="a page that the kernel has split is unlocked until the next look")
-def test_a_page_that_the_kernel_splits_is_never_read_from_the_disk(subject):
+def test_a_page_that_the_kernel_splits_is_never_read_from_the_disk(subject, monkeypatch):
+    monkeypatch.setattr(page_references, "are_needed", lambda: True)  # As on a host that allows it.
     with open(subject.path, "rb") as file:
         held = mapper._MappedFile(os.dup(file.fileno()), kernel.READ_LEASE)
         held.fill(0, SIZE)
@@ -153,6 +155,21 @@ def test_a_page_that_the_kernel_splits_is_never_read_from_the_disk(subject):
         held.unlock(1)
         del held
     assert is_right
+
+
+@pytest.mark.parametrize("setting", ["0\n", "1\n", None])
+def test_without_references_a_lock_counts_only_if_the_host_forbids_compaction_to_move_it(
+    subject, monkeypatch, tmp_path, setting
+):
+    monkeypatch.setattr(page_references, "COMPACTION_SETTING", str(file := tmp_path / "setting"))
+    monkeypatch.setattr(page_references, "_SPARE_DESCRIPTORS", 1 << 40)
+    if setting:
+        file.write_text(setting)
+    held = mapper._MappedFile(os.open(subject.path, os.O_RDONLY), kernel.READ_LEASE)
+    with suppress(OSError):
+        held.lock(1)
+    assert bool(held.lockers) == (setting == "0\n")
+    del held
 
 
 def test_a_file_that_the_twin_could_not_map_whole_does_not_count_as_locked(subject, monkeypatch):
@@ -201,6 +218,22 @@ def test_the_death_of_one_locker_is_told_and_unlocks_nothing(subject, name):
     subject.rot()
     victim.kill()
     assert eventually(lambda: told) == [True] and subject.is_right_under_pressure()
+
+
+@pytest.mark.parametrize("end", ["both lockers die", "they find the disk right with no agent"])
+def test_a_tie_lasts_as_long_as_any_locker_and_is_undone_only_for_a_disk_that_is_right(subject, end):
+    heard, told = os.pipe2(os.O_NONBLOCK)
+    with open(heard, "rb", buffering=0) as keeper:
+        subject.lock().tie(FileIO(told, "wb"), b".")
+        if end == "both lockers die":
+            for locker in list(subject.residency._mappers.values()):
+                assert keeper.read() is None
+                locker.kill()
+                eventually(lambda locker=locker: not locker.alive)
+        else:
+            subject.residency.close()
+        os.set_blocking(heard, True)
+        assert keeper.read() == (b"" if end == "both lockers die" else b"..")
 
 
 def test_a_mapper_outlives_its_agent_only_until_it_has_found_the_disk_right(subject):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tests.support.agent.fake_pods import A, run_pod
 from tests.support.agent.scene import Scene
 from tests.support.kubernetes.sandbox import mounted_elsewhere
-from weightline.agent.pods.mounts import identity, is_missing
+from weightline.agent.pods.mounts import identity, is_missing, unmounted
 from weightline.agent.pods.service import PodService
 from weightline.policy.agent import events, layout
 from weightline.policy.agent.actions import Remove
@@ -80,3 +80,17 @@ def test_a_copy_is_not_missing_just_because_another_disk_hides_it(tmp_path: Path
     assert is_missing(f"{tmp_path}/a@1", (device, inode))
     assert not is_missing(f"{tmp_path}/a@1", (device + 1, inode))
     assert not is_missing(f"{tmp_path}/copies/a@1", (device, inode))
+
+
+def test_a_copy_in_memory_is_missing_once_its_link_leads_nowhere(tmp_path: Path) -> None:
+    (tmp_path / "a@1").symlink_to(tmp_path / "memory/a@1")
+    device, inode = identity(str(tmp_path))
+    assert is_missing(f"{tmp_path}/a@1", (device + 1, inode))
+
+
+def test_a_target_counts_as_mounted_whatever_disk_its_mount_shows(tmp_path: Path) -> None:
+    kept, lost = (tmp_path / f"pods/{uid}/volumes/kubernetes.io~csi/v0/mount" for uid in ("kept", "lost"))
+    for folder in (tmp_path / "old disk", kept.parent):
+        folder.mkdir(parents=True)
+    with mounted_elsewhere(tmp_path / "old disk", kept.with_suffix(".copy")):
+        assert unmounted([str(kept), str(lost)]) == {str(lost)}

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,12 +15,13 @@ from weightline.kubernetes.csi.checks import Checks
 from weightline.records.starts import Owner
 
 POD = Owner("n", "p", "u")
+KUBELET, RUNTIME, NO_KUBELET = 1, 2, Path("/nonexistent")
 SERVER = """
 import asyncio, errno, sys
 from pathlib import Path
 from weightline.kubernetes.csi import turnstile
 
-async def lead(name):
+async def lead(name, reader):
     if name[0] == "a":
         return Path("/proc")
     if name[0] == "b":
@@ -68,44 +70,72 @@ class Agent:
         self.answers: asyncio.Queue[float | None] = asyncio.Queue()
         self.asked = 0
 
-    async def check(self, pod: Owner) -> float | None:
+    async def check(self, pod: Owner, request: str) -> float | None:
         self.asked += 1
         return await self.answers.get()
 
 
 async def test_one_check_serves_the_readers_that_wait_for_it_and_no_later_one() -> None:
     async with asyncio.TaskGroup() as tasks:
-        checking = Checks((agent := Agent()).check, tasks)
-        readers = asyncio.gather(checking.admit(POD), checking.admit(POD))
+        checking = Checks((agent := Agent()).check, tasks, NO_KUBELET)
+        readers = asyncio.gather(checking.admit(POD, RUNTIME), checking.admit(POD, RUNTIME))
         await asyncio.sleep(0)
         for answer in (time.monotonic(), None):
             agent.answers.put_nowait(answer)
         await readers
         assert agent.asked == 1
         with pytest.raises(OSError, match="cannot be used"):
-            await checking.admit(POD)
+            await checking.admit(POD, RUNTIME)
 
 
 async def test_a_verdict_from_before_the_question_does_not_count() -> None:
     """As when the driver was paused with the agent's answer unread."""
     async with asyncio.TaskGroup() as tasks:
-        checking = Checks((agent := Agent()).check, tasks)
+        checking = Checks((agent := Agent()).check, tasks, NO_KUBELET)
         for answer in (time.monotonic() - 1, None):
             agent.answers.put_nowait(answer)
         with pytest.raises(OSError, match="cannot be used"):
-            await checking.admit(POD)
+            await checking.admit(POD, RUNTIME)
 
 
 async def test_a_check_that_outlasts_the_hold_goes_on_for_the_next_try(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     async with asyncio.TaskGroup() as tasks:
-        checking = Checks((agent := Agent()).check, tasks)
+        checking = Checks((agent := Agent()).check, tasks, NO_KUBELET)
         with monkeypatch.context() as patch, pytest.raises(OSError, match="not been checked") as refusal:
             patch.setattr(checks, "HOLD_S", 0.01)
-            await checking.admit(POD)
-        retrying = tasks.create_task(checking.admit(POD))
+            await checking.admit(POD, RUNTIME)
+        retrying = tasks.create_task(checking.admit(POD, RUNTIME))
         await asyncio.sleep(0)
         agent.answers.put_nowait(time.monotonic())
         await retrying
     assert (refusal.value.errno, agent.asked) == (errno.EAGAIN, 1)
+
+
+@pytest.mark.parametrize("between", ["the next attempt", "a gap"])
+async def test_a_slow_check_counts_for_every_reading_for_one_container_and_for_no_other(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, between: str
+) -> None:
+    requests, clock = [], Mock()
+    clock.monotonic.return_value = 1.0
+    monkeypatch.setattr(checks, "time", clock)
+    (attempts := tmp_path / "pods/u/containers/main").mkdir(parents=True)
+
+    async def check(pod: Owner, request: str) -> float:
+        clock.monotonic.return_value += 0.1 if request in requests else 20
+        requests.append(request)
+        return clock.monotonic()
+
+    async with asyncio.TaskGroup() as tasks:
+        checking = Checks(check, tasks, tmp_path)
+        await checking.admit(POD, KUBELET)  # For a `subPath`.
+        (attempts / "first").touch()
+        for _ in range(2):
+            await checking.admit(POD, RUNTIME)
+        if between == "a gap":
+            clock.monotonic.return_value += checks.LONGEST_GAP_S
+        else:
+            (attempts / "second").touch()
+        await checking.admit(POD, RUNTIME)
+    assert [request == requests[0] for request in requests] == [True, True, True, False]

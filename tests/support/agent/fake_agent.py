@@ -31,18 +31,15 @@ CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
 LAUNCH_FOLLOWS_S = 1.0
 """The most time between the end of a check and the launch that relies on it."""
-LOADINGS = {
-    None: events.Loading.EARLY,
-    "engine": events.Loading.EARLY,
-    "cached": events.Loading.EARLY,
-    "held": events.Loading.EARLY,
-    "prestart": events.Loading.EARLY,
-    "pin": events.Loading.CACHED,
-    "direct": events.Loading.DIRECT,
+READINGS = {
+    None: events.Reading(events.Loading.EARLY, checks_itself=True),
+    "engine": events.Reading(events.Loading.EARLY),
+    "cached": events.Reading(events.Loading.EARLY, can_shield=True),
+    "held": events.Reading(events.Loading.EARLY, can_shield=True),
+    "prestart": events.Reading(events.Loading.EARLY, can_shield=True),
+    "pin": events.Reading(events.Loading.CACHED),
+    "direct": events.Reading(events.Loading.DIRECT),
 }
-
-CACHE_ONLY = frozenset({"cached", "pin", "prestart"})
-"""Of the others, only `held` has its direct reads held."""
 
 Chore = Callable[[], object]
 
@@ -72,6 +69,8 @@ class Server:
     stopping: bool = False
     killed: bool = False
     pauses: set[LoadKey | None] = field(default_factory=set)
+    ties: dict[LoadKey | None, int] = field(default_factory=dict)
+    """The job of each one's lock."""
     loads: dict[LoadKey, ServerLoad] = field(default_factory=dict)
     """In the order of their last requests."""
     wish: Wish | None = None
@@ -94,6 +93,7 @@ def _adoption(server: Server) -> events.Adoption:
         READY_TIMEOUT_S,
         unconfirmed=server.unconfirmed,
         loads=tuple(loads),
+        reading=READINGS[server.start.spec.runtime],
         wish=server.wish,
         attached=tuple(filter(None, server.attached.values())),
     )
@@ -153,6 +153,7 @@ class FakeAgent:
 
     def __post_init__(self) -> None:
         self._moments = count()
+        self._lost_mounts: set[str] = set()
         self._rotted_at: dict[File, int] = {}
         self._arrived_at: dict[object, int] = {}
         self.restart()
@@ -188,9 +189,13 @@ class FakeAgent:
         self._scans: list[int] = []
         self._crashed: dict[str, Start] = {}
         """The servers that have ended under this process, and whose GPUs it has yet to report as free."""
-        kinds = {None}, CACHE_ONLY, {"prestart"}, {"engine"}
-        self.tell(events.RuntimesLoaded(LOADINGS, *map(frozenset, kinds)))
-        self.tell(events.PodsFound(tuple(self.pod_pins.values()), self._mounted(), self.deleted_under_mounts))
+        for server in self.servers.values():
+            server.ties = dict.fromkeys(server.ties, 0)
+        self.tell(events.RuntimesLoaded(READINGS, frozenset({"prestart"})))
+        bare = frozenset(self._lost_mounts - self.mounts.keys())
+        self.tell(
+            events.PodsFound(tuple(self.pod_pins.values()), self._mounted(), self.deleted_under_mounts, bare)
+        )
         adopted = tuple(map(_adoption, self.servers.values()))
         waiting = tuple(each.start for each in self.prestarted.values())
         self.tell(events.Booted(adopted, pins=tuple(self.pins.values()), prestarted=waiting))
@@ -203,11 +208,16 @@ class FakeAgent:
         self.servers.clear()
         self.prestarted.clear()
         self.pins.clear()
-        self.mounts.clear()
+        self.lose_mounts()
         self.locked.clear()
         self.squeeze()
         self.disk.lose_power(rng, survival)
         self.restart()
+
+    def lose_mounts(self) -> None:
+        """Any other that leaves `mounts` stands for one that shows a disk which the store is no longer on."""
+        self._lost_mounts.update(self.mounts)
+        self.mounts.clear()
 
     def tell(self, event: events.Event) -> None:
         launched, doubtful = [], []
@@ -241,6 +251,7 @@ class FakeAgent:
                     launched.append(self._launch(action.start))
                     self.servers[action.start.name].unconfirmed = action.unconfirmed
                     assert action.unconfirmed or not self._old_rot(action.start.name), "launched unchecked"
+                    self._assert_cannot_meet_rot(action.start.name)
                 case actions.MoveLoad():
                     self._move(action, event)
                 case actions.ForgetLoad():
@@ -261,6 +272,8 @@ class FakeAgent:
                 case actions.ReleaseReads():
                     assert not self._old_rot(action.start_id), "direct reads were let onto a rotten disk"
                     self.servers[action.start_id].unconfirmed = False
+                case actions.TieServer():
+                    self.servers[action.start_id].ties[action.load] = action.job
                 case actions.PauseServer():
                     self.servers[action.start_id].pauses.add(action.load)
                 case actions.StopServer():
@@ -345,7 +358,10 @@ class FakeAgent:
         )
         busy = (name for name, each in self.prestarted.items() if each.stopping or not each.ready)
         prestarts = (partial(self._turn_prestart, name) for name in busy)
-        return [*servers, *prestarts, *self.hook_chores(), *[self._lock_pages] * bool(self._to_lock)]
+        return [*servers, *prestarts, *self.hook_chores(), *self.lock_chores()]
+
+    def lock_chores(self) -> list[Chore]:
+        return [self._lock_pages] * bool(self._to_lock)
 
     def hook_chores(self) -> list[Chore]:
         return [
@@ -363,7 +379,7 @@ class FakeAgent:
         if self.prestarted[start_id].stopping:
             return self.end_prestart(start_id)
         self.prestarted[start_id].ready = True
-        return self.tell(events.Prestarted(start_id, 1.0))
+        return self.tell(events.Prestarted(start_id, 1.0, READINGS["prestart"]))
 
     def end_prestart(self, start_id: str) -> None:
         del self.prestarted[start_id]
@@ -379,6 +395,8 @@ class FakeAgent:
         load = loads[wanted.key] = loads.pop(wanted.key, None) or ServerLoad(wanted, files, False)
         load.asked, load.unconfirmed, load.reason = wanted, order.unconfirmed, load.reason or order.failure
         assert order.unconfirmed or not self._old_rot(order.start_id, wanted.key), "given on rot"
+        if wanted.goal is Goal.LOADED:
+            self._assert_cannot_meet_rot(order.start_id, wanted.key)
 
     def _turn_load(self, server: Server, load: ServerLoad) -> None:
         start_id, wanted = server.start.name, load.asked
@@ -441,6 +459,8 @@ class FakeAgent:
         for file in list(self._proven):
             self._lose_proof(file)
         jobs, self.locked = tuple(self.locked), {}
+        for job in jobs:
+            self._cut_ties(job)
         self.tell(events.LocksLost(jobs))
 
     def squeeze(self, tell: bool = False) -> None:
@@ -468,11 +488,20 @@ class FakeAgent:
         files = (server.loads[load] if load else server).files.values() if server.start.spec.runtime else ()
         return {file for file in files if self._rotted_at.get(file, arrived_at) < arrived_at}
 
+    def _cut_ties(self, job: int) -> None:
+        for server in self.servers.values():
+            server.pauses.update(key for key, tied in server.ties.items() if tied == job)
+
+    def _assert_cannot_meet_rot(self, start_id: str, load: LoadKey | None = None) -> None:
+        if rot := self._old_rot(start_id, load):
+            assert READINGS[self.servers[start_id].start.spec.runtime].can_shield, "given rot unshielded"
+            assert rot <= self.rotten & self._locked_files(), "given unlocked rot"
+
     def _assert_shielded(self, report: Report) -> None:
         for holding in report.holdings:
             is_offered = holding.phase is Phase.READY and not holding.reason
             if is_offered and holding.start_id in self.servers and (rot := self._old_rot(holding.start_id)):
-                assert holding.spec.runtime in {"held", *CACHE_ONLY}, "a direct reader was offered on rot"
+                assert READINGS[holding.spec.runtime].can_shield, "a direct reader was offered on rot"
                 assert rot <= self.rotten & self._locked_files(), "a server was offered on unlocked rot"
             adopted = (old for old, new in self.state._aliases._in_catalog.items() if new == holding.start_id)
             server = next(adopted, holding.start_id)
@@ -524,13 +553,13 @@ class FakeAgent:
             oldest = min(self._disk_hashed_at[file] for file in files.values())
             assert self.clock() - oldest <= LAUNCH_FOLLOWS_S, "launched on a disk that was not checked"
         for version in start.spec.versions:
-            early = version == start.spec.copy and LOADINGS[start.spec.runtime] is events.Loading.EARLY
+            early = (
+                version == start.spec.copy and READINGS[start.spec.runtime].loading is events.Loading.EARLY
+            )
             assert early or self.disk.find(layout.copy_path(version)), "launched before the write-back"
         self.launches.append(start.name)
         self.servers[start.name] = Server(start, files)
-        return events.ServerLaunched(
-            start.name, None, READY_TIMEOUT_S, holds_reads=start.spec.runtime == "held"
-        )
+        return events.ServerLaunched(start.name, None, READY_TIMEOUT_S, reading=READINGS[start.spec.runtime])
 
     def _turn_queue(self) -> None:
         if next(self._queue[0], "done"):
@@ -597,6 +626,7 @@ class FakeAgent:
             case actions.UnlockPages():
                 self._unlocked.add(action.job)
                 self.locked.pop(action.job, None)
+                self._cut_ties(action.job)
             case _ if self._skipping:
                 pass
             case actions.Offer():

@@ -131,7 +131,6 @@ SAFEGUARDS = {
         {
             "self._mount_empty(path, COVER)": "mount(path, self._make_folder(path), None, BIND | REC)",
             "os.mkdir(STAGE + path, 0o755)": "os.makedirs(STAGE + path, exist_ok=True)",
-            "    for path in covers:\n": "    for path in ():\n",
         },
         ["cut"],
         {"saw_other_copy"},
@@ -141,6 +140,8 @@ SAFEGUARDS = {
         {"        while self._keeper is keeper:\n": "        while False:\n"},
         ["kill_holder"],
         {"ended_without_cause"},
+        # Each running pin also has a file.
+        elsewhere={"agent/launcher/running_pins.py": {"found.append(saved.launched)": "pass"}},
     ),
     "pid-namespace": Sabotage(
         "agent/launcher/confinement.py",
@@ -266,7 +267,7 @@ SAFEGUARDS = {
     ),
     "container-check": Sabotage(
         "kubernetes/csi/driver.py",
-        {"await self._checks.admit(call.owner)": "pass"},
+        {"await self._checks.admit(call.owner, reader)": "pass"},
         ["rot"],
         {"wrong_bytes", "pinned_copy_changed"},
         suite="tests.support.faults.pods",

@@ -4,10 +4,12 @@ from contextlib import suppress
 
 import pytest
 
+from tests.support.agent.launcher import marked
 from tests.support.agent.loop_disk import can_mount
 from tests.support.agent.rotting import rotting_machine
 from tests.support.clusters.local import eventually, run_replicas
 from weightline.agent.launcher.keeper_record import MODELS
+from weightline.agent.launcher.processes import START_VARIABLE
 from weightline.agent.store.mapper import PROCESS_NAME, TWIN_NAME
 from weightline.client import State
 from weightline.records.pods import COPY_DAMAGED
@@ -82,3 +84,14 @@ def test_a_server_meets_no_rot_beneath_an_attachment(machine, how):
             return [machine.ask(s, f"direct?{MODELS}/lora@1") for s in client.endpoints("chat", attached="x")]
 
     assert eventually(read_from_the_disk) == [right]
+
+
+def test_a_server_stands_still_once_its_agent_and_both_lockers_are_killed(machine):
+    machine.make_resident("m:1")
+    machine.rot("m:1")
+    (start,) = run_replicas(machine.cluster, "m:1", runtime="reader")
+    (server,) = marked(START_VARIABLE, start.id)
+    lockers = [machine.mapper(name) for name in (PROCESS_NAME, TWIN_NAME)]
+    for process in (lockers[0].parent(), *lockers):
+        process.kill()
+    eventually(lambda: server.status() == "stopped")

@@ -20,7 +20,7 @@ import time
 import warnings  # noqa: F401  (`execvpe` imports it, by when the root has no library)
 
 from weightline.agent import kernel
-from weightline.agent.launcher import confinement, launch_records, mounting
+from weightline.agent.launcher import confinement, launch_records, mounting, ties
 from weightline.agent.launcher.allow_list import Unhideable
 from weightline.agent.launcher.direct_reads import Hold
 from weightline.agent.launcher.hook_calls import HookCaller
@@ -33,6 +33,7 @@ from weightline.agent.launcher.keeper_record import (
     PIN_BOOK,
     Call,
     Exposure,
+    Key,
     LaunchSpec,
     Reader,
     add_notes,
@@ -138,6 +139,7 @@ class _Parent:
         self._private_folder: str | None = None
         self._hold: Hold | None = None
         self._is_paused = False
+        self._ties: set[tuple[Key | None, int]] = set()
         self._root: Upkeep | None = None
         self._needs_loader = False
         self._loader: Loader | None = None
@@ -217,11 +219,24 @@ class _Parent:
             self._signal_all(signal.SIGSTOP if notes.is_paused else signal.SIGCONT)
         if self._hold and not notes.must_hold:
             self._hold.release()
+        known, self._ties = self._ties, {tie for tie in notes.ties.items() if tie[1]}
+        for tie in self._ties - known:
+            self._watch_tie(*tie)
         if self._loader:
             self._loader.wake()
         elif notes.requests and self._needs_loader:
             self._needs_loader = False
             self._in_thread(self._load, "cannot give the server a copy")
+
+    def _watch_tie(self, key: Key | None, byte: int) -> None:
+        def watch() -> None:
+            (reader := Reader(self._record)).read()
+            ties.await_end(self._record, byte)
+            if (notes := reader.read()[1]).ties.get(key) == byte and notes.is_unread(key):
+                self._note(pauses={key: True})
+                os.kill(os.getpid(), signal.SIGUSR1)
+
+        self._in_thread(watch, "cannot watch the lock on the server's pages")
 
     def _load(self) -> None:
         def become(call: Call, output: int) -> int:

@@ -9,12 +9,15 @@ import signal
 import subprocess
 from collections.abc import Callable
 from contextlib import suppress
+from io import FileIO
 from pathlib import Path
 from typing import Any
 
 from weightline.agent import kernel
+from weightline.agent.launcher import ties
 from weightline.agent.launcher.keeper_record import (
     DIR_VARIABLE,
+    Key,
     LaunchSpec,
     Notes,
     Reader,
@@ -83,6 +86,12 @@ class Keeper:
         self._has_asked = True
         if self.parent:
             _send(self._handles[-1], signal.SIGUSR1)
+
+    def tie(self, key: Key | None) -> tuple[FileIO, bytes]:
+        """Returns the tie's file, and the note that undoes the tie. Raises OSError."""
+        file, byte = ties.make(self._record)
+        self.ask(ties={key: byte})
+        return file, marshal.dumps({"ties": {key: 0}})
 
     def stop(self) -> None:
         self._stopping = True

@@ -83,9 +83,9 @@ class Exposure(SimpleNamespace):
 
     store: str
     own: list[str]
-    """What else the nodes on this machine keep. It is covered wherever it lies in a folder that is shown."""
+    """What else the nodes on this machine keep."""
     secrets: list[str]
-    """What others may replace at any time. No folder that holds one is shown whole."""
+    """No folder above one of these, the store or what the nodes keep is shown whole."""
     binds: list[Bind]
     scratch_bytes: int
     named: list[str]
@@ -135,7 +135,7 @@ class Notes(SimpleNamespace):
     ready: bool = False
     """The server has printed its `ready_text`, or has begun to run if it has none."""
     has_served: bool = False
-    """An agent has found the server ready. Agents write only this note and the next eight."""
+    """An agent has found the server ready. Agents write only this note and the next nine."""
     unconfirmed: bool | None = None
     """The disk beneath its copies has yet to be read. An agent of 0.6.0 did not say."""
     unhealthy: bool = False
@@ -152,6 +152,8 @@ class Notes(SimpleNamespace):
     """The loads beneath whose copies the disk has yet to be read."""
     pauses: dict[Key | None, bool]
     """The server stands still while any of these loads is unread. None stands for its launch's copies."""
+    ties: dict[Key | None, int]
+    """The byte of each one's tie, or 0 once that is undone. Otherwise its end adds the pause."""
     progress: dict[Key, tuple[str, str | None, bool]]
     """The arguments of each load's `Progress`. An agent deletes it along with the request."""
     serves: str | None = None
@@ -177,7 +179,7 @@ class Notes(SimpleNamespace):
     """The copy failed to reach the disk, so the server never started."""
 
     def __init__(self) -> None:
-        super().__init__(requests={}, unread={}, pauses={}, progress={}, pins={}, attached={})
+        super().__init__(requests={}, unread={}, pauses={}, ties={}, progress={}, pins={}, attached={})
 
     @property
     def must_hold(self) -> bool:
@@ -185,11 +187,14 @@ class Notes(SimpleNamespace):
 
     @property
     def is_paused(self) -> bool:
-        return any(key in self.unread if key else self.unconfirmed for key in self.pauses)
+        return any(map(self.is_unread, self.pauses))
 
     @property
     def is_held(self) -> bool:
         return self.is_paused or (self.reads_wait and self.must_hold)
+
+    def is_unread(self, key: Key | None) -> bool:
+        return key in self.unread if key else bool(self.unconfirmed)
 
     def stage_of(self, key: Key) -> str | None:
         return self.progress[key][0] if key in self.progress else None

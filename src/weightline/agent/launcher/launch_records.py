@@ -10,7 +10,7 @@ from itertools import pairwise
 
 DAEMON = ".daemon"
 """Ends the name of a start's file in the logs, which holds its `Launched` until its daemon has let go."""
-_LOCK = struct.Struct("hhqqi4x")
+FILE_LOCK = struct.Struct("hhqqi4x")
 
 
 def announce(root: str) -> None:
@@ -31,8 +31,8 @@ def announced(root: str, known: "set[int]") -> int | None:
         bounds = [0, *sorted(known), 1 << 32]
         for low, high in pairwise(bounds):
             if high - low > 1:
-                asked = _LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, low + 1, high - low - 1, 0)
-                kind, _, start, length, _ = _LOCK.unpack(fcntl.fcntl(folder, fcntl.F_GETLK, asked))
+                asked = FILE_LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, low + 1, high - low - 1, 0)
+                kind, _, start, length, _ = FILE_LOCK.unpack(fcntl.fcntl(folder, fcntl.F_GETLK, asked))
                 if kind != fcntl.F_UNLCK and length == 1:
                     return int(start)
         return None

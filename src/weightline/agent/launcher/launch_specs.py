@@ -38,6 +38,7 @@ from weightline.agent.launcher.runtimes import (
 from weightline.common.config import JOIN_TOKEN_NAME, AgentConfig, OriginAccess
 from weightline.common.light_python import light_python
 from weightline.policy.agent import layout
+from weightline.policy.agent.events import Reading
 from weightline.records.base import Data
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
@@ -106,6 +107,7 @@ class Launched(Data):
     hooks: ServerHooks | None = None
     prestarted_at: float | None = None
     """By the monotonic clock, if it was begun with no weights."""
+    reading: Reading = Reading()
 
 
 class Allotment(NamedTuple):
@@ -127,6 +129,7 @@ class Allotment(NamedTuple):
     """It has unconfirmed copies or may be given some, and this machine can hold direct reads."""
     head_port: int = 0
     probe_address: str = ""
+    reading: Reading = Reading()
 
 
 class LaunchSpecBuilder:
@@ -230,6 +233,7 @@ class LaunchSpecBuilder:
             listens=start.rank == 0 or runtime.ready.ranks == "all",
             head_port=0 if start.rank else given.head_port,
             prestarted_at=time.monotonic() if runtime.prestart else None,
+            reading=given.reading,
         )
         if hooks := runtime.hooks:
             where = self._config.host, given.probe_address, given.port or 0, launched.listens

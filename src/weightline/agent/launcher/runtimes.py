@@ -27,7 +27,7 @@ from weightline.agent.launcher.placeholders import PLACEHOLDER, fill, seconds
 from weightline.common.config import Config, FilePath, Size, load
 from weightline.common.light_python import light_python
 from weightline.common.threads import poll
-from weightline.policy.agent.events import Loading
+from weightline.policy.agent.events import Loading, Reading
 from weightline.records.loads import Ability
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import PIN_RUNTIMES
@@ -202,6 +202,11 @@ class Runtime(Config, kw_only=True):
             return Loading.DIRECT
         return Loading.CACHED if self.daemon or self is BUILT_IN[PIN_ONLY] else Loading.EARLY
 
+    def reading(self, can_hold_reads: bool) -> Reading:
+        """Only a server under a keeper can be paused, or have its direct reads held."""
+        can_shield = self.loading is Loading.EARLY and (self.direct_io is False or can_hold_reads)
+        return Reading(self.loading, can_shield, checks_itself=self.on_load is _CHECK)
+
     @property
     def own_words(self) -> list[str]:
         """Its command and `env` with the defaults of its params, since what a start gives exposes nothing."""
@@ -292,7 +297,7 @@ BUILT_IN = {
     CHECKSUM_PRESTART: replace(
         _CHECKSUM, prestart=True, params={"startup_s": 0}, env={STARTUP: "{startup_s}"}
     ),
-    PIN_ONLY: Runtime(command=(PIN_ONLY,), direct_io=False),
+    PIN_ONLY: Runtime(command=(PIN_ONLY,)),
     PIN_DIRECT: Runtime(command=(PIN_DIRECT,), direct_io=True),
 }
 

@@ -125,7 +125,7 @@ class ServerLoads:
 
     def forget(self, key: LoadKey) -> None:
         self._open.pop(key, None)
-        self._ask(**{part: {key: None} for part in ("requests", "progress", "unread")})
+        self._ask(**{part: {key: None} for part in ("requests", "progress", "unread", "pauses", "ties")})
         self._keeper.sum_up()
 
     def read_notes(self) -> None:

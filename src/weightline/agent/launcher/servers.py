@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
+from io import FileIO
 from math import inf
 from pathlib import Path
 from weakref import WeakValueDictionary
@@ -139,11 +140,12 @@ class Servers:
             self._supervise(supervisor, keeper, launched, held)
             if supervisor.awaits_launch:
                 continue
+            supervisor.pause_if_untied()
             notes, start = keeper.notes, launched.start
             start = replace(start, spec=start.spec.of_copy(notes.serves)) if notes.serves else start
             unconfirmed = not notes.has_served if notes.unconfirmed is None else notes.unconfirmed
             facts = *self._facts(launched), supervisor.trouble, unconfirmed
-            adoption = events.Adoption(start, *facts, supervisor.loads.found(), launched.holds_reads)
+            adoption = events.Adoption(start, *facts, supervisor.loads.found(), launched.reading)
             adopted.append(supervisor.with_wishes(adoption))
         trouble = daemon_not_stopped("its keeper has gone")
         adopted += [events.Adoption(each.start, None, inf, trouble=trouble) for each in self._orphans]
@@ -211,7 +213,7 @@ class Servers:
             self.discard(start.name)
             self._emit(events.ServerExited(start.name, self._failed_launch(start, error)))
         else:
-            self._emit(events.ServerLaunched(start.name, *self._facts(launched), launched.holds_reads))
+            self._emit(events.ServerLaunched(start.name, *self._facts(launched), launched.reading))
             if start.name in self._serverless:
                 self._tasks.create_task(self._offer_serverless(launched))
 
@@ -222,6 +224,10 @@ class Servers:
         elif (entry := self._book.entries.get(start_id)) and entry.unconfirmed:
             with suppress(OSError):  # The next agent then reads the disk once more.
                 self._book.put(start_id, entry._replace(unconfirmed=False))
+
+    def tie(self, start_id: str, load: LoadKey | None = None) -> tuple[FileIO, bytes] | None:
+        """Once nobody has the file open the server is paused, unless the note has been written to it."""
+        return supervisor.tie(load) if (supervisor := self._supervisors.get(start_id)) else None
 
     def pause(self, start_id: str, load: LoadKey | None = None) -> None:
         """Until `release_reads`."""
@@ -441,6 +447,7 @@ class Servers:
                 if manifest and (start.member or name not in BUILT_IN)
                 else 0,
                 prepared.addresses.probe or self._config.host,
+                runtime.reading(self.can_hold_reads),
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:

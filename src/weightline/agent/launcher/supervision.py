@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from io import FileIO
 from pathlib import Path
 
 from msgspec import json
@@ -22,6 +23,7 @@ from weightline.agent.launcher.exit_reasons import (
 )
 from weightline.agent.launcher.hooks import ON_LOAD
 from weightline.agent.launcher.keeper_handle import Keeper
+from weightline.agent.launcher.keeper_record import Stage
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import CleanUp, Launched
 from weightline.agent.launcher.ports import ServerNetwork
@@ -104,7 +106,7 @@ class Supervisor:
             self._trouble = failure and _unhealthy(failure)
 
     def note_unconfirmed(self, unconfirmed: bool) -> None:
-        if (self._launched.holds_reads or self._keeper.notes.pauses) and not unconfirmed:
+        if self._launched.is_confined and not unconfirmed:
             with suppress(OSError):
                 self._keeper.ask(unconfirmed=False)
                 self._keeper.read()
@@ -131,6 +133,21 @@ class Supervisor:
             except OSError:
                 self._keeper.kill()
 
+    def tie(self, load: LoadKey | None) -> tuple[FileIO, bytes] | None:
+        try:
+            return self._keeper.tie(load)
+        except OSError:
+            self.pause(load)
+            return None
+
+    def pause_if_untied(self) -> None:
+        """For an adopted server. Without a tie, nothing shows that its pages are still locked."""
+        notes = self._keeper.notes
+        loaded = (key for key, request in notes.requests.items() if request["goal"] == Stage.LOADED)
+        for load in (None, *loaded):
+            if notes.is_unread(load) and load not in notes.ties:
+                self.pause(load)
+
     def stop(self, reason: Reason | None = None) -> None:
         """A `reason` fails the start, even if this agent does not live to say so."""
         if reason:
@@ -153,7 +170,7 @@ class Supervisor:
 
     async def run(self) -> Reason:
         """Returns how the server ended, once nothing of it is left."""
-        if self._launched.holds_reads or self._keeper.notes.requests or self._keeper.notes.pauses:
+        if self._launched.is_confined or self._keeper.notes.requests:
             self._keeper.ask()  # An earlier agent may have died between a note and its signal.
         if self._stop_reason:
             self._emit(events.ServerTrouble(self._id, self._stop_reason, fatal=True))
@@ -245,7 +262,7 @@ class Supervisor:
             await asyncio.sleep(min(READY_POLL_S, max(0.005, took_s / 20)))
         if (noted_s := self._keeper.notes.start_up_s) is None:
             self._keeper.tell_next_agent(start_up_s=took_s)
-        return self._emit(events.Prestarted(self._id, round(noted_s or took_s, 3)))
+        return self._emit(events.Prestarted(self._id, round(noted_s or took_s, 3), launched.reading))
 
     async def _await_weights(self) -> None:
         loading = Reason(Code.NOT_READY, f"its {ON_LOAD} has not ended yet", "loading")

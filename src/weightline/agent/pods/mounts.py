@@ -36,6 +36,19 @@ def mounted_versions(copies: Path, deleted: bool = False) -> frozenset[str]:
     return frozenset(version_in(path.partition("/")[0]) for path in inside if path.endswith(_GONE) == deleted)
 
 
+def unmounted(targets: Iterable[str]) -> frozenset[str]:
+    """The targets with no mount in their folder, for any process. Raises OSError if it cannot tell.
+
+    Only the part from the Pod's UID on is the same in every namespace.
+    """
+
+    def volume_of(path: str) -> tuple[str, ...]:
+        return tuple(path.split("/")[-5:-1])
+
+    mounted = {volume_of(mount.point) for table in _tables() for mount in _parse(table)}
+    return frozenset(target for target in targets if volume_of(target) not in mounted)
+
+
 def strays(shown: Mapping[str, tuple[int, int]], folders: Mapping[str, Iterable[str]]) -> list[str]:
     """The targets that show none of their folders. One that is missing or unreadable proves nothing here."""
     found = []
@@ -52,7 +65,8 @@ def is_missing(folder: str, shown: tuple[int, int]) -> bool:
         try:
             os.stat(folder)
         except (FileNotFoundError, NotADirectoryError):
-            return os.stat(os.path.dirname(folder)).st_dev == shown[0]
+            # A copy in memory leaves its link behind.
+            return os.path.islink(folder) or os.stat(os.path.dirname(folder)).st_dev == shown[0]
     return False
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from weightline.agent.pods import pin_files
-from weightline.agent.pods.mounts import is_missing, mounted_versions, strays
+from weightline.agent.pods.mounts import is_missing, mounted_versions, strays, unmounted
 from weightline.common.config import MEMORY_DIR
 from weightline.common.threads import in_thread
 from weightline.policy.agent import AgentState, actions, events, layout
@@ -64,7 +64,9 @@ class PodService:
     async def boot(self) -> None:
         """Tells the state machine of the pins and mounts that are there, before it looks at the store."""
         pins = await in_thread("disk", pin_files.load, self._root / layout.POD_PINS)
-        self._emit(events.PodsFound(pins, await self._find_mounts(), await self._find_mounts(deleted=True)))
+        mounted, deleted = await self._find_mounts(), await self._find_mounts(deleted=True)
+        bare = await _ask_mount_tables(lambda: unmounted(target for pin in pins for target in pin.targets))
+        self._emit(events.PodsFound(pins, mounted, deleted, bare))
         self._tasks.create_task(self._save_in_order())
 
     async def listen(self, path: str) -> asyncio.Server:
@@ -143,7 +145,8 @@ class PodService:
             volumes.send(writer, volumes.Waiting(self._work_on(call.spec)))
 
         await self._compare(call.shown)
-        if refusal := await self._answer_to(events.ContainerStarting(call.target, call.direct_io), report):
+        starting = events.ContainerStarting(call.target, call.direct_io, call.request)
+        if refusal := await self._answer_to(starting, report):
             return volumes.send(writer, volumes.Refused(refusal))
         return volumes.send(writer, volumes.Verified(time.monotonic()))
 
@@ -252,11 +255,16 @@ class PodService:
         self._emit(events.MountsScanned(job, await self._find_mounts()))
 
     async def _find_mounts(self, deleted: bool = False) -> frozenset[str]:
-        while True:
-            try:
-                folders = self._root / layout.COPIES, self._memory_folder
-                found = [await in_thread("mounts", mounted_versions, each, deleted) for each in folders]
-                return found[0] | found[1]
-            except OSError as error:
-                log.warning("cannot tell which copies are mounted, so they stay: %s", error)
-                await asyncio.sleep(SCAN_AGAIN_S)
+        copies, in_memory = self._root / layout.COPIES, self._memory_folder
+        return await _ask_mount_tables(
+            lambda: mounted_versions(copies, deleted) | mounted_versions(in_memory, deleted)
+        )
+
+
+async def _ask_mount_tables(look: Callable[[], frozenset[str]]) -> frozenset[str]:
+    while True:
+        try:
+            return await in_thread("mounts", look)
+        except OSError as error:
+            log.warning("cannot tell which copies are mounted, so they stay: %s", error)
+            await asyncio.sleep(SCAN_AGAIN_S)

@@ -4,6 +4,7 @@
 agent's, and so that a busy agent keeps no writer waiting. It imports little.
 It ends with the agent, except that it keeps locked pages until it has found the same bytes on the disk.
 Its *twin* is a second such process, which maps only locked files, so that no one death unlocks a page.
+Both hold each lock's *tie*, a descriptor whose last closing makes the keeper pause the server.
 """
 
 import _socket
@@ -17,6 +18,7 @@ import sys
 import time
 
 from weightline.agent import kernel
+from weightline.agent.store import page_references
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -51,6 +53,7 @@ class _MappedFile:
         self.closed.acquire()
         self.uncache = self.is_unlisted = False
         self.lockers: set[int] = set()
+        self._references: list[int] = []
         self._descriptor, self._lease = descriptor, lease
         if not kernel.is_local(descriptor):
             raise OSError(errno.EOPNOTSUPP, "a lease proves nothing on this file system")
@@ -58,11 +61,13 @@ class _MappedFile:
             kernel.take_lease(descriptor, lease)
         self.status = os.fstat(descriptor)
         self._readable, self._protecting = False, _thread.allocate_lock()
-        # A tmpfs has no disk beneath its pages, so the lease alone proves them.
-        if not kernel.is_on_tmpfs(descriptor):
+        self.has_disk = not kernel.is_on_tmpfs(descriptor)
+        """Otherwise the lease alone proves its pages."""
+        if self.has_disk:
             self._address = kernel.map_file(descriptor, self.status.st_size)
 
     def __del__(self) -> None:
+        page_references.release(self._references)
         if self._address:
             kernel.unmap(self._address, self.status.st_size)
         if self._descriptor >= 0:
@@ -83,6 +88,7 @@ class _MappedFile:
         """Without an agent, the writer is a later one's repair, which must not find these pages locked."""
         if _orphaned.locked():
             with _locking:
+                page_references.release(self._references)
                 for address in filter(None, (self._address, self._patches)):
                     kernel.unmap(address, self.status.st_size)
                 self._address = self._patches = 0
@@ -123,6 +129,12 @@ class _MappedFile:
                 if not kernel.bypass_cache(again.fileno()):
                     raise OSError(errno.EOPNOTSUPP, "locked pages would hide the disk from every read")
             kernel.lock_mapping(self._address, self.status.st_size)
+            try:
+                if page_references.are_needed():
+                    self._references = page_references.take(self._descriptor, self.status.st_size)
+            except OSError:
+                self.unlock(job)
+                raise
         self.lockers.add(job)
 
     def unlock(self, job: int) -> bool:
@@ -130,6 +142,7 @@ class _MappedFile:
         self.lockers.discard(job)
         if self._address and not self.lockers:
             kernel.unlock_mapping(self._address, self.status.st_size)
+            page_references.release(self._references)
             if self._patches:
                 kernel.unmap(self._patches, self.status.st_size)
                 self._patches = 0
@@ -190,6 +203,8 @@ class _MappedFile:
 _files: dict[int, _MappedFile] = {}
 _locked: dict[int, list[_MappedFile]] = {}
 """By job. A file stays here, and so stays mapped, when it is taken out of `_files`."""
+_ties: dict[int, tuple[int, bytes]] = {}
+"""By job: the descriptor, and what to write to it once the server can do without the lock."""
 _replying, _changing_leases, _locking, _guarding, _orphaned = (_thread.allocate_lock() for _ in range(5))
 
 
@@ -273,9 +288,32 @@ def _lock(number: int, job: int) -> str | None:
     return file.path_for_others if file else None
 
 
+def _tie(job: int, note: bytes, descriptor: int) -> None:
+    with _locking:
+        _ties[job] = descriptor, note
+        if job not in _locked:
+            _cut(job)
+        _undo_needless_ties()
+
+
+def _cut(job: int) -> None:
+    if tie := _ties.pop(job, None):
+        os.close(tie[0])
+
+
+def _undo_needless_ties() -> None:
+    for job, tie in _ties.copy().items():
+        if not any(job in file.lockers and file.has_disk for file in _locked[job]):
+            try:
+                os.write(*tie)
+            finally:
+                _cut(job)
+
+
 def _unlock(job: int) -> None:
     """Returns once the files that only this job still had are closed, since they may be deleted next."""
     with _locking:
+        _cut(job)
         leaving = [file.closed for file in _locked.pop(job, ()) if file.unlock(job) and file.is_unlisted]
     for closed in leaving:
         _wait_for(closed)
@@ -312,6 +350,8 @@ def _lock_all_again() -> None:
                 breached = [] if file.lock_again() else [*file.lockers]
             except OSError:
                 breached = [*file.lockers]
+            for job in breached:
+                _cut(job)
         if breached and not _orphaned.locked():
             _reply((None, 0, breached))
 
@@ -332,13 +372,27 @@ def _outlive_agent() -> None:
             with _locking:
                 for job in file.lockers.copy():
                     file.unlock(job)
+                _undo_needless_ties()
     while any(file.lockers and file.is_in_use for file in _locked_files()):
         time.sleep(0.2)
 
 
 _CALLS: "dict[str, Callable[..., Any]]" = {
     call.__name__[1:]: call
-    for call in (_map, _adopt, _populate, _seal, _fill, _holes, _uncached, _unmap, _borrow, _lock, _unlock)
+    for call in (
+        _map,
+        _adopt,
+        _populate,
+        _seal,
+        _fill,
+        _holes,
+        _uncached,
+        _unmap,
+        _borrow,
+        _lock,
+        _tie,
+        _unlock,
+    )
 }
 
 
@@ -410,7 +464,7 @@ def main() -> None:
     kernel.name_process(sys.argv[1] if sys.argv[1:] else PROCESS_NAME)
     for limit in (resource.RLIMIT_NOFILE, resource.RLIMIT_MEMLOCK):
         resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)
-    # A signal to the agent's process group must not free locked pages. The agent's end is seen anyway.
+    # A signal to all of the agent's processes must not free locked pages. The agent's end is seen anyway.
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
     signal.pthread_sigmask(signal.SIG_BLOCK, [kernel.LEASE_SIGNAL])

@@ -2,6 +2,8 @@
 
 import threading
 from collections.abc import Mapping
+from contextlib import suppress
+from io import FileIO
 
 from weightline.agent import host
 from weightline.agent.store.residency import LOCK_WAIT_S, MappedFile, Mapper
@@ -24,6 +26,14 @@ class PageLock:
     def take(self) -> tuple[int, ...]:
         """Returns the numbers of the files whose proven pages are now all locked. It blocks."""
         return tuple(number for number, file in self.files.items() if self._take(file))
+
+    def tie(self, file: FileIO, note: bytes) -> None:
+        """Hands a server's tie over to the processes that still have the lock. It blocks."""
+        with file, self._mutex:
+            for mapper in self._mappers:
+                if self._job not in mapper.breached:
+                    with suppress(OSError):
+                        mapper.call(("tie", self._job, note, file))
 
     def release(self) -> None:
         """It blocks."""

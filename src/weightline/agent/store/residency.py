@@ -25,6 +25,7 @@ import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
+from io import FileIO
 from itertools import count
 from typing import IO, Any, NamedTuple, cast
 
@@ -102,6 +103,7 @@ class Mapper:
                 stdout=subprocess.PIPE,
                 stderr=subprocess.DEVNULL,
                 cwd="/",
+                process_group=0,
             )
         self._waiting: dict[int, Future[tuple[int, Any]]] = {}
         self._tickets = count()
@@ -114,14 +116,14 @@ class Mapper:
     def call(self, *requests: tuple[Any, ...]) -> list[Any]:
         """They are carried out side by side. It blocks, and raises OSError.
 
-        A request may end with a Lease, whose descriptor the mapper then shares.
+        A request may end with a Lease or a file, whose descriptor the mapper then shares.
         """
         return list(map(self._await, [self._ask(request) for request in requests]))
 
     def _ask(self, request: tuple[Any, ...]) -> Future[tuple[int, Any]]:
         reply: Future[tuple[int, Any]] = Future()
         descriptors = []
-        if isinstance(request[-1], Lease):
+        if isinstance(request[-1], Lease | FileIO):
             request, descriptors = request[:-1], [request[-1].fileno()]
         with self._lock:
             if not self.alive:

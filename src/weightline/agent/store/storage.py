@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
+from io import FileIO
 from itertools import groupby
 from pathlib import Path
 from typing import NoReturn
@@ -130,6 +131,9 @@ class Storage:
             self._emit(events.PagesLocked(order.job, () if page_lock.is_lost else numbers))
 
         self._tasks.create_task(take())
+
+    def tie(self, job: int, file: FileIO, note: bytes) -> None:
+        self._tasks.create_task(in_thread("memory", self._page_locks[job].tie, file, note))
 
     def cancel_inspection(self, job: int) -> None:
         if reading := self._inspections.get(job):

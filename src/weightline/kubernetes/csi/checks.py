@@ -1,44 +1,84 @@
-"""Says whether a Pod's container may be created now, for as long as the runtime can be kept waiting."""
+"""Says whether a Pod's container may be created now, for as long as the runtime can be kept waiting.
+
+A volume's link is read several times for one container, and a whole read of the disk for each would never let
+a large copy pass. So readings are gathered into *requests*, and each reader may use one for one container.
+"""
 
 import asyncio
 import errno
+import os
+import secrets
 import time
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from math import inf
+from pathlib import Path
 
 from weightline.records.starts import Owner
 
 HOLD_S = 30.0
 """Well within the kubelet's two minutes for a call to the runtime. It tries again about every 10 s."""
+LONGEST_RETRY_S = 300.0
+"""A result that nobody was left to take waits as long again as it took, up to the kubelet's longest pause."""
+LONGEST_GAP_S = 2.0
+"""The same between two readings for one container."""
+
+
+@dataclass
+class _Request:
+    name: str = field(default_factory=secrets.token_hex)
+    served: dict[int, frozenset[str]] = field(default_factory=dict)
+    """For each process that it has let through, the Pod's attempts up to then."""
+    took_s: float = 0.0
+    lapses_at: float = inf
+    checking: asyncio.Task[float | None] | None = None
 
 
 class Checks:
-    """`check` waits until a Pod's copies are verified, and returns when, or None if they never will be."""
+    """`check` waits until a Pod's copies are verified for a request, and returns when, or None for never."""
 
-    def __init__(self, check: Callable[[Owner], Awaitable[float | None]], tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self,
+        check: Callable[[Owner, str], Awaitable[float | None]],
+        tasks: asyncio.TaskGroup,
+        kubelet_dir: Path,
+    ) -> None:
         self._check = check
         self._tasks = tasks
-        self._running: dict[Owner, asyncio.Task[float | None]] = {}
+        self._pods = kubelet_dir / "pods"
+        self._requests: dict[Owner, _Request] = {}
 
-    def begin(self, pod: Owner) -> asyncio.Task[float | None]:
-        if pod not in self._running:
-            self._running[pod] = self._tasks.create_task(self._run(pod))
-        return self._running[pod]
+    def begin(self, pod: Owner) -> None:
+        """A check that counts for no container."""
+        self._tasks.create_task(self._run(pod, _Request()))
 
-    async def admit(self, pod: Owner) -> None:
+    async def admit(self, pod: Owner, reader: int) -> None:
         """Raises OSError. A slow check goes on, so that the kubelet's next try can join it or rely on it."""
-        now, verified_at = time.monotonic(), -inf
-        # No earlier verdict counts, since a quick restart cannot be told from the same container.
+        now, verified_at, attempts = time.monotonic(), -inf, self._attempts(pod)
+        self._requests = {each: known for each, known in self._requests.items() if now < known.lapses_at}
+        request = self._requests.get(pod)
+        if request is None or request.served.get(reader, attempts) != attempts:
+            request = self._requests[pod] = _Request()
+        # A write to the copy may have come since any earlier verdict.
         while verified_at < now:
-            checking = self.begin(pod)
-            await asyncio.wait([checking], timeout=now + HOLD_S - time.monotonic())
+            if not request.checking:
+                request.checking, request.lapses_at = self._tasks.create_task(self._run(pod, request)), inf
+            await asyncio.wait([checking := request.checking], timeout=now + HOLD_S - time.monotonic())
             if not checking.done():
                 raise OSError(errno.EAGAIN, "the copies have not been checked yet")
             if (result := checking.result()) is None:
                 raise OSError(errno.EIO, "the copies cannot be used")
             verified_at = result
+        request.served[reader] = attempts
+        request.lapses_at = min(request.lapses_at, time.monotonic() + LONGEST_GAP_S)
 
-    async def _run(self, pod: Owner) -> float | None:
-        verified_at = await self._check(pod)
-        del self._running[pod]
+    def _attempts(self, pod: Owner) -> frozenset[str]:
+        """The kubelet makes a file for the termination message at each attempt to create a container."""
+        return frozenset(name for *_, names in os.walk(self._pods / pod.uid / "containers") for name in names)
+
+    async def _run(self, pod: Owner, request: _Request) -> float | None:
+        began = time.monotonic()
+        verified_at = await self._check(pod, request.name)
+        request.checking, request.took_s = None, max(request.took_s, time.monotonic() - began)
+        request.lapses_at = (verified_at or -inf) + min(request.took_s, LONGEST_RETRY_S)
         return verified_at

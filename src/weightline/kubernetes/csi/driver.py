@@ -63,7 +63,7 @@ class Driver:
         self._progress = progress
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._notes = Notes(kubelet_dir)
-        self._checks = Checks(self._check, tasks)
+        self._checks = Checks(self._check, tasks, kubelet_dir)
         for call in self._notes.mounted.values():
             self._take_over(call)
 
@@ -98,10 +98,10 @@ class Driver:
             self._notes.remove(target)
             await self._try_to_call(volumes.Release(target))
 
-    async def lead(self, name: str) -> Path:
+    async def lead(self, name: str, reader: int) -> Path:
         """Where the link of this name leads, once its Pod's copies have been checked. Raises OSError."""
         if call := self._notes.named(name):
-            await self._checks.admit(call.owner)
+            await self._checks.admit(call.owner, reader)
             if point := binding.mount_of(Path(call.target)):
                 return point
         raise OSError(errno.ENXIO, "the volume is not mounted")
@@ -147,20 +147,20 @@ class Driver:
         noted = (call for call in self._notes.mounted.values() if call.owner == owner)
         return [call for call in noted if binding.is_bound(Path(call.target))]
 
-    async def _check(self, owner: Owner) -> float | None:
+    async def _check(self, owner: Owner, request: str) -> float | None:
         """It gives up for a deleted Pod, which the kubelet cannot end while it is held."""
         try:
-            return await _first_of(self._await_check(owner), self._fail_once_deleted(owner))
+            return await _first_of(self._await_check(owner, request), self._fail_once_deleted(owner))
         except WeightlineError:
             return None
 
-    async def _await_check(self, owner: Owner) -> float:
+    async def _await_check(self, owner: Owner, request: str) -> float:
         """Has the agent verify what the Pod has mounted. It waits for as long as waiting can help."""
         self._progress.asked(owner)
         while calls := self._mounts_of(owner):
             asked_at = time.monotonic()
             try:
-                reply = await self._ask_for_check(calls)
+                reply = await self._ask_for_check(calls, request)
             except OSError as error:
                 self._explain_absence(owner, error)
                 await asyncio.sleep(RETRY_S)
@@ -177,10 +177,14 @@ class Driver:
             await asyncio.sleep(CHECK_AGAIN_S)
         raise WeightlineError(Code.CONFLICT, "the Pod has no volume mounted")
 
-    async def _ask_for_check(self, calls: list[volumes.Acquire]) -> volumes.Verified | volumes.Refused:
+    async def _ask_for_check(
+        self, calls: list[volumes.Acquire], request: str
+    ) -> volumes.Verified | volumes.Refused:
         call = calls[0]
         async with self._connection() as (reader, writer):
-            volumes.send(writer, volumes.Check(call.target, call.spec, _shown_by(calls), call.direct_io))
+            volumes.send(
+                writer, volumes.Check(call.target, call.spec, _shown_by(calls), call.direct_io, request)
+            )
             while isinstance(reply := await _reply(reader), volumes.Waiting):
                 self._progress.waiting(call.owner, reply)
             assert isinstance(reply, volumes.Verified | volumes.Refused)

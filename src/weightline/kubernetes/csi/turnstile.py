@@ -21,15 +21,15 @@ from weakref import WeakValueDictionary
 
 from weightline.agent.kernel import check, libc
 
-Lead = Callable[[str], Awaitable[Path]]
-"""Takes a link's name, and returns where it leads. The reader gets the number of any OSError."""
+Lead = Callable[[str, int], Awaitable[Path]]
+"""Takes a link's name and its reader's process, and returns where it leads. An OSError goes to the reader."""
 
 _NAME = re.compile(rb"[0-9a-f]{16}\0")
 """Each such name is a link, and is its own inode's number, so nothing needs to be remembered."""
 _ROOT = 1
 _LOOKUP, _GETATTR, _READLINK, _STATFS, _INIT, _READDIR = 1, 3, 5, 17, 26, 28
 _FORGET, _INTERRUPT, _BATCH_FORGET = 2, 36, 42
-_REQUEST, _REPLY = struct.Struct("=IIQQ16x"), struct.Struct("=IiQ")
+_REQUEST, _REPLY = struct.Struct("=IIQQ8xI4x"), struct.Struct("=IiQ")
 _PROTOCOL = 7, 25
 _PARALLEL_LOOKUPS = 1 << 18
 """Otherwise readers queue for a lock, where they cannot be killed while this process hangs."""
@@ -70,7 +70,7 @@ async def serve(device: int, lead: Lead) -> None:
                     request = os.read(device, _MOST_REQUEST_BYTES)
                 except BlockingIOError:  # Its reader was killed.
                     continue
-                _, operation, number, inode = _REQUEST.unpack_from(request)
+                _, operation, number, inode, thread = _REQUEST.unpack_from(request)
                 argument = request[_REQUEST.size :]
                 if operation == _INTERRUPT:
                     # Without an answer the reader could not even die.
@@ -78,7 +78,7 @@ async def serve(device: int, lead: Lead) -> None:
                     if (answer := answers.get(number)) and answer.cancel():
                         _reply(device, number, errno.EINTR)
                 elif operation not in (_FORGET, _BATCH_FORGET):
-                    body = partial(_body, operation, inode, argument, lead)
+                    body = partial(_body, operation, inode, thread, argument, lead)
                     answers[number] = tasks.create_task(_answer(device, number, body))
     finally:
         loop.remove_reader(device)
@@ -98,10 +98,10 @@ def _reply(device: int, number: int, error: int, body: bytes = b"") -> None:
         os.write(device, _REPLY.pack(_REPLY.size + len(body), -error, number) + body)
 
 
-async def _body(operation: int, inode: int, argument: bytes, lead: Lead) -> bytes:
+async def _body(operation: int, inode: int, thread: int, argument: bytes, lead: Lead) -> bytes:
     """The layouts are those of <linux/fuse.h>. Every time of validity is zero, so nothing is cached."""
     if operation == _READLINK:
-        return bytes(await lead(f"{inode:016x}"))
+        return bytes(await lead(f"{inode:016x}", _process_of(thread)))
     if operation == _LOOKUP:
         if not _NAME.fullmatch(argument) or (link := int(argument[:-1], 16)) <= _ROOT:
             raise OSError(errno.ENOENT, "no such link")
@@ -115,6 +115,12 @@ async def _body(operation: int, inode: int, argument: bytes, lead: Lead) -> byte
     if operation == _READDIR:
         return b""
     raise OSError(errno.ENOSYS, "not implemented")
+
+
+def _process_of(thread: int) -> int:
+    with suppress(OSError):
+        return int(Path(f"/proc/{thread}/status").read_bytes().partition(b"\nTgid:")[2].split()[0])
+    return 0
 
 
 def _attributes(inode: int) -> bytes:

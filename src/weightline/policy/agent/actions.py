@@ -321,6 +321,14 @@ class ReleaseReads(Data):
     """If it is this load's copy, and not those of the launch."""
 
 
+class TieServer(Data):
+    """Has a server's keeper pause it if the lock `job` ends before the ReleaseReads with the same fields."""
+
+    start_id: str
+    load: LoadKey | None
+    job: int
+
+
 class PauseServer(Data):
     """Makes a server stand still until the ReleaseReads with the same fields, whichever agent sends that."""
 
@@ -446,6 +454,7 @@ Action = (
     | DiscardServer
     | Launch
     | ReleaseReads
+    | TieServer
     | PauseServer
     | MoveLoad
     | ForgetLoad

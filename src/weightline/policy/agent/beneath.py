@@ -2,20 +2,22 @@
 
 A check through the page cache says nothing of what a server reads once a page has been reclaimed, or if it
 bypasses the cache. So each file is read from the disk itself after its start has come to the machine.
-A server is offered before that only while it is *shielded*: the pages of every unread file are locked, and it
-cannot read past them. Such a read is in no hurry, and leaves the disk to others.
-A server that loses its lock leaves the endpoints. If routers would not hear of that, it is also paused.
+A server gets its weights before that only if it is *shielded*: the pages of every unread file are locked, it
+cannot read past them, and its keeper pauses it if the lock ends. Such a read is in no hurry, and leaves the
+disk to others. Every other reader waits for the read.
+A server whose lock is in doubt leaves the endpoints. If routers would not hear of that, it is also paused.
 journal/warm-starts.md has the reasons.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from math import inf
 
-from weightline.policy.agent.actions import ActionQueue, PauseServer, ReleaseReads
+from weightline.policy.agent.actions import ActionQueue, PauseServer, ReleaseReads, TieServer
 from weightline.policy.agent.disk_usage import Copy, HeldFile
+from weightline.policy.agent.events import Loading, Reading
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
 from weightline.policy.agent.memory import Memory
-from weightline.policy.agent.pins import Hold
+from weightline.policy.agent.pins import Hold, LoadHold
 from weightline.policy.agent.restarts import AWAY_AFTER_S
 from weightline.policy.agent.store import Store
 from weightline.policy.agent.verifier import Confirmation, Verifier
@@ -23,11 +25,12 @@ from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, UP, Phase
 
 READ_FIRST_S = 0.05
-"""A copy that the disk can read in this time is read before its pin, where a repair still saves the start."""
+"""A copy that the disk can read in this time is read before its pin."""
 GIVE_UP_READING_FIRST_S = 1.0
 _READY = Reason(
     Code.STALLED, "its server is ready, and its machine is still checking the copy on its disk", "verifying"
 )
+_BEFORE_HOOK = Reason(Code.STALLED, "its machine is still checking the copy on its disk", "verifying")
 _HELD = Reason(
     Code.STALLED,
     "its server reads past the page cache, and waits until the disk has been checked",
@@ -43,42 +46,70 @@ _UNSHIELDED = Reason(
 class Beneath:
     """Says what is to be locked and read for each start, and offers the servers that are ready."""
 
-    def __init__(self, store: Store, memory: Memory, verifier: Verifier, actions_due: ActionQueue) -> None:
-        self.self_checking: Collection[str | None] = ()
-        self.cache_only: Collection[str | None] = ()
+    def __init__(
+        self,
+        store: Store,
+        memory: Memory,
+        verifier: Verifier,
+        actions_due: ActionQueue,
+        prestarted: Callable[[Hold], Reading | None],
+    ) -> None:
+        self.runtimes: Mapping[str | None, Reading] = {}
         self.memory_is_short = False
         self._store = store
         self._verifier = verifier
         self._actions_due = actions_due
         self._memory = memory
+        self._prestarted = prestarted
+
+    def reading_of(self, hold: Hold) -> Reading:
+        """Today's runtimes say only how a process will read that has yet to begin."""
+        server = hold.server if isinstance(hold, LoadHold) else hold
+        if server.start.owner:
+            return Reading(Loading.DIRECT if server.direct_io else Loading.CACHED)
+        begun = server.reading or self._prestarted(server)
+        return begun or self.runtimes.get(server.start.spec.runtime) or Reading()
 
     def unread(self, hold: Hold) -> list[str]:
         """The versions whose disk has yet to be read for this start."""
-        if not hold.start.owner and hold.start.spec.runtime in self.self_checking:
+        if self.reading_of(hold).checks_itself:
             return []
         return [v for v in hold.start.spec.versions if not self._verifier.is_confirmed(v, hold.began_at)]
 
+    def shares_unread_files(self, hold: Hold) -> bool:
+        """Whether a private copy would give way to older files, which no write-back puts on the disk anew."""
+        copy = self._store.usage.copies.get(hold.version)
+        shared = copy.shared if copy and not self.reading_of(hold).checks_itself else ()
+        return any(file.saved and file.on_disk_at < hold.began_at for file in shared)
+
     def to_read_first(self, hold: Hold, now: float) -> list[str]:
-        """The copies whose disk is read before this pin."""
-        if hold.phase is not Phase.WAITING:
+        """The copies whose disk is read before this pin, where a repair still saves the start."""
+        if hold.phase is not Phase.WAITING or (reading := self.reading_of(hold)).loading is Loading.DIRECT:
             return []
-        copies = filter(None, map(self._store.listed, self.unread(hold)))
-        if now >= max(hold.began_at, hold.admitted_at) + GIVE_UP_READING_FIRST_S:
-            return []
-        most_bytes = READ_FIRST_S * self._verifier.disk_bytes_per_s
-        return [copy.version for copy in copies if copy.manifest.bytes <= most_bytes]
+        is_late = now >= max(hold.began_at, hold.admitted_at) + GIVE_UP_READING_FIRST_S
+        most_bytes = -1 if is_late else READ_FIRST_S * self._verifier.disk_bytes_per_s
+        must_wait = not (reading.can_shield or hold.start.owner)
+        return [
+            copy.version
+            for copy in filter(None, map(self._store.listed, self.unread(hold)))
+            # The check of any other copy may well read the disk anyway.
+            if copy.manifest.bytes <= most_bytes or (must_wait and self._verifier.is_resident(copy))
+        ]
 
     def is_exposed(self, hold: Hold) -> bool:
-        """Whether it is to be run again, on a port that routers have, with a file neither read nor locked."""
-        return bool(hold.restart) and not self._is_shielded(hold, self.unread(hold))
+        """Whether its launch or its hook would give a server a file that is neither read nor shielded."""
+        if not (hold.awaits_weights and (unread := self.unread(hold))):
+            return False
+        return not (self.reading_of(hold).can_shield and self._is_shielded(hold, unread))
 
-    def awaits_lock(self, hold: Hold) -> bool:
-        return hold.phase is Phase.PINNED and self._memory.locks.is_pending(hold.page_lock)
+    def puts_off_check(self, hold: Hold) -> bool:
+        """The last check comes after the lock or the read, unless it is that read itself."""
+        return self.is_exposed(hold) and self.reading_of(hold).loading is not Loading.DIRECT
 
     def offer(self, holds: Iterable[Hold], now: float) -> None:
         for hold in holds:
-            if hold.restart and hold.due and not hold.page_lock:
-                self._lock(hold, self.unread(hold))
+            if hold.awaits_weights:
+                self._prepare(hold)
             # A server may be held as it stops, and only the read lets it finish.
             if hold.phase not in (UP if hold.start.owner else ALIVE):
                 hold.unconfirmed = []
@@ -108,19 +139,20 @@ class Beneath:
         urgent = {v: Confirmation(since, is_shown=v in first) for v, since in {**others, **first}.items()}
         calm: dict[str, Confirmation] = {}
         for hold in holds:
-            if not hold.unconfirmed or (hold.holds_reads is None and not hold.start.owner):
-                continue
-            if hold.phase is Phase.STOPPING and hold.held_since == inf:
+            is_kept_back = hold.phase is Phase.PINNED and self.puts_off_check(hold)
+            unread = self.unread(hold) if is_kept_back else hold.unconfirmed
+            if not unread or (hold.phase is Phase.STOPPING and hold.held_since == inf):
                 continue
             is_pressed = self.memory_is_short or hold.held_since < inf
             spared = () if is_pressed else self._memory.locks.expected(hold.page_lock)
-            for version in hold.unconfirmed:
+            for version in unread:
                 copy = self._store.usage.copies.get(version)
                 if copy and not self._are_locked(copy, hold, spared):
                     # The start that came first is served first. Later ones then lack only what they missed.
                     if version not in urgent or hold.began_at < urgent[version].since:
-                        urgent[version] = Confirmation(hold.began_at, spared, version in first)
-                else:
+                        is_shown = version in first or bool((hold.due or hold.start.owner) and not spared)
+                        urgent[version] = Confirmation(hold.began_at, spared, is_shown)
+                elif not is_kept_back:
                     known = calm.get(version, Confirmation(-inf, asked_at=inf))
                     since, asked_at = max(known.since, hold.began_at), min(known.asked_at, hold.began_at)
                     calm[version] = Confirmation(since, asked_at=asked_at)
@@ -128,7 +160,7 @@ class Beneath:
 
     def _follow(self, hold: Hold, now: float) -> None:
         hold.unconfirmed = [version for version in self.unread(hold) if version in hold.unconfirmed]
-        if hold.start.owner:  # A Pod is not ours to offer, so it can only be evicted afterwards.
+        if hold.start.owner:  # Nothing could pause its containers, so they wait for the read.
             return
         if not hold.unconfirmed:
             self._actions_due.add(ReleaseReads(*hold.address))
@@ -138,18 +170,27 @@ class Beneath:
             if hold.phase is not Phase.STOPPING:
                 hold.reason = None
             return
-        if not hold.page_lock and (hold.holds_reads or hold.start.spec.runtime in self.cache_only):
-            # It goes on beside the server's own start, since small pages take 80 ms for each GB.
-            self._lock(hold, hold.unconfirmed)
+        if not (hold.is_tied or hold.awaits_weights) and self._memory.locks.certain(hold.page_lock):
+            hold.is_tied = True
+            self._actions_due.add(TieServer(*hold.address, hold.page_lock))
         if hold.phase is Phase.READY and not self._is_shielded(hold, hold.unconfirmed):
             hold.reason = _UNSHIELDED
         elif hold.phase is Phase.STARTING and now >= hold.held_since + EXPLAIN_AFTER_S:
             hold.reason = _HELD
+        elif hold.due and now >= hold.began_at + EXPLAIN_AFTER_S:
+            hold.reason = _BEFORE_HOOK
 
-    def _lock(self, hold: Hold, versions: list[str]) -> None:
-        copies = filter(None, map(self._store.listed, versions))
-        files = (file for copy in copies for file in copy.files.values())
-        hold.page_lock = self._memory.lock(file for file in files if file.on_disk_at < hold.began_at)
+    def _prepare(self, hold: Hold) -> None:
+        unread = self.unread(hold)
+        if isinstance(hold, LoadHold):  # It may have been mounted long ago, or by another agent.
+            hold.unconfirmed = hold.unconfirmed or unread
+        if not (unread and self.reading_of(hold).can_shield):
+            hold.page_lock = 0
+        elif not hold.page_lock:
+            files = (
+                file for copy in filter(None, map(self._store.listed, unread)) for file in copy.files.values()
+            )
+            hold.page_lock = self._memory.lock(file for file in files if file.on_disk_at < hold.began_at)
 
     def _is_shielded(self, hold: Hold, versions: list[str]) -> bool:
         locked = self._memory.locks.certain(hold.page_lock)

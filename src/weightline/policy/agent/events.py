@@ -43,16 +43,20 @@ class Loading(IntEnum):
     """By direct I/O, so a proof about the pages in memory does not cover what it reads."""
 
 
+class Reading(Data):
+    """How a server reads. It is settled when its process begins, whatever becomes of its runtime."""
+
+    loading: Loading = Loading.CACHED
+    can_shield: bool = False
+    """It does not read past the page cache before ReleaseReads, and its keeper can pause it."""
+    checks_itself: bool = False
+    """It hashes every byte that it reads."""
+
+
 class RuntimesLoaded(Data):
-    loadings: dict[str | None, Loading]
+    readings: dict[str | None, Reading]
     """By the runtime's name. None stands for the default."""
-    self_checking: frozenset[str | None] = frozenset()
-    """The runtimes whose servers hash every byte that they read."""
-    cache_only: frozenset[str | None] = frozenset()
-    """The runtimes that say that their servers never read past the page cache."""
     prestarting: frozenset[str | None] = frozenset()
-    unshielded: frozenset[str | None] = frozenset()
-    """The runtimes whose servers nothing here can keep from reading past the page cache, or pause."""
 
 
 class CachesFound(Data):
@@ -81,7 +85,7 @@ class Adoption(Data):
     """It was launched so, and no ReleaseReads has followed."""
     loads: tuple[FoundLoad, ...] = ()
     """Oldest first."""
-    holds_reads: bool = False
+    reading: Reading = Reading()
     wish: Wish | None = None
     attached: tuple[Attachment, ...] = ()
     """These two are what NoteWishes has left."""
@@ -311,8 +315,7 @@ class ServerLaunched(Data):
     ready_timeout_s: float
     runtime_digest: str | None = None
     cache_dir: str | None = None
-    holds_reads: bool = False
-    """It cannot read past the page cache before ReleaseReads."""
+    reading: Reading = Reading()
 
 
 class ReadsWaiting(Data):
@@ -338,6 +341,7 @@ class Prestarted(Data):
 
     start_id: str
     took_s: float
+    reading: Reading = Reading()
 
 
 class PrestartEnded(Data):
@@ -388,6 +392,8 @@ class PodsFound(Data):
     mounted: frozenset[str]
     deleted: frozenset[str] = frozenset()
     """The versions whose folders were deleted from this store while they were mounted."""
+    unmounted: frozenset[str] = frozenset()
+    """The targets at which nothing is mounted, as after a reboot."""
 
 
 class VolumeAsked(Data):
@@ -408,6 +414,8 @@ class ContainerStarting(Data):
 
     target: str
     direct_io: bool = False
+    request: str = ""
+    """The same each time that this is asked for one container. Without it, each asking counts as new."""
 
 
 class MountStrayed(Data):

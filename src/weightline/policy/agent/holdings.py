@@ -48,6 +48,7 @@ PINNING = ALIVE | {Phase.PINNED}
 _SETTLED = {Phase.WAITING: State.QUEUED, Phase.PINNED: State.QUEUED, Phase.READY: State.RUNNING}
 _IN_LINE = Reason(Code.STALLED, "its machine is working through many small versions", "in_line")
 _STARTING_UP = Reason(Code.NOT_READY, "its server is still starting up, and has no weights yet", "loading")
+_DAMAGED_BEFORE_LAUNCH = Reason(Code.DISK_ERROR, "the copy was found damaged before launch", COPY_DAMAGED)
 GPU_WAIT_S = 60.0
 """How long a placed start waits for a server that the scheduler did not know of to leave its GPUs."""
 
@@ -92,10 +93,13 @@ class Holdings:
         """The versions whose places in a store with these folders must stay as they are.
 
         A server reads by path, but a Pod has the folder itself, which may be on a disk that was replaced.
+        One that has lost its mounts has neither.
         """
-        servers = (hold for hold in self.holds.values() if hold.phase in PINNING and not hold.start.owner)
+        holds = [h for h in self.holds.values() if h.phase in PINNING and not self.pods.lost_its_mounts(h)]
+        servers = (hold for hold in holds if not hold.start.owner)
         by_path, present = {v for hold in servers for v in hold.pin.versions}, set(folders)
-        return {v: None for v in self.pinned() if v in by_path or copy_path(v) in present} | self.recorded()
+        in_use = {v: None for hold in holds for v in hold.pin.versions} | self.pods.mounted
+        return {v: None for v in in_use if v in by_path or copy_path(v) in present} | self.recorded()
 
     def boot(self, booted: Booted, now: float) -> None:
         self._ended_before, self._pins_before = booted.ended, booted.pins
@@ -106,7 +110,7 @@ class Holdings:
             hold.restart = restarts.Restart() if restarts.may_run_again(server.start) else None
             self.holds[server.start.name] = hold
             facts = server.endpoint, server.ready_timeout_s, server.runtime_digest, server.cache_dir
-            self.launched(ServerLaunched(server.start.name, *facts, server.holds_reads), now)
+            self.launched(ServerLaunched(server.start.name, *facts, server.reading), now)
             self.loads.adopt(hold, server.loads)
 
     def obey(self, orders: Orders) -> None:
@@ -255,7 +259,7 @@ class Holdings:
         hold = self.holds[event.start_id]
         hold.endpoint, hold.ready_timeout_s = event.endpoint, event.ready_timeout_s
         hold.runtime_digest, hold.cache_dir = event.runtime_digest, event.cache_dir
-        hold.deadline, hold.holds_reads = now + event.ready_timeout_s, event.holds_reads
+        hold.deadline, hold.reading = now + event.ready_timeout_s, event.reading
         self.loads.review(hold)
 
     def reads_waiting(self, start_id: str, now: float) -> None:
@@ -402,9 +406,7 @@ class Holdings:
         if (restart := hold.restart) and not restart.goes_on(start, now - hold.began_at, self.orders_age_s):
             self._end(hold, Phase.REJECTED, restart.undecided)
         if hold.phase is Phase.PINNED and not sound:
-            self._end(
-                hold, Phase.REJECTED, Reason(Code.DISK_ERROR, "the copy was found damaged before launch")
-            )
+            self._end(hold, Phase.REJECTED, _DAMAGED_BEFORE_LAUNCH)
         is_prestarted = hold.phase in UNLAUNCHED and self.prestarts.applies_to(start) and not hold.prepared
         if is_prestarted and self.prestarts.wants_one(hold) and not (hold.preparing or self._users_of(hold)):
             self.prestarts.begin(hold)

@@ -11,7 +11,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from weightline.policy.agent.actions import ActionQueue, ForgetLoad, MoveLoad
+from weightline.policy.agent.actions import ActionQueue, ForgetLoad, MoveLoad, ReleaseReads
 from weightline.policy.agent.events import FoundLoad, LoadMoved
 from weightline.policy.agent.pins import Hold, LoadHold
 from weightline.records.loads import (
@@ -53,7 +53,7 @@ class Loads:
             hold.phase = Phase.STOPPING if hold.goal is Goal.GONE else Phase.STARTING
             hold.asked, hold.step = hold.goal, _ONCE_ASKED[hold.goal]
             hold.unconfirmed = [hold.version] if each.unconfirmed else []
-            hold.holds_reads = server.holds_reads
+            hold.reading = server.reading
             self._holds[hold.start.name] = hold
             self.moved(LoadMoved(server.start.name, Load(*hold.key, each.step, each.reason)))
 
@@ -105,9 +105,9 @@ class Loads:
     def checked(self, hold: LoadHold, unread: list[str], private_bytes: int) -> None:
         """Its copy has just been verified. This is the only way to a mount, or to a hook that loads."""
         hold.private_bytes = private_bytes
-        if hold.phase is Phase.WAITING and hold.server.holds_reads is not None:
-            hold.phase, hold.unconfirmed, hold.holds_reads = Phase.STARTING, unread, hold.server.holds_reads
-            self._ask(hold, Goal.LOADED if _may_load(hold) else Goal.STAGED)
+        if hold.phase is Phase.WAITING and hold.server.reading:
+            hold.phase, hold.unconfirmed, hold.reading = Phase.STARTING, unread, hold.server.reading
+            self._ask(hold, Goal.LOADED if _may_load(hold) and not unread else Goal.STAGED)
         elif hold.due and _may_load(hold):
             self._ask(hold, Goal.LOADED)
 
@@ -185,6 +185,8 @@ class Loads:
         server.private_bytes, hold.private_bytes, server.page_lock = hold.private_bytes, 0, 0
         for other in list(server.loads.values()):
             if other is not hold and other.key[0] == MAIN and other.step is Step.LOADED:
+                if other.unconfirmed and other.phase is not Phase.EXITED:
+                    self._actions_due.add(ReleaseReads(*other.address))  # The server no longer has that copy.
                 self._end(other, Step.LOADED)
 
     def _end(self, hold: LoadHold, step: Step = Step.GONE) -> None:

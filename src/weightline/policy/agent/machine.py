@@ -82,9 +82,10 @@ class AgentState:
         self.verifier = Verifier(self.store, self.memory, self._actions_due, settings.scrub_period_s)
         if settings.disk_bytes_per_s:
             self.verifier.disk_bytes_per_s = settings.disk_bytes_per_s
-        self._beneath = Beneath(self.store, self.memory, self.verifier, self._actions_due)
         self.custodian = Custodian(self.store, self.verifier, self._actions_due)
         self.holdings = Holdings(self._actions_due)
+        prestarted = self.holdings.prestarts.reading_of
+        self._beneath = Beneath(self.store, self.memory, self.verifier, self._actions_due, prestarted)
         self.deadlines = Deadlines(self.holdings, self._actions_due, settings.default_runtime)
         self._container_checks = self.holdings.pods.container_checks
         self._aliases = Aliases()
@@ -104,8 +105,6 @@ class AgentState:
         self._last_named: dict[type, set[str]] = {}
         self._to_check: dict[tuple[str, ...], list[Hold]] = {}
         """By their versions: the starts that waited for a check at the last step."""
-        self._loadings: dict[str | None, Loading] = {}
-        self._unshielded: Collection[str | None] = ()
         self._caches: tuple[tuple[str, str], ...] = ()
         self._fetched_bytes = self.wire_bytes = 0
         self._flows: tuple[Flow, ...] = ()
@@ -293,7 +292,7 @@ class AgentState:
             case events.Inspected() | events.InspectionFailed() if self.custodian.owns(event.job):
                 self.custodian.inspected(event, now)
             case events.Inspected() | events.InspectionFailed() if self._container_checks.owns(event.job):
-                self._container_checks.looked(event, self.store.listed, now)
+                self._container_checks.looked(event, self.store.listed)
             case events.DiskScanned():
                 self.store.surveyed(event, self.holdings.pinned_among(event.folders), now)
             case events.DiskDone():
@@ -310,7 +309,9 @@ class AgentState:
                 self.store.failed(event, now)
             case events.Inspected():
                 versions = self.verifier.inspected(event, now)
-                self._container_checks.checked(holds := self._to_check.get(versions, []), versions, now)
+                self._container_checks.checked(
+                    holds := self._to_check.get(versions, []), self._beneath.unread
+                )
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
                 if compared and self.store.evictor.has_launch_room(event.free, now):
@@ -332,8 +333,7 @@ class AgentState:
             case events.PrivateCopyFreed():
                 self.holdings.private_copy_freed(event)
             case events.RuntimesLoaded():
-                self._loadings, self._unshielded = event.loadings, event.unshielded
-                self._beneath.self_checking, self._beneath.cache_only = event.self_checking, event.cache_only
+                self._beneath.runtimes = event.readings
                 self.holdings.prestarts.runtimes = event.prestarting
             case events.CachesFound():
                 self._caches = event.caches
@@ -438,11 +438,13 @@ class AgentState:
             alone = Needs({}, pinned | self.holdings.recorded(), {}, wants, {})
             self.store.give_way(alone, now)
         self.custodian.advance(now)
-        self._container_checks.advance(blind, self.store.listed, now)
+        self._container_checks.advance(blind, self.store.listed, self._beneath.unread, now)
         self.memory.give_way()
         self.memory.give_back(lambda: self.holdings.versions(UNLAUNCHED))
         admitted = [hold for hold in admitted if hold.phase is Phase.WAITING]
-        first = {version: hold.began_at for hold in admitted for version in self._to_read_first(hold, now)}
+        first = {
+            version: hold.began_at for hold in admitted for version in self._beneath.to_read_first(hold, now)
+        }
         self._beneath.read(holds, first, self._withdrawn_in_use(pinned, withdrawn, now), now)
         due = self._due([*admitted, *(hold for hold in holds if hold.due)], now)
         self.verifier.advance({} if self.store.evictor.making_launch_room else due, wants.reread, now)
@@ -476,25 +478,16 @@ class AgentState:
         mounted, self._to_check = self._container_checks.pins(), {}
         for pin in dict.fromkeys((*self._with_manifests(hold.pin for hold in holds), *mounted)):
             self._to_check.setdefault(pin.versions, []).append(hold := self.holdings.holds[pin.id])
-            if not (self._to_read_first(hold, now) or self._beneath.awaits_lock(hold)):
-                due[pin.versions] = max(self._loading(pin), due.get(pin.versions, Loading.EARLY))
+            if not (self._beneath.to_read_first(hold, now) or self._beneath.puts_off_check(hold)):
+                due[pin.versions] = max(self._loading(hold), due.get(pin.versions, Loading.EARLY))
         return due
 
-    def _to_read_first(self, hold: Hold, now: float) -> list[str]:
-        versions = self._beneath.to_read_first(hold, now)
-        return versions if versions and self._loading(hold.pin) is not Loading.DIRECT else []
-
-    def _loading(self, pin: Pin) -> Loading:
-        if pin.owner:
-            return Loading.DIRECT if pin.direct_io else Loading.CACHED
-        spec = (hold := self.holdings.holds[pin.id]).start.spec
-        if hold.restart and (spec.runtime in self._unshielded or self._beneath.is_exposed(hold)):
-            return Loading.DIRECT  # Routers have its port, so they wait for no read behind the launch.
-        loading = self._loadings.get(spec.runtime, Loading.CACHED)
+    def _loading(self, hold: Hold) -> Loading:
+        spec, loading = hold.start.spec, self._beneath.reading_of(hold).loading
         # The agent itself reads a version that fills a cache folder.
         if spec.copy in spec.with_versions.values() or not self._has_room_for_private_copies(spec.copy):
             return max(loading, Loading.CACHED)
-        return loading
+        return max(loading, Loading.CACHED) if self._beneath.shares_unread_files(hold) else loading
 
     def _has_room_for_private_copies(self, version: str) -> bool:
         """Whether memory can hold the private copies of this version's early starts.

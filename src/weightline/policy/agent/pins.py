@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
+from weightline.policy.agent.events import Reading
 from weightline.policy.agent.restarts import Restart
 from weightline.records.loads import Goal, Load, LoadKey, Prestart, Step
 from weightline.records.reasons import Reason
@@ -42,21 +43,21 @@ class Hold:
     due: bool = False
     """Its launch waits only for the last check of its files."""
     due_at: float = inf
-    checking_since: float = inf
-    checked_until: float = -inf
-    """Until then its Pod's containers start on the latest check."""
-    has_container: bool = False
-    """This agent has let a container of its Pod start."""
+    container: str | None = None
+    """The driver's name for its Pod's latest request for a container. None if there has been none."""
+    is_checked: bool = False
+    """Its copies have been checked since that request."""
     unconfirmed: list[str] = field(default_factory=list)
     """The versions that its server was launched on, and whose bytes on the disk have yet to be read."""
     ready_at: float = inf
     """When its server became ready. It is offered once nothing is unconfirmed, or while it is shielded."""
     page_lock: int = 0
-    """The job that locks its pages while anything is unconfirmed, and before a restart."""
-    holds_reads: bool | None = None
-    """Its keeper holds its direct reads for as long. It is None until the launcher has said."""
+    """The job that locks its pages, from before its launch for as long as anything is unconfirmed."""
+    is_tied: bool = False
+    reading: Reading | None = None
+    """It is None until the launcher has said."""
     held_since: float = inf
-    """Since when its server has stood still for that."""
+    """Since when its server has stood still for the read of the disk."""
     was_paused: bool = False
     """It lost its lock where routers would still have reached it."""
     unchecked: bool = False
@@ -87,6 +88,11 @@ class Hold:
     @property
     def version(self) -> str:
         return self.start.spec.copy
+
+    @property
+    def awaits_weights(self) -> bool:
+        """Whether its next step gives a server its pinned copies."""
+        return self.due and not self.start.owner
 
     @property
     def address(self) -> tuple[str, LoadKey | None]:
@@ -123,6 +129,10 @@ class LoadHold(Hold):
     def is_begun(self) -> bool:
         """Whether the hook that loads it has been asked for, and nothing since."""
         return self.asked is Goal.LOADED
+
+    @property
+    def awaits_weights(self) -> bool:
+        return self.phase is Phase.STARTING and not self.is_begun
 
     @property
     def address(self) -> tuple[str, LoadKey | None]:

@@ -41,6 +41,9 @@ _DAMAGE = Reason(
     "its copy was found damaged or missing; it is repaired once no Pod on this node has it mounted",
     COPY_DAMAGED,
 )
+_LOST_IN_A_REBOOT = Reason(
+    Code.MACHINE_RESTARTED, "its copy did not outlast its node's restart, so its Pod gets a new start"
+)
 _UNSTOPPABLE = Reason(Code.CONFLICT, "its Pod still has the copy mounted; delete the Pod to end it")
 
 
@@ -56,6 +59,8 @@ class Pod:
     """The targets that wait for a grant."""
     granted: Hold | None = None
     has_mount: bool = False
+    lost_its_mounts: bool = False
+    """It was found with none, and has made none since. So nothing of it can have read a copy."""
     deleted: frozenset[str] = frozenset()
     """The versions whose folders were deleted from under its mounts."""
     setback: Reason | None = None
@@ -106,7 +111,7 @@ class Pods:
             case events.PodsFound():
                 self.mounted |= dict.fromkeys(sorted(event.mounted))
                 for pin in event.pins:
-                    self._inherit(pin, event.deleted)
+                    self._inherit(pin, event)
             case events.VolumeAsked():
                 pod = self._pods.setdefault(event.owner.uid, Pod(event.owner, event.spec))
                 pod.direct_io = event.direct_io
@@ -115,12 +120,12 @@ class Pods:
             case events.VolumeMounted():
                 for pod in self._with_target(event.target):
                     if pod.granted:
-                        pod.granted.phase, pod.has_mount = Phase.READY, True
+                        pod.granted.phase, pod.has_mount, pod.lost_its_mounts = Phase.READY, True, False
             case events.ContainerStarting():
                 hold = next((pod.granted for pod in self._with_target(event.target)), None)
                 if hold:
                     hold.direct_io |= event.direct_io
-                self.container_checks.ask(event.target, hold)
+                self.container_checks.ask(event.target, hold, event.request)
             case events.MountStrayed():
                 for pod in self._with_target(event.target):
                     if pod.granted and not pod.granted.damage:
@@ -176,6 +181,9 @@ class Pods:
             return False
         return set(pod.spec.versions) <= set(hold.pin.versions)
 
+    def lost_its_mounts(self, hold: Hold) -> bool:
+        return bool((pod := self._holder(hold)) and pod.lost_its_mounts)
+
     def is_abandoned(self, hold: Hold, now: float) -> bool:
         """Whether a start that has not been granted has lost its Pod.
 
@@ -210,6 +218,8 @@ class Pods:
             hold.damage = hold.trouble = None
             if self._unpinned_mounts().isdisjoint(hold.pin.versions):
                 self.end(hold, None)
+        elif (not sound or hold.damage) and self.lost_its_mounts(hold):
+            self.end(hold, _LOST_IN_A_REBOOT)
         elif not sound or hold.damage:
             # For good, since a copy that is fetched to a new disk is not the one that it has mounted.
             known, hold.damage = hold.damage, _DAMAGE
@@ -301,19 +311,20 @@ class Pods:
             pod.granted.phase = Phase.STOPPING
             self._doubt(pod.granted.pin.versions)
 
-    def _inherit(self, pin: events.PodPin, deleted: frozenset[str]) -> None:
+    def _inherit(self, pin: events.PodPin, found: events.PodsFound) -> None:
         """Takes over an earlier agent's pin, from its pin file, or from the driver if that file was lost."""
         if pin.start.owner and (known := self._pods.get(pin.start.owner.uid)):
             known.targets.update(pin.targets)
             self._save(known)
             return
         phase = Phase.READY if pin.targets else Phase.STOPPING
-        hold = self._holds[pin.start.name] = Hold(pin.start, phase, launched=True)
+        hold = self._holds[pin.start.name] = Hold(pin.start, phase, launched=True, container="")
         hold.damage = _DAMAGE if pin.start.reason and pin.start.reason.cause == COPY_DAMAGED else None
         if pin.targets and (owner := pin.start.owner):
             pod = self._pods[owner.uid] = Pod(owner, pin.start.spec, targets=set(pin.targets), granted=hold)
             pod.has_mount = not self.mounted.keys().isdisjoint(pod.spec.versions)
-            pod.deleted = deleted.intersection(pod.spec.versions)
+            pod.deleted = found.deleted.intersection(pod.spec.versions)
+            pod.lost_its_mounts = pod.targets <= found.unmounted and not (pod.has_mount or pod.deleted)
             self._save(pod)
 
     def _save(self, pod: Pod) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from weightline.policy.agent.actions import ActionQueue, BeginPrestart, EndPrestart
-from weightline.policy.agent.events import Prestarted, PrestartEnded
+from weightline.policy.agent.events import Prestarted, PrestartEnded, Reading
 from weightline.policy.agent.pins import UNLAUNCHED, Hold
 from weightline.records.loads import Prestart
 from weightline.records.starts import CACHE, Start, State
@@ -19,6 +19,7 @@ class _Process:
     start: Start
     """As it was when the process was begun."""
     took_s: float | None = None
+    reading: Reading | None = None
     is_ending: bool = False
 
     def is_for(self, hold: Hold) -> bool:
@@ -56,7 +57,7 @@ class Prestarts:
 
     def came_up(self, event: Prestarted) -> None:
         if process := self._processes.get(event.start_id):
-            process.took_s = event.took_s
+            process.took_s, process.reading = event.took_s, event.reading
 
     def ended(self, event: PrestartEnded) -> Hold | None:
         """Returns the start that fails with it."""
@@ -83,6 +84,10 @@ class Prestarts:
 
     def is_up(self, hold: Hold) -> bool:
         return (process := self.of(hold)) is not None and process.took_s is not None
+
+    def reading_of(self, hold: Hold) -> Reading | None:
+        process = self._processes.get(hold.start.name)
+        return process.reading if process else None
 
     def of(self, hold: Hold) -> Prestart | None:
         process = self._processes.get(hold.start.name)

@@ -34,7 +34,7 @@ TAKE_OVER_RATIO = 2
 LOAD_AFTER_S = 3.0
 """What a fetch could not make resident is hashed this long after its flush, once servers have loaded."""
 MAX_EARLY_FILES = 256
-"""A server that starts before the write-back has a mount for each file."""
+"""A server that starts before the write-back has each file open while its private copy is made."""
 
 Admit = Callable[[Copy, Collection[HeldFile]], None]
 """Gives files that are about to be fetched their place in memory, if there is room."""

@@ -48,7 +48,7 @@ class Wishes:
         self._kept = {id: kept for id, kept in self._kept.items() if self._holds.get(id) is kept.hold}
         for id, start in ordered.items():
             hold = self._holds[id]
-            if (start.deployment or hold.loads) and hold.holds_reads is not None and id not in self._kept:
+            if (start.deployment or hold.loads) and hold.reading is not None and id not in self._kept:
                 self._kept[id] = _Kept(hold)
         self._unheard = []
         for id, kept in self._kept.items():

@@ -6,14 +6,13 @@ from tests.support.agent.fake_agent import manifest_of
 from tests.support.agent.fake_pods import A, B, ask, commit_claim, run_pod
 from tests.support.agent.scene import MB, Scene
 from weightline.policy.agent import events
-from weightline.policy.agent.container_checks import DISK_READ_COUNTS_S
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Reason
 from weightline.records.reports import Phase
 
 
-def start_container(scene: Scene, direct_io: bool = False) -> Reason | None:
-    scene.agent.tell(events.ContainerStarting("pod/0", direct_io))
+def start_container(scene: Scene, direct_io: bool = False, request: str = "") -> Reason | None:
+    scene.agent.tell(events.ContainerStarting("pod/0", direct_io, request))
     scene.settle()
     return scene.agent.volume_answers.pop("pod/0")
 
@@ -39,32 +38,36 @@ def test_a_restarted_agent_checks_without_its_controllers() -> None:
     assert scene.agent.hashed
 
 
-def test_a_slow_check_counts_for_as_long_again_and_no_longer() -> None:
-    scene = Scene()
+@pytest.mark.parametrize("direct_io", [False, True])
+def test_a_check_counts_for_its_own_container_and_for_no_other(direct_io: bool) -> None:
+    scene = Scene(memory_bytes=1000 * MB)
     run_pod(scene, "pod", A)
     scene.wait(60)
-    scene.agent.tell(events.ContainerStarting("pod/0"))
+    scene.agent.tell(events.ContainerStarting("pod/0", direct_io, "first"))
     scene.now += 50
     scene.settle()
-    for pause_s, is_read in ((40, False), (20, True)):
-        scene.wait(pause_s)
+    for request, hashed in (("first", []), ("second", ["a"])):
+        scene.wait(1)
         scene.agent.hashed.clear()
-        del scene.agent.volume_answers["pod/0"]
-        scene.agent.tell(events.ContainerStarting("pod/0"))
-        while "pod/0" not in scene.agent.volume_answers:
-            scene.agent.chores()[0]()
-        assert (scene.agent.volume_answers["pod/0"], bool(scene.agent.hashed)) == (None, is_read)
-        scene.settle()
+        assert (start_container(scene, direct_io, request), scene.agent.hashed) == (None, hashed)
 
 
+@pytest.mark.parametrize("agent_restarts", [False, True])
 @pytest.mark.parametrize("direct_io", [False, True])
-def test_the_disk_beneath_a_resident_copy_is_read_too(direct_io: bool) -> None:
+def test_the_disk_beneath_a_resident_copy_is_read_before_each_restart(
+    direct_io: bool, agent_restarts: bool
+) -> None:
     scene = Scene(memory_bytes=1000 * MB)
     name = run_pod(scene, "pod", A)
-    scene.settle()
-    scene.wait(DISK_READ_COUNTS_S + 60)
+    assert start_container(scene, direct_io, "first") is None
+    if agent_restarts:
+        scene.crash()
+        scene.settle()
+        scene.agent.tell(events.VerifyAsked(1, None))
+        scene.settle()
+    scene.wait(1)
     scene.agent.rot_beneath("a")
-    assert (start_container(scene, direct_io) is not None) == direct_io
+    assert start_container(scene, direct_io, "second").cause == COPY_DAMAGED
     assert scene.holding(name).reason.cause == COPY_DAMAGED
 
 
@@ -82,29 +85,25 @@ def test_a_check_that_cannot_be_made_has_not_passed_and_ends_no_pin() -> None:
     assert (scene.phase(name), scene.holding(name).reason) == (Phase.READY, None)
 
 
-@pytest.mark.parametrize("silently", [False, True])
-def test_a_start_that_relies_on_a_slow_check_is_refused_after_a_write_and_followed_by_a_read(silently):
+def test_a_container_that_relies_on_its_earlier_check_is_refused_after_a_write() -> None:
     scene = Scene()
     name = run_pod(scene, "pod", A)
-    scene.wait(60)
-    scene.agent.tell(events.ContainerStarting("pod/0"))
-    scene.now += 50
-    scene.settle()
-    scene.wait(40)
-    scene.agent.corrupt("a", silently=silently)
-    assert (start_container(scene) is None) == silently
+    assert start_container(scene, request="first") is None
+    scene.agent.corrupt("a")
+    assert start_container(scene, request="first").cause == COPY_DAMAGED
     assert scene.holding(name).reason.cause == COPY_DAMAGED
 
 
+@pytest.mark.parametrize("size", [40 * MB, 300 * MB])
 @pytest.mark.parametrize("is_rotten", [False, True])
 @pytest.mark.parametrize("newest_first", [False, True])
 @pytest.mark.parametrize("meanwhile", ["nothing", "another's check", "a slow check", "the agent's restart"])
-def test_the_disk_beneath_a_small_copy_is_read_before_the_first_container_and_not_before_the_mount(
-    meanwhile: str, newest_first: bool, is_rotten: bool
+def test_the_disk_beneath_a_copy_is_read_before_the_first_container_and_not_before_the_mount(
+    meanwhile: str, newest_first: bool, is_rotten: bool, size: int
 ) -> None:
     """The kubelet takes long enough between the two to hide that read."""
     scene = Scene(memory_bytes=1000 * MB)
-    run_pod(scene, "earlier", small := manifest_of("small:1", a=40 * MB, b=40 * MB, c=40 * MB))
+    run_pod(scene, "earlier", model := manifest_of("m:1", a=size, b=size, c=size))
     scene.agent.tell(events.ContainerStarting("earlier/0"))
     scene.settle()
     scene.wait(60)
@@ -117,11 +116,11 @@ def test_the_disk_beneath_a_small_copy_is_read_before_the_first_container_and_no
             scene.agent.chores()[-newest_first]()
         return scene.agent.volume_answers.pop("pod/0")
 
-    ask(scene, "pod", small)
+    ask(scene, "pod", model)
     scene.place(commit_claim(scene))
     scene.now += meanwhile == "a slow check"
     assert answer() is None
-    scene.agent.mount("pod/0", small.version)
+    scene.agent.mount("pod/0", model.version)
     if meanwhile == "the agent's restart":
         scene.crash()
     if meanwhile == "another's check":
@@ -129,3 +128,20 @@ def test_the_disk_beneath_a_small_copy_is_read_before_the_first_container_and_no
     scene.agent.tell(events.ContainerStarting("pod/0"))
     refusal = answer()
     assert (refusal and refusal.cause) == (COPY_DAMAGED if is_rotten else None)
+
+
+@pytest.mark.parametrize("direct_io", [False, True])
+def test_another_pods_read_does_not_count_for_what_it_had_passed_before_the_request(direct_io: bool) -> None:
+    scene, model = Scene(memory_bytes=1000 * MB), manifest_of("m:1", a=300 * MB, b=300 * MB)
+    for uid in ("earlier", "pod"):
+        run_pod(scene, uid, model)
+        scene.agent.tell(events.ContainerStarting(f"{uid}/0", direct_io))
+        scene.settle()
+    scene.wait(60)
+    scene.agent.hashed.clear()
+    scene.agent.tell(events.ContainerStarting("earlier/0", direct_io))
+    while not scene.agent.hashed:
+        scene.agent.chores()[0]()
+    scene.agent.rot_beneath("a")
+    scene.wait(1)
+    assert start_container(scene, direct_io).cause == COPY_DAMAGED

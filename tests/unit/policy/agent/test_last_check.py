@@ -60,33 +60,29 @@ def test_damage_that_moves_no_time_stamp_is_found_however_soon_the_launch_follow
     assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.DISK_ERROR, [])
 
 
-@pytest.mark.parametrize("restart", [None, "before it is ready", "once it is ready"])
-def test_a_server_on_sound_pages_over_a_rotten_disk_is_never_offered(restart):
+@pytest.mark.parametrize("agent_restarts", [False, True])
+def test_an_unshielded_server_on_sound_pages_over_a_rotten_disk_is_never_launched(agent_restarts):
     scene = Scene(memory_bytes=1000 * MB)
     scene.cache(MODEL)
     scene.agent.rot_beneath("b")
-    start = placed(scene)
-    launch(scene, start)
-    if restart == "once it is ready":
-        scene.settle(scene.agent.server_chores)
-    if restart:
+    scene.agent.can_lock = False
+    start = placed(scene, "held")
+    if agent_restarts:
         scene.crash()
-    scene.settle(scene.agent.server_chores)
-    assert scene.phase(start) is not Phase.READY
     scene.settle()
     assert (scene.phase(start), scene.holding(start).reason.cause) == (Phase.EXITED, COPY_DAMAGED)
-    assert scene.agent.is_whole(MODEL) and not scene.agent.rotten
+    assert scene.agent.is_whole(MODEL) and not scene.agent.rotten and start not in scene.agent.launches
 
 
-def test_a_slow_read_behind_the_launch_is_explained_and_holds_up_no_other_pin():
+def test_a_slow_read_before_the_launch_is_explained_and_holds_up_no_other_pin():
     scene = Scene(memory_bytes=1000 * MB)
     scene.cache(MODEL)
-    start = placed(scene)
-    launch(scene, start)
+    scene.agent.can_lock = False
+    start = placed(scene, "held")
     scene.settle(scene.agent.server_chores)
     scene.wait(10_000)
-    assert (scene.phase(start), scene.holding(start).reason.cause) == (Phase.STARTING, "verifying")
-    second = scene.queue(MODEL, runtime="engine")
+    assert (scene.phase(start), scene.holding(start).reason.cause) == (Phase.PINNED, "verifying")
+    second = scene.queue(MODEL, runtime="held")
     scene.settle(lambda: scene.agent.read_chores()[1:])
     assert scene.phase(second) is Phase.PINNED
     scene.settle()

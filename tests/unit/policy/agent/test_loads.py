@@ -160,7 +160,7 @@ def test_rot_beneath_a_resident_copy_is_found_behind_the_load(runtime, name):
         chores[-1]()
         was_offered |= load_of(scene, start, wanted) == Load(*wanted.key) and bool(scene.agent.rotten)
     assert was_offered == (runtime in ("cached", "held")) and scene.agent.is_whole(LARGE)
-    if runtime == "direct":
+    if runtime in ("engine", "direct"):
         assert load_of(scene, start, wanted) == Load(*wanted.key)
     else:
         assert (load_of(scene, start, wanted) or scene.holding(start)).reason.cause == "copy_damaged"

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.agent.fake_disk import Weights
 from tests.support.agent.fake_pods import A, B, C, ask, commit_claim, run_pod
 from tests.support.agent.scene import MB, Scene
 from weightline.policy.agent import actions, events
@@ -121,6 +122,25 @@ def test_a_reboot_verifies_again_and_repairs_before_the_new_mount() -> None:
     scene.settle()
     assert scene.agent.volume_answers == {"pod/0": None}
     assert scene.agent.is_whole(A)
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_a_copy_that_lost_a_file_counts_against_its_pod_only_if_that_still_has_a_mount(
+    rebooted: bool,
+) -> None:
+    scene = Scene()
+    old = run_pod(scene, "pod", A)
+    scene.agent.disk.write("copies/a@1/w/a", Weights(1, None))
+    if rebooted:
+        scene.agent.lose_mounts()
+    scene.crash()
+    scene.settle()
+    assert (scene.holding(old).reason.cause == COPY_DAMAGED) is not rebooted
+    if rebooted:
+        assert (scene.phase(old), scene.report.wrong_bytes) == (Phase.EXITED, ())
+        scene.drop(old)
+        run_pod(scene, "pod", A)
+        assert scene.agent.is_whole(A)
 
 
 def test_damage_under_a_mount_is_reported_and_not_repaired() -> None:

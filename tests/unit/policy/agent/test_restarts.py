@@ -201,7 +201,7 @@ def test_it_stands_still_from_the_loss_of_its_lock_until_its_disk_is_found_right
     assert (server.is_paused, scene.phase(name)) == (has_rotted, Phase.EXITED if has_rotted else Phase.READY)
 
 
-def test_it_is_not_given_an_attachment_again_before_the_disk_beneath_that_has_been_read():
+def test_it_is_not_given_an_attachment_again_before_that_is_locked_or_read():
     scene, name = crashed_while_resident("held", has_rotted=False)
     tick(scene, 2)
     scene.manifests["lora:1"] = manifest_of("lora:1", lora=300 * MB)
@@ -216,5 +216,7 @@ def test_it_is_not_given_an_attachment_again_before_the_disk_beneath_that_has_be
     tick(scene, 2)
     while chores := scene.agent.chores():
         chores[0]()
-        assert not any(x.unconfirmed for each in scene.agent.servers.values() for x in each.loads.values())
+        for load in (load for each in scene.agent.servers.values() for load in each.loads.values()):
+            if load.unconfirmed and load.asked.goal is Goal.LOADED:
+                assert {*load.files.values()} <= scene.agent._locked_files()
     assert scene.holding(name).loads[0].step is Step.LOADED

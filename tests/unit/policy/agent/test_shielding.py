@@ -2,11 +2,12 @@
 
 import pytest
 
-from tests.support.agent.fake_agent import READY_TIMEOUT_S, manifest_of
+from tests.support.agent.fake_agent import READINGS, READY_TIMEOUT_S, manifest_of
 from tests.support.agent.fake_disk import Weights
-from tests.support.agent.scene import MB, Scene
+from tests.support.agent.scene import MB, Scene, order
 from weightline.policy.agent import events
 from weightline.policy.agent.locks import LONGEST_DELAY_S, REST_RATIO
+from weightline.records.loads import MAIN
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -29,13 +30,15 @@ def launched(scene: Scene, runtime: str = "cached", model=MODEL) -> str:
     def checks():
         reads = {each.order.job for each in scene.agent.state.verifier._confirming.values()}
         turns = zip(scene.agent.inspections, scene.agent.read_chores(), strict=True)
-        return [*(turn for job, turn in turns if job not in reads), *scene.agent.disk_chores()]
+        others = *scene.agent.disk_chores(), *scene.agent.lock_chores()
+        return [*(turn for job, turn in turns if job not in reads), *others]
 
     scene.now += 0.01
     start = scene.queue(model, runtime=runtime)
     scene.settle(checks)
-    scene.place(start)
-    scene.settle(checks)
+    if scene.phase(start) is Phase.PINNED:
+        scene.place(start)
+        scene.settle(checks)
     return start
 
 
@@ -58,7 +61,7 @@ def resting(scene: Scene) -> None:
     scene.stop(start)
 
 
-@pytest.mark.parametrize("runtime", ["cached", "held", "pin"])
+@pytest.mark.parametrize("runtime", ["cached", "held"])
 def test_it_is_offered_at_once_and_its_pages_stay_locked_until_the_disk_has_been_read(scene, runtime):
     start = started(scene, runtime)
     assert is_offered(scene, start) and scene.agent.hashed == []
@@ -68,34 +71,74 @@ def test_it_is_offered_at_once_and_its_pages_stay_locked_until_the_disk_has_been
     assert not scene.agent._locked_files() and not scene.agent.servers[start].unconfirmed
 
 
-@pytest.mark.parametrize(("runtime", "can_lock"), [("engine", True), ("cached", False)])
-def test_it_waits_if_it_may_read_directly_or_the_lock_fails(scene, runtime, can_lock):
-    resting(scene)
-    scene.agent.can_lock = can_lock
+@pytest.mark.parametrize("runtime", ["engine", "pin"])
+def test_a_reader_that_no_keeper_can_hold_or_pause_is_pinned_only_after_the_read(scene, runtime):
+    scene.agent.rot_beneath("b")
     start = started(scene, runtime)
-    assert scene.phase(start) is Phase.STARTING
+    assert scene.phase(start) is Phase.VERIFYING
+    scene.settle()
+    assert scene.phase(start) is Phase.PINNED and scene.agent.is_whole(MODEL) and not scene.agent.rotten
+
+
+def test_it_is_launched_only_after_the_read_if_the_lock_fails(scene):
+    resting(scene)
+    scene.agent.can_lock = False
+    start = started(scene)
+    assert start not in scene.agent.launches
     scene.settle()
     assert is_offered(scene, start)
 
 
-def test_it_waits_if_a_page_leaves_between_the_last_check_and_the_lock(scene):
+def test_it_is_never_launched_if_a_rotten_page_leaves_before_the_lock(scene):
     scene.agent.rot_beneath("a")
-    start = launched(scene)
-    scene.agent.squeeze()
-    scene.settle(scene.agent.server_chores)
-    assert scene.phase(start) is Phase.STARTING
+    start = scene.queue(MODEL, runtime="cached")
     scene.settle()
-    assert (scene.phase(start), scene.holding(start).reason.cause) == (Phase.EXITED, COPY_DAMAGED)
+    scene.place(start)
+    scene.agent.squeeze()
+    scene.settle()
+    assert scene.holding(start).reason.cause == COPY_DAMAGED and start not in scene.agent.launches
 
 
 def test_files_too_small_to_be_locked_are_read_first_and_the_rest_later(scene):
     scene.cache(model := manifest_of("m:2", a=300 * MB, b=300 * MB, config=500))
     resting(scene)
     start = started(scene, model=model)
-    assert scene.phase(start) is Phase.STARTING
+    assert start not in scene.agent.launches
     scene.agent.hashed.clear()
     scene.settle()
-    assert is_offered(scene, start) and scene.agent.hashed == ["config"]
+    assert is_offered(scene, start) and {*scene.agent.hashed} == {"config"}
+
+
+@pytest.mark.parametrize("name", ["a", MAIN])
+@pytest.mark.parametrize("edited", [{"direct": READINGS["cached"]}, {"direct": READINGS[None]}, {}])
+def test_a_hook_waits_for_the_read_as_its_server_was_launched_whatever_became_of_the_runtime(
+    scene, name, edited
+):
+    start = scene.queue(OTHER, runtime="direct")
+    scene.settle()
+    scene.place(start)
+    scene.settle()
+    scene.agent.tell(events.RuntimesLoaded(edited))
+    scene.agent.rot_beneath("b")
+    scene.wait(1)
+    order(scene, start, name, MODEL)
+    while not scene.agent.hooks:
+        scene.agent.chores()[-1]()
+    assert not scene.agent.rotten
+
+
+def test_no_private_copy_gives_way_to_a_shared_file_whose_disk_was_not_read():
+    scene = Scene(2000 * MB, memory_bytes=2000 * MB)
+    scene.cache(MODEL)
+    scene.agent.rot_beneath("a")
+    scene.agent.disk_is_slow = True
+    start = scene.queue(manifest_of("m:2", a=300 * MB, new=100 * MB), runtime="held")
+    while scene.phase(start) is not Phase.PINNED:
+        scene.agent.chores()[-1]()
+    scene.place(start)
+    while chores := scene.agent.chores():
+        chores[-1]()
+    assert scene.holding(start).reason.cause == COPY_DAMAGED
 
 
 def test_after_a_failed_read_the_pages_stay_locked_until_the_server_has_gone(scene):
@@ -125,11 +168,27 @@ def test_once_the_lock_is_in_doubt_it_is_not_offered_until_the_disk_has_been_rea
     assert is_offered(scene, start) and sorted(scene.agent.hashed) == ["a", "b"]
 
 
-def test_one_that_has_lost_its_lock_is_paused_only_if_routers_cannot_be_told(scene):
+@pytest.mark.parametrize("attached", [False, True])
+def test_its_keeper_is_tied_to_the_lock_until_the_disk_has_been_read(scene, attached):
+    scene.cache(OTHER)
+    server = scene.agent.servers[start := started(scene)]
+    if attached:
+        scene.settle()
+        order(scene, start, "a", OTHER)
+        while not scene.agent.hooks:
+            scene.agent.chores()[-1]()
+    assert not server.is_paused
+    scene.agent.kill_mapper()
+    assert server.is_paused
+    scene.settle()
+    assert is_offered(scene, start) and not server.is_paused
+
+
+def test_one_whose_lock_is_only_in_doubt_is_paused_only_if_routers_cannot_be_told(scene):
     server = scene.agent.servers[start := started(scene)]
     scene.agent.tell(events.Tick(orders_age_s=60))
     scene.agent.tell(events.Tick(orders_age_s=0))
-    scene.agent.kill_mapper()
+    scene.agent.tell(events.LocksLost(tuple(scene.agent.locked)))  # One of the two lockers has died.
     assert not server.is_paused
     scene.agent.tell(events.Tick(orders_age_s=60))
     assert server.is_paused
@@ -226,7 +285,7 @@ def test_locked_files_count_against_memory_bytes_and_are_not_given_up_for_others
     scene = Scene(2000 * MB, memory_bytes=700 * MB)
     scene.cache(OTHER, MODEL)
     first, second = started(scene), started(scene, model=OTHER)
-    assert is_offered(scene, first) and scene.phase(second) is Phase.STARTING
+    assert is_offered(scene, first) and second not in scene.agent.launches
     assert scene.report.resident == ("m:1",) and len(scene.agent._locked_files()) == 2
 
 
