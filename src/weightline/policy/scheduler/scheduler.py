@@ -274,6 +274,7 @@ class Scheduler:
             or self._guide.unfinished
             or self._custodies.unfinished
             or self._attachments.unfinished
+            or self._deployments.unfinished
         )
         return Step(cache.take_batch(), guidance, unfinished, self._reloads.next_drain_ends_in_s)
 
