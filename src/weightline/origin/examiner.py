@@ -121,6 +121,13 @@ class Examiner:
         there = await still_there(self._bucket, self._copies, known)
         return [file for file in files if file.bytes and file.sha256 not in there]
 
+    async def confirms(self, copy: StoredCopy) -> bool:
+        """Reads one copy in full, and marks it if it is damaged."""
+        is_sound = not copy.bytes or await self._is_sound(copy, True, False, False, set())
+        if not is_sound and self._may_mark:
+            await self._mark(copy)
+        return is_sound
+
     async def _examine(
         self,
         file: FileEntry,

@@ -49,7 +49,8 @@ class Waivers:
     """The findings that the user accepts. A path is taken as typed, and is no pattern."""
 
     def __init__(self, source: str, accept: Iterable[str] | str = (), everything: bool = False) -> None:
-        self._words = readings_of(accept, source)
+        readings = readings_of(accept, source).items()
+        self._words = {word: [path.lstrip("/") for path in paths] for word, paths in readings}
         self._paths = {path for paths in self._words.values() for path in paths} - {""}
         self.everything = everything
 

@@ -26,6 +26,7 @@ class Selection:
     """The patterns of `--include` and `--exclude`.
 
     A pattern matches a path, a file's or folder's name, or a folder that holds the path. `*` spans `/`.
+    One that begins with `/` matches only from the top of the source.
     """
 
     def __init__(
@@ -56,7 +57,7 @@ class Selection:
 
     def dismisses(self, path: str) -> bool:
         """Whether an exclude spells this very file out. A wildcard does not say that anybody has seen it."""
-        return path in self._exclude or path.rpartition("/")[2] in self._exclude
+        return any(spelt in self._exclude for spelt in (path, f"/{path}", path.rpartition("/")[2]))
 
     def awaits(self, part: str, whole: str, replaces: bool) -> bool:
         """Whether a download's part is of a wanted file. One that `replaces` a file would leave a mix."""
@@ -100,7 +101,7 @@ def _first_hidden(path: str, patterns: list[str]) -> str | None:
     for name, above in zip(path.split("/"), way_to(path), strict=True):
         # `.` and `..` hide nothing, and are refused later.
         hidden = name.startswith(".") and name not in (".", "..")
-        if hidden and not any(_fits(above if "/" in way else name, way) for way in dotted):
+        if hidden and not any(_fits(above if "/" in way else name, way.lstrip("/")) for way in dotted):
             return above
     return None
 
@@ -114,10 +115,11 @@ def readings_of(given: Iterable[str] | str, source: str) -> dict[str, list[str]]
     readings = {}
     for word in [given] if isinstance(given, str) else given:
         typed = word.removeprefix("./").strip("/")
-        readings[word] = _with_and_without_folders(typed)
+        top = "/" if typed and word.startswith(("./", "/")) else ""
+        readings[word] = [top + each for each in _with_and_without_folders(typed)]
         whole = _absolute(word)
         if "/" in word and whole.startswith(root) and not glob(typed, root_dir=root, include_hidden=True):
-            readings[word] += _with_and_without_folders(whole.removeprefix(root))
+            readings[word] += [f"/{each}" for each in _with_and_without_folders(whole.removeprefix(root))]
     return readings
 
 
@@ -142,7 +144,8 @@ def way_to(path: str) -> list[str]:
 def matches(path: str, patterns: list[str]) -> bool:
     if not patterns:
         return False
-    return any(_fits(name, pattern) for name in _names(path) for pattern in patterns)
+    names, from_top = _names(path), [f"/{above}" for above in way_to(path)]
+    return any(_fits(name, each) for each in patterns for name in (from_top if each[:1] == "/" else names))
 
 
 def _names(path: str) -> set[str]:

@@ -12,6 +12,7 @@ import msgspec
 from weightline.common.chunks import MAX_CHUNK_BYTES, Buffer, chunk_bytes_for, digest_of
 from weightline.origin import layout
 from weightline.origin.errors import Denied, Gone, Passing, TooSlow
+from weightline.origin.examiner import Examiner
 from weightline.origin.layout import Kind, ObjectLink, Record, StoredCopy
 from weightline.origin.listing import exists
 from weightline.origin.store import Origin
@@ -64,6 +65,7 @@ class Storing:
         self._source = source
         self._bucket = origin.bucket
         self._copies = origin.copies
+        self._examiner = Examiner(origin.bucket, origin.copies, ranges_at_once=_PARTS_AT_ONCE)
         self._tell_of_bytes = on_bytes
         self._moved_at = time.monotonic()
         self._in_place = in_place
@@ -254,6 +256,7 @@ class Storing:
         """A stored copy that this publish can use.
 
         An object that another publish left in place does not count, since its owner may delete it.
+        One of the origin's own is read first, since this publisher may have the only sound bytes.
         """
         if self._repair:
             return None
@@ -262,7 +265,12 @@ class Storing:
             with suppress(Gone):
                 if link and copy.kind is Kind.LINKED and (await self._copies.record(copy)).link == link:
                     usable.append(copy)
-        return await self._copies.dependable(usable)
+        found = await self._copies.dependable(usable)
+        return (
+            None
+            if found and found.kind is not Kind.LINKED and not await self._examiner.confirms(found)
+            else found
+        )
 
     def _finish(self, file: SourceFile, copy: StoredCopy) -> None:
         self._copy_of[file.path] = copy

@@ -137,3 +137,11 @@ PATHS = ["s/k", "a/s/k", "a/b/s/k", "a/xs/k", "a/k", "w"]
 def test_two_stars_stand_for_any_folders_or_none(pattern, matched):
     assert list(filter(Selection("/m", (), pattern).excludes, PATHS)) == matched.split()
     assert list(filter(Selection("/m", pattern).wants, PATHS)) == matched.split()
+
+
+@pytest.mark.parametrize("start", ["{source}/", "./", "/"])
+async def test_a_path_from_the_top_does_not_mean_its_namesakes(origin, tmp_path, start):
+    source = write_folder(tmp_path / "m", dict.fromkeys(("w", ".key", "draft/w", "draft/.key"), b"x"))
+    start = start.format(source=source)
+    assert await paths(origin, source, exclude=[f"{start}w"]) == ["draft/w"]
+    assert await paths(origin, source, include=["*", f"{start}.key"]) == [".key", "draft/w", "w"]
