@@ -19,6 +19,7 @@ from itertools import chain
 
 import aiohttp
 from aiohttp import web
+from yarl import URL
 
 from weightline.client import Client, WeightlineError
 from weightline.records.views import StartView
@@ -80,7 +81,13 @@ class Router:
         timeout = aiohttp.ClientTimeout(sock_connect=CONNECT_S, sock_read=300)
         # A kept connection to a machine that has vanished would hang, where a new one fails in CONNECT_S.
         connector = aiohttp.TCPConnector(limit=0, force_close=True)
-        async with aiohttp.ClientSession(connector=connector, timeout=timeout, auto_decompress=False) as http:
+        async with aiohttp.ClientSession(
+            connector=connector,
+            timeout=timeout,
+            auto_decompress=False,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept", "Accept-Encoding", "Content-Type", "User-Agent"),
+        ) as http:
             self._http = http
             yield
 
@@ -139,7 +146,7 @@ class Router:
         self._busy[to.id] += 1
         try:
             async with self._http.request(
-                request.method, url, data=body, headers=headers, allow_redirects=False
+                request.method, URL(url, encoded=True), data=body, headers=headers, allow_redirects=False
             ) as answer:
                 if answer.status == 503:
                     return None

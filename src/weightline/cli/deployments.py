@@ -21,6 +21,7 @@ from weightline.cli.options import (
 from weightline.cli.output import format_counts, format_seconds, print_json, print_table
 from weightline.cli.starts import print_starts
 from weightline.client import Client
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES
 from weightline.records.views import DeploymentView, Page, ReleaseView
 
@@ -75,14 +76,6 @@ def scale(
         delete: Remove the deployment and stop its replicas.
         wait: Return once the count serves as specified and the other replicas have gone. Fail if it halts.
     """
-    client = Client.from_file(cluster)
-    if delete:
-        stopped = client.delete_deployment(name)
-        if wait:
-            with client.tracker() as tracker:
-                stopped = tracker.wait(stopped, until=ENDED_STATES)
-        print_starts(stopped, json)
-        return
     given = {
         "version": version,
         "replicas": replicas,
@@ -107,7 +100,19 @@ def scale(
         changes["labels"] = _edits("--label", split_commas(label))
     if with_:
         changes["with_versions"] = _edits("--with", split_commas(with_))
-    _show_change(client, client.update_deployment(name, create=True, **changes), wait, json)
+    if delete and changes:
+        message = (
+            "--delete takes no settings, since it removes the whole deployment; `rollback` ends a canary"
+        )
+        raise WeightlineError(Code.BAD_REQUEST, message)
+    client = Client.from_file(cluster)
+    if not delete:
+        return _show_change(client, client.update_deployment(name, create=True, **changes), wait, json)
+    stopped = client.delete_deployment(name)
+    if wait:
+        with client.tracker() as tracker:
+            stopped = tracker.wait(stopped, until=ENDED_STATES)
+    return print_starts(stopped, json)
 
 
 def promote(

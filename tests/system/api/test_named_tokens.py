@@ -1,6 +1,7 @@
 """Making, using and revoking named tokens, in a lab of two sites."""
 
 import subprocess
+import tomllib
 from contextlib import suppress
 from http.client import HTTPException
 
@@ -67,6 +68,13 @@ def test_a_publisher_saves_its_teams_versions_and_can_do_nothing_more(lab, tmp_p
         assert origin("PUT", f"/{STAND_IN_BUCKET}/{key}", b"").status == 403
     weightline_json("token", "any-trainer", "--revoke", cluster=lab)
     eventually(lambda: origin("GET", others).status == 401)
+
+
+def test_a_gate_token_rules_only_its_own_site(lab):
+    tokens = min(lab.layout.configs.glob("*c0/tokens.toml")).read_text()
+    gate = Http(lab, token=tomllib.loads(tokens)["gate"][0])
+    assert gate("PUT", "/v1/kubernetes/access?site=s0", {"allowed": {}}).status == 200
+    assert gate("PUT", "/v1/kubernetes/access?site=s1", {"allowed": {}}).status == 403
 
 
 def test_only_a_hash_is_stored_and_a_name_is_free_again_once_its_token_has_ended(lab):

@@ -129,11 +129,13 @@ def test_progress_is_drawn_on_a_terminal(cluster, run):
     assert (b"servers" in drawn, b"running" in drawn) == (True, True)
 
 
-def test_scale_keeps_what_is_not_given(read):
+def test_scale_keeps_what_is_not_given(read, cluster):
     read("scale", "d", "--version", "m:1", "--replicas", 1, "--runtime", "talker", "--drain-seconds", 0)
     scaled = read("scale", "d", "--version", "m:1", "--replicas", 2)
     assert (scaled["runtime"], scaled["replicas"], scaled["drain_s"]) == ("talker", 2, 0)
     eventually(lambda: read("deployments", "d")["up_to_date"] == 2)
+    for option in ("--canary", 1), ("--with", "draft=m:1"):
+        assert "--delete takes no" in weightline("scale", "d", *option, "--delete", cluster=cluster).stderr
     assert [start["deployment"] for start in read("scale", "d", "--delete")["items"]] == ["d", "d"]
     assert read("deployments")["items"] == []
 

@@ -95,6 +95,8 @@ class Forwarder:
         target = request.rel_url.without_query_params(SITE).raw_path_qs
         body = bytes(await unpacked(request, MAX_REQUEST_BYTES))
         principal = self._api.principals.require(request)
+        if principal.role == "gate":
+            raise WeightlineError(Code.FORBIDDEN, "a gate token is only for its own site")
         teams = frozenset(self._api.state.teams if principal.team else ())
         return HttpCall(principal, request.method, target, headers, body, teams)
 
