@@ -152,7 +152,7 @@ def refuse_to_purge(cache: SchedulerCache, version: str) -> None:
     """A deployment may have nothing else to run, although the version was retired by force."""
     if known := cache.state.versions.get(version):
         require_retired(known)
-    bars = BARS_PURGING - ({Use.RELEASE, Use.POD} if known and known.purged else set())
+    bars = BARS_PURGING - ({Use.RELEASE} if known and known.purged else set())
     _refuse_if_needed(cache, version, bars, "give it another version, or delete it", "detach it")
 
 
