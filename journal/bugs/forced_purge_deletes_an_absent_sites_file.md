@@ -11,3 +11,5 @@
 **Test.** `tests/contract/origin/test_absent_sites_files.py`.
 
 **Cost.** Such a purge reads the register's 16 shelves, and frees nothing in a minority.
+
+**Script.** It has the junior of two sites save alone, which is now refused. A copy with the two sites swapped makes the same check.
