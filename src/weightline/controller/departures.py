@@ -176,7 +176,7 @@ class Departures:
     async def _await_round(self, leaving: frozenset[str], until: float) -> tuple[dict[str, _Verdict], bool]:
         stale = self._monotonic() - COUNTS_FOR_S
         self._departures = {key: each for key, each in self._departures.items() if each.idle_since > stale}
-        # What has been read counts for as long as somebody keeps asking.
+        # What has been read counts until the other reads have ended, and for a while after.
         departure = self._departures.setdefault(leaving, _Departure(Prover(self._examiner, reads_age=False)))
         if departure.round is None:
             departure.round = asyncio.create_task(self._check(leaving, departure))
@@ -313,7 +313,7 @@ class Departures:
         )
         while (record := state.custody.get(name)) and not self._staying(leaving):
             own = [each for each in record.machines if each in leaving]
-            if not own and record.covered:
+            if not own and record.marks_others:
                 return self._holders.custodian_of(name)
             if all(each in record.proving for each in own) or self._monotonic() >= until:
                 break

@@ -10,21 +10,26 @@ from dataclasses import dataclass, field
 
 from weightline.origin.examiner import Examiner, Proved, Unfinished
 from weightline.records.manifests import FileEntry
+from weightline.records.proofs import FRESH_S
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Damage
 
 REREAD_BYTES_PER_S = 10_000_000
-"""A read counts for a second for each so many bytes of it, which is four hours for 140 GB."""
-AHEAD = (100, 4 * 3600.0)
-"""A read ahead of need counts for at least so many times as long as it took, up to this long.
-
-Keeping it fresh then takes a hundredth of the time, however slow the origin is.
-"""
+"""A read counts for a second for each so many bytes of it."""
+AHEAD = 10
+"""A read ahead of need counts for at least so many times as long as it took."""
+LONGEST_S = 600.0
+"""No read counts for longer, since rot that comes after it is not seen."""
 SMALL_BYTES = 8 * 1024 * 1024
 LOOK_AGAIN_AFTER_S = 1.0
 RESUME_WITHIN_S = 600.0
 """A read that broke off goes on from there, unless no try has got further for this long."""
 NEXT_TRY_S = 15.0
 """Once nobody tries, it counts only as long as a whole read would, or for this long."""
+
+
+def read_counts_s(size: int, ahead_took_s: float = 0.0) -> float:
+    return min(max(size / REREAD_BYTES_PER_S, AHEAD * ahead_took_s), LONGEST_S)
 
 
 @dataclass
@@ -59,6 +64,7 @@ class _Lane:
     reading: asyncio.Lock = field(default_factory=asyncio.Lock)
     counts_until: dict[str, float] = field(default_factory=dict)
     """By SHA-256."""
+    at_most_until: dict[str, float] = field(default_factory=dict)
 
     def unread(self, files: Sequence[FileEntry]) -> set[str]:
         now = time.monotonic()
@@ -74,7 +80,12 @@ class _Lane:
                     yield
             finally:
                 took_s, earlier = time.monotonic() - began_at, self.counts_until.items()
-                self.counts_until = {sha256: at + took_s for sha256, at in earlier if at > began_at}
+                self.counts_until = {
+                    sha256: min(at + took_s, self.at_most_until[sha256])
+                    for sha256, at in earlier
+                    if at > began_at
+                }
+                self.at_most_until = {sha256: self.at_most_until[sha256] for sha256 in self.counts_until}
 
 
 @dataclass
@@ -110,9 +121,22 @@ class Prover:
         return max(0.0, min(lane.counts_until.get(file.sha256, 0.0) for file in files) - time.monotonic())
 
     async def look(self, files: Sequence[FileEntry]) -> list[Damage]:
-        """The damage that shows without reading large files. Finding none proves nothing."""
+        """The damage that shows without reading large files. If none, all were there within `FRESH_S`."""
         with self._trying(files):
-            return await self._damage_in(files, {})
+            began_at = time.monotonic()
+            damage = await self._damage_in(files, {})
+            if damage or time.monotonic() <= began_at + FRESH_S / 2:
+                return damage
+            began_at = time.monotonic()
+            missing = await self._examiner.missing_since(files)
+            if missing and (damage := await self._damage_in(missing, {})):
+                return damage
+            if (took_s := time.monotonic() - began_at) > FRESH_S:
+                message = (
+                    f"it takes {took_s:.0f} s to show that the files are there, so one may have gone since"
+                )
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
+            return []
 
     async def damage_in(self, files: Sequence[FileEntry], ahead: bool = False) -> list[Damage]:
         """If there is none, every file has lately been read right, and is still there just now."""
@@ -126,15 +150,18 @@ class Prover:
                 if damage := await self._read_on(files, unread):
                     return damage
         ended_at = time.monotonic()
-        least_s = min(AHEAD[0] * (ended_at - began_at), AHEAD[1]) if ahead else 0.0
-        lane.counts_until |= dict.fromkeys(unread, ended_at + max(self._counts_s(files), least_s))
+        counts_s = self._counts_s(files, (ended_at - began_at) * ahead)
+        lane.counts_until |= dict.fromkeys(unread, ended_at + counts_s)
+        lane.at_most_until |= dict.fromkeys(unread, ended_at + LONGEST_S if self._reads_age else math.inf)
         return await self.look(files) if ended_at - asked_at > LOOK_AGAIN_AFTER_S else []
 
     def _buckets_of(self, files: Sequence[FileEntry]) -> frozenset[str | None]:
         return frozenset(self._examiner.linked_in.get(file.sha256) for file in files)
 
-    def _counts_s(self, files: Sequence[FileEntry]) -> float:
-        return sum(file.bytes for file in files) / REREAD_BYTES_PER_S if self._reads_age else math.inf
+    def _counts_s(self, files: Sequence[FileEntry], ahead_took_s: float = 0.0) -> float:
+        return (
+            read_counts_s(sum(file.bytes for file in files), ahead_took_s) if self._reads_age else LONGEST_S
+        )
 
     @contextmanager
     def _trying(self, files: Sequence[FileEntry]) -> Iterator[None]:

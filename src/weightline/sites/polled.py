@@ -3,7 +3,9 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from weightline.records.proofs import Turn
+from msgspec.structs import replace
+
+from weightline.records.proofs import FRESH_S, Turn
 from weightline.records.reasons import Code, WeightlineError
 
 HOLD_S = 1.0
@@ -16,15 +18,19 @@ class Polled:
     """All who ask under one name share one run."""
 
     def __init__(self) -> None:
-        self._running: dict[str, asyncio.Task[Turn | WeightlineError]] = {}
+        self._running: dict[str, asyncio.Task[tuple[Turn, float] | WeightlineError]] = {}
         self._progress: dict[str, int] = {}
 
     async def answer(self, name: str, work: Callable[[Callable[[int], None]], Awaitable[Turn]]) -> Turn:
         """`work` is given a function to which it tells its progress."""
+        now = asyncio.get_running_loop().time
 
-        async def run() -> Turn | WeightlineError:
+        async def run() -> tuple[Turn, float] | WeightlineError:
+            """With the time since which the files have been seen."""
             try:
-                return await work(lambda progress: self._progress.update({name: progress}))
+                began_at = now()
+                turn = await work(lambda progress: self._progress.update({name: progress}))
+                return turn, max(began_at, now() - FRESH_S)
             except Exception as error:  # Nothing that the origin answers may stop the controller.
                 return WeightlineError(Code.ORIGIN_UNAVAILABLE, str(error) or repr(error))
             finally:
@@ -38,4 +44,5 @@ class Polled:
             return Turn(wait=True, progress=self._progress.get(name, 0))
         if isinstance(outcome := running.result(), WeightlineError):
             raise outcome
-        return outcome
+        turn, seen_at = outcome
+        return replace(turn, age_s=now() - seen_at)

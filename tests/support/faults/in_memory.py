@@ -61,7 +61,7 @@ class Stream:
         for copy in self._copies():
             share = (client.get_machine(copy.machine).written_bytes - written[copy.machine]) / SIZE
             on_disk = copy.machine in self._baseless
-            if copy.in_memory == on_disk or copy.custody > on_disk or not on_disk < share < on_disk + 0.1:
+            if copy.in_memory == on_disk or copy.custody > copy.synced or not on_disk < share < on_disk + 0.1:
                 yield f"{fault}: {share:.1%} was written of {copy}"
         before = {start.id for start in self._serving()}
         lost = self._inflict(fault, victim)

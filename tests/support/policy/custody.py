@@ -75,6 +75,7 @@ class Cluster:
         """The digests that the origin lacks."""
         self.origin_is_away = self.catalog_is_away = False
         self.origin_reads: list[tuple[str, str]] = []
+        self.origin_looks: list[tuple[str, str]] = []
         self.proof_counts_s = 0.0
         self.state, self.ended = CatalogState(), dict[str, Start]()
         self.reports: dict[str, Report] = {}
@@ -240,6 +241,9 @@ class Cluster:
         )
         if needed and self.origin_is_away:
             answer = events.LookedElsewhere(version, problem="it does not answer")
+        elif needed and version in node.agent.only_looked_for:
+            self.origin_looks.append((name, version))
+            answer = replace(answer, counts_s=0.0)
         elif needed:
             self.origin_reads.append((name, version))
         node.agent.tell(answer)

@@ -15,9 +15,10 @@ class VolatileWorld(World):
         super().step()
         for name, inventory in self.state.inventories.items():
             self.counts["steps with a release in memory"] += bool(inventory.in_memory)
-            for record in filter(None, map(self.state.custody.get, inventory.in_memory)):
+            volatile = (version for version in inventory.in_memory if not inventory.outlasts_reboot(version))
+            for record in filter(None, map(self.state.custody.get, volatile)):
                 is_trusted = (custodian := record.of(name)) and custodian.sound
-                assert not is_trusted, "a copy in memory is relied on"
+                assert not is_trusted, "a copy that a reboot would take is relied on"
 
     def reboot(self) -> None:
         """With all earlier releases purged and the origin away, each machine makes its own again."""

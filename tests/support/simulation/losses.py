@@ -309,7 +309,7 @@ class World(Cluster):
         """What would follow if every machine acted on its marks just now, which few runs would get to see."""
         for version in (each for each in self.records.values() if not each.purged):
             name, stores = version.name, {n: node.agent.state.store for n, node in self.nodes.items()}
-            marked = {n for n, store in stores.items() if store.leases.is_evictable(name, self.now)}
+            marked = {n for n, store in stores.items() if store.leases.is_covered(name, self.now)}
             if not marked:
                 continue
             self.counts["marks"] += 1

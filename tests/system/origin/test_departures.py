@@ -437,3 +437,11 @@ async def test_dropping_a_long_silent_machines_records_gives_up_none_of_its_copi
     fleet.cache.write(Enrolment("m0", "key"))
     machines.remove_unasked(fleet.cache, "m0")
     assert "declare-dead m0" in (await fleet.refusal("m0")).message
+
+
+async def test_a_lone_custodian_reads_its_copy_before_another_holder_goes(origin, fleet):
+    fleet.add("m0", "m:1", condition="draining")
+    fleet.add("m1", "m:1", condition="damaged")
+    fleet.cache.write(Custody("m:1", 1, (Custodian("m1", sound=True),), covered=True, thin=True))
+    rot(origin.holding(WEIGHTS))
+    assert "the last copy of m:1" in (await fleet.refusal("m0")).message

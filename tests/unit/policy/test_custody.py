@@ -102,6 +102,34 @@ def test_small_copies_that_a_start_waits_for_are_read_side_by_side(size, at_once
     assert cluster.latest(start).state is State.RUNNING
 
 
+def beside_one_custodian() -> Cluster:
+    """The fuller m0 has ended its custody of `OLD` ahead of need."""
+    cluster = holding(2)
+    assert runs(cluster, "other:1", "m0", 20) and cluster.custodians("old:1") == ["m1"]
+    cluster.nodes["m1"].agent.hashed.clear()
+    return cluster
+
+
+@pytest.mark.parametrize("harm", ["rotten", "deleted"])
+def test_one_custodians_old_word_does_not_let_the_last_sound_copy_go(harm):
+    cluster = beside_one_custodian()
+    cluster.lost.add("old")
+    if harm == "rotten":
+        cluster.nodes["m1"].agent.rot_beneath("old")
+    else:
+        cluster.nodes["m1"].agent.disk.take(actions.Remove("copies/old@1/w/old"))
+    runs(cluster, "new:1", "m0", 20)
+    assert survives(cluster)
+
+
+@pytest.mark.parametrize("is_away", [False, True])
+def test_beside_one_custodian_a_look_at_the_origin_is_enough_or_else_the_custodians_read(is_away):
+    cluster = beside_one_custodian()
+    cluster.origin_is_away = is_away
+    assert runs(cluster, "new:1", "m0")
+    assert (readers(cluster), cluster.origin_reads) == (["m1"] * is_away, [])
+
+
 def test_no_earlier_read_counts_for_that():
     cluster = holding(2)
     cluster.nodes["m1"].agent.rot_beneath("old")
@@ -424,6 +452,17 @@ def test_what_only_machines_with_a_deadline_hold_is_copied_without_a_word_from_t
         cluster.submit(commands.DrainBy((name,), Deadline(name, cluster.now + 60, 60)))
         cluster.run(10)
     assert [len({*cluster.holders(each)} - {*leavers}) for each in ("old:1", "other:1")] == [1, 1]
+
+
+def test_a_rescue_does_not_wait_for_a_plain_warm():
+    cluster = holding(1, 2)
+    cluster.submit(commands.SetDuty(("m0",), Duty.CORDONED))
+    cluster.nodes["m1"].is_hung = True  # So that no fetch ends.
+    cluster.submit(commands.WarmVersion("other:1", 1, False))
+    cluster.run(1)
+    cluster.submit(commands.RecordDamage("old:1", (), (Damage("w/old", "old"),)))
+    cluster.run(1)
+    assert cluster.nodes["m1"].agent.state._guidance.wants.fetch == ("old:1",)
 
 
 def test_a_purged_versions_copies_leave_with_no_read_although_the_origin_is_away():

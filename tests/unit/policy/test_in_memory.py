@@ -11,6 +11,7 @@ from tests.support.policy.rebuilding import Releases, release, weights_of
 from weightline.policy.agent import actions, events
 from weightline.policy.agent.in_memory import IDLE_S, MOST_DELTAS
 from weightline.records import commands
+from weightline.records.reasons import Code
 from weightline.records.starts import State
 
 SIZE = release(0).bytes
@@ -43,7 +44,7 @@ def test_every_seventeenth_release_is_written_and_frees_the_purged_ones_before_i
     assert 2 * SIZE < cluster.reports["m0"].written_bytes < 2.3 * SIZE
     assert cluster.nodes["m0"].held == {"hot:17", "hot:19"}
     assert cluster.deltas_on("m0") == {"hot:18~d", "hot:19~d"}
-    assert not cluster.custodians("hot:19")
+    assert cluster.custodians("hot:19") == ["m0"]
 
 
 @pytest.mark.parametrize("part", ["", "~1"])
@@ -252,3 +253,73 @@ def test_a_kept_release_with_no_memory_left_takes_its_bases_room_only_if_the_ori
         cluster.restart("m0")
         cluster.run(15)
         assert ("hot:1" in cluster.nodes["m0"].held) == (why == "asked" or cluster.memory_bytes > SIZE)
+
+
+def is_made_after_a_reboot(cluster: Releases, version: str) -> bool:
+    cluster.submit(commands.StopStarts(tuple(cluster.state.starts)))
+    cluster.run(1)
+    cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+    cluster.restart("m0")
+    cluster.run(1)
+    start = cluster.start(version, "m0")
+    cluster.run(15)
+    return cluster.latest(start).state is State.RUNNING
+
+
+def test_copies_in_memory_come_to_have_three_custodians():
+    cluster = Releases(5, memory_bytes=2 * SIZE)
+    for version in ("hot:0", "hot:1"):
+        cluster.cache(version, *cluster.nodes)
+    assert all(each.in_memory for each in cluster.state.inventories.values())
+    assert len(cluster.custodians("hot:1")) == 3 and cluster.state.custody["hot:1"].covered
+
+
+@pytest.mark.parametrize("later", [0, 3])
+def test_the_base_and_delta_of_a_release_outlast_a_loss_that_nobody_knows_of(later):
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    for number in range(2 + later):
+        cluster.cache(f"hot:{number}", "m0")
+    assert ("hot:1" in cluster.nodes["m0"].held) == (not later)
+    cluster.lost |= {"a1", "to-a1"}
+    cluster.start("cold:0", "m0")
+    cluster.run(15)
+    assert is_made_after_a_reboot(cluster, "hot:1")
+
+
+def test_a_lost_release_is_made_again_from_its_base_and_delta_and_then_kept():
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    for number in range(5):
+        cluster.cache(f"hot:{number}", "m0")
+    assert "hot:1" not in cluster.nodes["m0"].held
+    cluster.lost.add("to-a1")
+    keep(cluster, "hot:1", "lost")
+    assert [each.version for each in cluster.state.leases.values()] == ["hot:1"]
+
+
+def test_a_restore_that_ends_a_lost_releases_lease_does_not_cost_its_copy():
+    cluster, start = serving_with_no_base()
+    keep(cluster, "hot:1", "lost")
+    cluster.submit(commands.StopStarts((start,)))
+    cluster.run(1)
+    cluster.now += IDLE_S
+    cluster.origin_is_away = True
+    cluster.restore({})
+    cluster.run(15)
+    assert not cluster.state.leases and is_made_after_a_reboot(cluster, "hot:1")
+
+
+def test_a_release_that_no_disk_has_room_for_cannot_be_kept():
+    cluster, _ = serving_with_no_base()
+    cluster.start("cold:0", "m0")
+    cluster.run(2)
+    assert cluster.submit(commands.WarmVersion("hot:1", 1, True)).refusal.code is Code.NO_DISK_SPACE
+    assert not cluster.state.inventories["m0"].outlasts_reboot("hot:1") and not cluster.custodians("hot:1")
+
+
+def test_a_release_whose_base_has_gone_is_written_once_there_is_room():
+    cluster, _ = serving_with_no_base()
+    cluster.submit(commands.RetireVersion("cold:0"))
+    cluster.submit(commands.PurgeVersion("cold:0"))
+    cluster.run(5)
+    cluster.origin_is_away = True
+    assert is_made_after_a_reboot(cluster, "hot:1")

@@ -13,7 +13,7 @@ from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
 from weightline.protocol.messages import GivingUp, Needed, Proving, ProvingTurn, Vouched
 from weightline.records.manifests import FileEntry
-from weightline.records.proofs import Attempt, Turn
+from weightline.records.proofs import FRESH_S, Attempt, Turn
 from weightline.transfer.origin_reader import OriginReader
 
 CONTROLLER_S = 5.0
@@ -105,7 +105,7 @@ class Confirmations:
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
         version, files, before = order.version, needed.files, self._origin.proof_bytes
         hashes = {file.sha256 for file in files}
-        counts_s = partial(self._origin.proof_counts_s, files)
+        counts_s, began_at = partial(self._origin.proof_counts_s, files), time.monotonic()
 
         async def lost_among(read: bool) -> tuple[str, ...]:
             lost: tuple[str, ...] = ()
@@ -125,15 +125,18 @@ class Confirmations:
 
         if not files:
             return LookedElsewhere(version)
-        if needed.may_rely:
+        is_guest = needed.proved_by == "trusted_site"
+        if needed.may_rely and (is_guest or not order.only_look):
             # A custodian's read counts only for a moment, so it is of no use ahead of need.
             question = Proving(0, version, by="custody" if order.ahead or counts_s() else "reading")
-            if (await self._await_other_sites(question)).turn.counts_s is not None:
-                return LookedElsewhere(version, saved=needed.saved)
-        if needed.proved_by == "trusted_site":
+            if (word := (await self._await_other_sites(question)).turn).counts_s is not None:
+                return LookedElsewhere(version, saved=needed.saved, age_s=word.age_s)
+        if is_guest:
             answer = await self._await_other_sites(Proving(0, version))
             if not (proof := answer.turn).lost and proof.counts_s is None:
                 return LookedElsewhere(version, problem=answer.problem or _NO_CONTROLLER)
+        elif order.only_look and not hashes & self._found_lost:
+            proof = Turn(lost=await lost_among(False))
         elif needed.proved_by == "agent" or counts_s() or hashes & self._found_lost:
             proof = Turn(lost=await lost_among(True), counts_s=counts_s())
         else:
@@ -147,12 +150,18 @@ class Confirmations:
                 lambda progress: self._emit(Confirming(version, progress, 0)),
                 order.ahead,
             ).run()
-        return LookedElsewhere(version, proof.lost, saved=needed.saved, counts_s=proof.counts_s or 0.0)
+        age_s = proof.age_s if is_guest else min(time.monotonic() - began_at, FRESH_S)
+        return LookedElsewhere(
+            version, proof.lost, saved=needed.saved, counts_s=proof.counts_s or 0.0, age_s=age_s
+        )
 
     async def _await_other_sites(self, question: Proving) -> ProvingTurn:
+        asked_at = time.monotonic()
         while isinstance(answer := await self._ask(replace(question, id=next(self._ids))), ProvingTurn):
             if not answer.turn.wait:
-                return answer
+                age_s = answer.turn.age_s + time.monotonic() - asked_at
+                return replace(answer, turn=replace(answer.turn, age_s=age_s))
+            asked_at = time.monotonic()
             self._emit(Confirming(question.version, answer.turn.progress, 0))
         return ProvingTurn(0)
 

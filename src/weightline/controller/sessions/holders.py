@@ -206,7 +206,7 @@ class Holders:
     def custodian_of(self, version: str) -> str | None:
         """One on whose word the version's other copies are marked as evictable, if they are."""
         record = self._catalog.state.custody.get(version)
-        custodians = record.machines if record and record.covered else ()
+        custodians = record.machines if record and record.marks_others else ()
         return next((name for name in custodians if self.still_counts(name, version)), None)
 
     def still_counts(self, holder: str, version: str) -> bool:

@@ -7,7 +7,7 @@ from functools import partial
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.disk import Disk
 from weightline.lab.simulator.network import Flow, Network
-from weightline.origin.proof import AHEAD, REREAD_BYTES_PER_S
+from weightline.origin.proof import read_counts_s
 from weightline.policy.agent.actions import ActionQueue, ConfirmElsewhere, Inspect
 from weightline.policy.agent.custodian import Custodian
 from weightline.policy.agent.events import Confirming, Inspected, LookedElsewhere, Stamp
@@ -137,7 +137,7 @@ class Proofs:
     def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:
         """`is_needed`: it has not been purged."""
         version, now = order.version, self._clock.now
-        is_read = is_needed and now >= self._counts_until.get(version, -math.inf)
+        is_read = is_needed and not order.only_look and now >= self._counts_until.get(version, -math.inf)
         done = partial(self._done, order, manifest, is_needed)
         flow = self._open[version] = Flow(self._machine, version, manifest.bytes * is_read, done, True)
         may_rely = is_needed and not self._network.is_lost(version)
@@ -190,8 +190,10 @@ class Proofs:
             self._tell(LookedElsewhere(version, problem="it does not answer"))
         else:
             if flow.size:
-                ahead_s = min(AHEAD[0] * (now - flow.began_at), AHEAD[1]) * order.ahead
-                self._counts_until[version] = now + max(flow.size / REREAD_BYTES_PER_S, ahead_s)
+                ahead_took_s = (now - flow.began_at) * order.ahead
+                self._counts_until[version] = now + read_counts_s(manifest.bytes, ahead_took_s)
                 self._clock.at(self._counts_until[version], self._wake)
-            self._tell(LookedElsewhere(version, counts_s=max(0.0, self._counts_until[version] - now)))
+            self._tell(
+                LookedElsewhere(version, counts_s=max(0.0, self._counts_until.get(version, now) - now))
+            )
         self._wake()

@@ -1,10 +1,10 @@
-"""A release in memory that is kept is written to the disk as well, where it waits for a reboot.
+"""A release in memory that is kept, or has lost its base, is written to the disk too, against a reboot.
 
 Servers may be reading the copy in memory, so that stays as it is. Its *backing* is a second copy, under a
 name that only the agent knows. When the first is lost, the backing becomes its leftover, and is repaired.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from weightline.policy.agent.eviction import Evictor
 from weightline.policy.agent.layout import backed_by, backing_of
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.stages import Stages
+from weightline.policy.footprint import footprint
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 
@@ -23,12 +24,17 @@ class Backings:
         self._spare: set[str] = set()
         """The releases that were sound and not kept when last seen. Their backings go when they do."""
 
-    def review(self, stages: Stages, needs: Needs) -> Iterator[Manifest]:
+    def review(self, stages: Stages, needs: Needs, baseless: Collection[str]) -> Iterator[Manifest]:
         """Yields the copies to make from what the machine has: backings, and the releases that they back."""
         usage, was_spare, self._spare = stages.usage, self._spare, set()
         for version, each in usage.in_memory.items():
             if each.stage is Stage.LISTED and not self._evictor.is_kept(version, needs):
                 self._spare.add(version)
+                # Only into room that nobody wants, or it and other copies would evict each other in turn.
+                is_due = version in baseless and backing_of(version) not in usage.copies
+                is_due = is_due and all(wanted in usage.copies for wanted in (*needs.awaited, *needs.ahead))
+                if is_due and usage.used_bytes + footprint(each.manifest).total.bytes <= usage.capacity_bytes:
+                    yield replace(each.manifest, version=backing_of(version))
             elif each.stage is Stage.LISTED and backing_of(version) not in usage.copies:
                 yield replace(each.manifest, version=backing_of(version))
         for backing in usage.backings():

@@ -152,7 +152,7 @@ class Copy:
     resumed: bool = False
     """It has taken over a leftover that may have good files."""
     in_memory: bool = False
-    """Its folder is a link into a tmpfs. It shares no file, and nothing relies on it."""
+    """Its folder is a link into a tmpfs. It shares no file."""
     has_failed: bool = False
     """It is a delta whose release needed whole chunks all the same, as for a damaged base."""
 
@@ -172,7 +172,7 @@ class Copy:
     def precious(self) -> bool:
         """Whether its folder may have a whole file that no other copy here has. A first fetch has none."""
         if self.is_delta or self.in_memory:
-            return False
+            return self.in_memory and self.stage is Stage.LISTED
         alone = (file.whole and len(file.holders) == 1 for file in self.files.values())
         return self.committed or self.exposed or self.resumed or any(alone)
 
@@ -241,6 +241,8 @@ class DiskUsage:
         self.deltas: dict[str, Copy] = {}
         """They are among `copies`, as are the next."""
         self.in_memory: dict[str, Copy] = {}
+        self.made_from: dict[str, Collection[Copy]] = {}
+        """For a version that is in memory or latent: the copies that are all that the disk has of it."""
         self.leftovers: dict[str, Room] = {}
         """By name: staged folders that no copy owns. A later fetch of that version goes on from there."""
         self._links: dict[str, Links] = {}
@@ -356,8 +358,18 @@ class DiskUsage:
         manifests |= {
             self.remains[n].manifest.version: self.remains[n].manifest for n in names if n in self.remains
         }
+        going = set(eviction.copies)
+        made = [version for version, sources in self.made_from.items() if not going.isdisjoint(sources)]
+        manifests |= {version: self.copies[version].manifest for version in made if version in self.copies}
         known = {version: manifest for version, manifest in manifests.items() if manifest.files}
-        return dict.fromkeys([*map(layout.version_in, names), *manifests]) | known
+        return dict.fromkeys([*map(layout.version_in, names), *manifests, *made]) | known
+
+    def with_sources(self, versions: Collection[str]) -> set[str]:
+        """These, and the copies from which the disk could make them again."""
+        return {
+            *versions,
+            *(copy.version for version in versions for copy in self.made_from.get(version, ())),
+        }
 
     def damaged_alike(self, versions: Collection[str]) -> list[Manifest]:
         """The other leftovers that link to a damaged file of these versions' leftovers."""

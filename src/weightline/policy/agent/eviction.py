@@ -122,7 +122,8 @@ class Evictor:
             doubtful = self._usage.at_stake(chosen)
             unconfirmed = self._last_copies.unconfirmed(doubtful, now, self._leases.is_alone(now))
             if not (eviction and unconfirmed) and (needs.guided or not doubtful):
-                self.release(chosen := chosen.where(lambda version: version not in unconfirmed), needs)
+                staying = self._usage.with_sources(unconfirmed)
+                self.release(chosen := chosen.where(lambda version: version not in staying), needs)
                 self._stages().evict(chosen)
                 self._launch_job = max(self._stages().removals) if lack else self._launch_job
             elif lack and (self._last_copies.late(now) or not needs.guided):
@@ -135,7 +136,8 @@ class Evictor:
     def discard_purged(self, needs: Needs, now: float) -> None:
         if not self._leases.orders.purged:
             return
-        staying = {*self._last_copies.lost(), *needs.ahead, *needs.spared, *needs.sources}
+        lost = self._usage.with_sources(self._last_copies.lost())
+        staying = {*lost, *needs.ahead, *needs.spared, *needs.sources}
         free = [v for v in self._leases.orders.purged if v not in staying and not self._must_stay(v, needs)]
         copies, leftovers = self._usage.copies, self._usage.leftovers
         purged = Eviction(
@@ -143,8 +145,10 @@ class Evictor:
             [copies[v] for v in free if v in copies],
         )
         if purged.leftovers or purged.copies:
-            unconfirmed = set(self._last_copies.unconfirmed(self._usage.at_stake(purged), now))
-            self.release(going := purged.where(lambda version: version not in unconfirmed), needs)
+            staying = self._usage.with_sources(
+                self._last_copies.unconfirmed(self._usage.at_stake(purged), now)
+            )
+            self.release(going := purged.where(lambda version: version not in staying), needs)
             self._stages().evict(going)
 
     def evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
@@ -152,6 +156,9 @@ class Evictor:
         ripe = eviction.where(lambda version: needs.guided and self._last_copies.is_ripe(version, now))
         # One that is wanted here would take its room again at once.
         ripe = ripe.where(lambda version: version not in needs.ahead)
+        unripe = [v for v in self._usage.at_stake(ripe) if not self._last_copies.may_go(v, now)]
+        staying = self._usage.with_sources(unripe)
+        ripe = ripe.where(lambda version: version not in staying)
         self.release(ripe, needs)
         self._stages().evict(ripe)
         return total_of(copy.own for copy in ripe.copies)
@@ -188,6 +195,7 @@ class Evictor:
     def _oldest_deltas(self, needs: Needs) -> list[Copy]:
         """They are too small to be chosen for their room, so hundreds would gather."""
         usage, wanted = self._usage, {*needs.ahead, *needs.spared, *needs.sources}
+        wanted |= usage.with_sources(usage.made_from)
         spent = (copy for name, copy in usage.deltas.items() if target_of(name) not in usage.copies)
         free = (
             copy for copy in spent if not (copy.version in wanted or self._must_stay(copy.version, needs))
@@ -210,9 +218,12 @@ class Evictor:
         What rebuilds read goes last, but before any copy whose confirmation is not worth waiting for.
         """
         victims = self._last_copies.order(self._candidates(needs, urgent), now)
-        if (spared := needs.spared) or needs.sources:
+        if lost := [version for version in self._last_copies.lost() if version in self._usage.made_from]:
+            immune = {*immune, *self._usage.with_sources(lost)}
+        if (spared := needs.spared) or needs.sources or self._usage.made_from:
             least_s, bytes_per_s = WHOLE_FETCH
             sizes = (c.manifest.bytes for c in victims if c.version in spared or c.version in needs.sources)
-            late = set(self._last_copies.hopeless(least_s + max(sizes, default=0) / bytes_per_s, now))
+            hopeless = self._last_copies.hopeless(least_s + max(sizes, default=0) / bytes_per_s, now)
+            late = self._usage.with_sources(hopeless)
             victims.sort(key=lambda c: (c.version in late, c.version in spared, c.version in needs.sources))
         yield from (copy for copy in victims if copy.version not in immune)

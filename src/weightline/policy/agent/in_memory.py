@@ -6,6 +6,7 @@ from math import inf
 
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
 from weightline.policy.agent.eviction import Evictor
+from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.layout import backing_of, is_backing
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.recipes import ingredients
@@ -25,7 +26,7 @@ LEASE_RETURNS_S = 60.0
 class InMemory:
     """A release is rebuilt in memory if it may be, and if there is room. Otherwise it goes to the disk."""
 
-    def __init__(self, evictor: Evictor, capacity_bytes: int) -> None:
+    def __init__(self, evictor: Evictor, last_copies: LastCopies, capacity_bytes: int) -> None:
         self.refused: set[str] = set()
         """Wanted versions that must go to the disk after all."""
         self.crowded: set[str] = set()
@@ -36,18 +37,25 @@ class InMemory:
         """What a reboot has taken, and has yet to find room."""
         self.locked_bytes: Callable[[], int] = int
         self._evictor = evictor
+        self._last_copies = last_copies
         self._capacity_bytes = capacity_bytes
         self._recalled: set[str] = set()
         """Releases that were asked for beside a later one. Dropped early, they would be asked for again."""
         self._sources: dict[str, list[Copy]] = {}
 
-    def sources(self, usage: DiskUsage, needs: Needs, now: float) -> set[str]:
-        """The bases and deltas that the releases in memory lease."""
+    def trace(self, usage: DiskUsage) -> None:
+        """Works out what each release is made from."""
         before, self._sources = self._sources, {}
         for manifest in (*(copy.manifest for copy in usage.in_memory.values()), *self.lost):
-            known, copy = before.get(version := manifest.version, []), usage.copies.get(manifest.version)
+            known = before.get(version := manifest.version, [])
             is_current = known and all(usage.copies.get(each.version) is each for each in known)
             self._sources[version] = known if is_current else _sources_of(usage, manifest)
+
+    def sources(self, usage: DiskUsage, needs: Needs, now: float) -> set[str]:
+        """The bases and deltas that the releases in memory lease."""
+        self.trace(usage)
+        for version in self._sources:
+            copy = usage.copies.get(version)
             if self._evictor.is_kept(version, needs):
                 self.kept[version] = now
             elif version in self.kept and not (copy and copy.stage is Stage.LISTED):
@@ -59,6 +67,19 @@ class InMemory:
         unbacked = (self._sources[version] for version in self.kept if backing_of(version) not in written)
         self._evictor.beneath_kept = {copy.version for copy in chain(*filter(_have_not_failed, unbacked))}
         return {copy.version for copy in chain(*self._sources.values())}
+
+    def on_disk(self, usage: DiskUsage) -> dict[str, Collection[Copy]]:
+        """For each listed release in memory that would outlast a reboot, the copies that would make it."""
+        found: dict[str, Collection[Copy]] = {}
+        for version, copy in usage.in_memory.items():
+            backing, sources = usage.copies.get(backing_of(version)), self._sources.get(version, [])
+            for each in ([backing] if backing else [], sources) if copy.stage is Stage.LISTED else ():
+                if each and _have_not_failed(each) and all(_is_listed(usage, source) for source in each):
+                    found.setdefault(version, each)
+        return found
+
+    def baseless(self) -> set[str]:
+        return {v for v, sources in self._sources.items() if not (sources and _have_not_failed(sources))}
 
     def owes(self, manifest: Manifest, usage: DiskUsage) -> bool:
         """Whether it is a kept release that has yet to be made again from the disk."""
@@ -85,14 +106,19 @@ class InMemory:
             earlier = _made_into_others(usage, [manifest], delta.hops if delta else ())
             idle = [copy for copy in idle if _has_any(copy.manifest, earlier)]
         if version in self.crowded:
-            if not idle:
+            victims, idle = self._free_to_go(idle, usage, now), []
+            if not victims:
                 return False
-            victims, idle = idle, []
+        idle.sort(
+            key=lambda copy: _leaves_sources(usage, copy) or self._last_copies.may_go(copy.version, now)
+        )
         room_bytes = self._capacity_bytes - self.locked_bytes() - usage.memory_bytes
         while room_bytes + _bytes(victims) < manifest.bytes:
             if not idle:
                 return False
             victims.append(idle.pop())
+        if self._free_to_go(victims, usage, now) != victims:
+            return False
         self._evictor.release(Eviction([], victims), needs)
         eviction = Eviction([name] * (name in usage.leftovers), [*victims, *filter(None, [reserved])])
         copy = Copy(manifest, now, advanced_at=now, in_memory=True)
@@ -121,8 +147,15 @@ class InMemory:
             del going[0]
         idle_s = IDLE_S if usage.memory_bytes <= self._capacity_bytes else 0.0
         going += [copy for copy in idle if now >= copy.used_at + idle_s and copy not in going]
+        going = self._free_to_go(going, usage, now)
         self._evictor.release(Eviction([], going), needs)
         stages.evict(Eviction([], going))
+
+    def _free_to_go(self, copies: list[Copy], usage: DiskUsage, now: float) -> list[Copy]:
+        """One that would leave nothing behind goes as a copy on the disk does. This asks about those."""
+        last = {copy.version: copy.manifest for copy in copies if not _leaves_sources(usage, copy)}
+        unconfirmed = self._last_copies.unconfirmed(last, now) if last else []
+        return [copy for copy in copies if copy.version not in unconfirmed]
 
     def _idle(self, usage: DiskUsage, needs: Needs) -> list[Copy]:
         """The most recently used first."""
@@ -130,6 +163,17 @@ class InMemory:
         idle = (copy for copy in copies if not self._evictor.has_lease(copy.version, needs))
         idle = (copy for copy in idle if copy.version not in self.kept)
         return sorted(idle, key=lambda copy: -copy.used_at)
+
+
+def _is_listed(usage: DiskUsage, copy: Copy) -> bool:
+    return copy.stage is Stage.LISTED and usage.copies.get(copy.version) is copy
+
+
+def _leaves_sources(usage: DiskUsage, copy: Copy) -> bool:
+    """Whether nothing is lost with it. Its backing would go too."""
+    sources = usage.made_from.get(copy.version, ())
+    stay = all(_is_listed(usage, each) and not is_backing(each.version) for each in sources)
+    return not copy.precious or (bool(sources) and stay)
 
 
 def _has_any(manifest: Manifest, digests: set[str]) -> bool:

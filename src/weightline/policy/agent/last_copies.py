@@ -1,6 +1,9 @@
-"""Whether a copy's bytes are elsewhere: recent orders mark it as evictable, or the origin has been read."""
+"""Whether a copy's bytes are elsewhere: recent orders mark it as evictable, or the origin has been read.
 
-from collections.abc import Iterable, Mapping
+A look at the origin, which reads no large file, is enough for what is not a version's last copy.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
@@ -13,7 +16,8 @@ from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.versions import MAX_DAMAGE
 
-CONFIRMED_FOR_S = 10.0
+CONFIRMED_FOR_S = 9.0
+"""From when the files were seen. No last copy may go 10 s after a loss."""
 REMEMBER_TROUBLE_S = 30.0
 OVERDUE_S = 2.0
 RETRY_S = 1.0
@@ -23,7 +27,7 @@ CRAWL = (10.0, 10e6, 600.0)
 """After so many seconds, a read crawls if it is below this rate and would take over so many in all."""
 RELIEF = (10.0, 100e6)
 """A custodian that is not relieved within so long, plus a read's time at this rate, reads the origin too."""
-WORTH_KEEPING_S = 60.0
+WORTH_KEEPING_S = 15.0
 """A read of the origin that counts for less is so quick that it is left until the room is needed."""
 LAST_COPIES_WAIT_S = 3600.0
 """A last copy goes last until it has been idle for this long. Or old versions would fill the disk."""
@@ -43,6 +47,13 @@ class _Check:
     called_off: bool = False
     furthest: tuple[int, ...] = (0, 0)
     """The most that any try has reached: of bytes, and of ranges."""
+    only_look: bool = False
+
+    @property
+    def lapses_at(self) -> float:
+        if isinstance(self.news, LookedElsewhere) and self.confirmed:
+            return self.answered_at - self.news.age_s + CONFIRMED_FOR_S
+        return self.answered_at + REMEMBER_TROUBLE_S
 
     @property
     def lost(self) -> bool:
@@ -81,6 +92,8 @@ class LastCopies:
 
     def __init__(self, leases: Leases, actions_due: ActionQueue) -> None:
         self.spare: tuple[str, ...] = ()
+        self.latent: Collection[str] = ()
+        """The versions that are here only as a base and deltas."""
         self._leases = leases
         self._actions_due = actions_due
         self._checks: dict[str, _Check] = {}
@@ -88,6 +101,8 @@ class LastCopies:
         """The versions for which an eviction waits, and since when."""
         self._pressed: set[str] = set()
         """Those that have been asked for since the last `settle`."""
+        self._looking: set[str] = set()
+        """Those for which a look at the origin is going well."""
         self._ahead: str | None = None
         """The version that is being read at the origin ahead of need."""
         self._proved_until: dict[str, float] = {}
@@ -149,11 +164,7 @@ class LastCopies:
                 del self._checks[version]
 
     def expire(self, now: float) -> None:
-        self._checks = {
-            version: check
-            for version, check in self._checks.items()
-            if now < check.answered_at + (CONFIRMED_FOR_S if check.confirmed else REMEMBER_TROUBLE_S)
-        }
+        self._checks = {version: check for version, check in self._checks.items() if now < check.lapses_at}
         self._lost_files = {
             file: at for file, at in self._lost_files.items() if now < at + REMEMBER_TROUBLE_S
         }
@@ -168,7 +179,8 @@ class LastCopies:
         return tuple(self._lost_files)[-MAX_DAMAGE:]
 
     def pressing(self) -> tuple[str, ...]:
-        return tuple(self._pressing)
+        """The leader has a custodian read its copy for these, which a look that succeeds makes needless."""
+        return tuple(version for version in self._pressing if version not in self._looking)
 
     def proved(self) -> tuple[str, ...]:
         return tuple(
@@ -179,6 +191,8 @@ class LastCopies:
         """`alone`: no controller is there to end a custody, and the disk cannot wait for one."""
         if self._leases.is_evictable(version, now):
             return True
+        if (check := self._checks.get(version)) and check.only_look:
+            return check.confirmed and self._takes_only_a_look(version, now)
         return self._is_confirmed(version) and (alone or version not in self._leases.custody)
 
     def is_ready(self, copy: Copy, now: float) -> bool:
@@ -186,6 +200,7 @@ class LastCopies:
         if not copy.precious or self.may_go(copy.version, now):
             return True
         is_read = copy.version in self._proved_until or copy.version in self._quick
+        is_read = is_read or self._takes_only_a_look(copy.version, now)
         return is_read and not any(check.problem(now) for check in self._checks.values())
 
     def is_ripe(self, version: str, now: float) -> bool:
@@ -195,7 +210,7 @@ class LastCopies:
         """
         if self._leases.is_evictable(version, now):
             return True
-        return self.may_go(version, now) and now >= self._checks[version].answered_at + CONFIRMED_FOR_S / 2
+        return self.may_go(version, now) and now >= self._checks[version].lapses_at - CONFIRMED_FOR_S / 2
 
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
@@ -229,7 +244,7 @@ class LastCopies:
                 is_poor = check.problem(now) or check.crawls(copy.manifest.bytes, now)
                 return 5 if is_poor else 3, check.asked_at
             if self.is_ready(copy, now) or self._is_confirmed(version) or (ahead and is_old):
-                return 0 if is_old else 1, 0.0
+                return 0 if is_old or self._leases.is_thin(version, now) else 1, 0.0
             # The leader's answer to a request must not make it withdraw that, or the two would go in circles.
             is_asked = version in asked and version not in self._leases.orders.last
             return 2 if is_asked or self._leases.has_other_custodian(version) else 4, 0.0
@@ -247,7 +262,13 @@ class LastCopies:
         for version in waiting:
             since = self._pressing.setdefault(version, now)
             check, manifest = self._checks.get(version), doubtful[version]
-            if not (alone or self._turns_to_origin(version, manifest, now - since)):
+            only_look = self._takes_only_a_look(version, now) and not self._leases.is_told_to_prove(version)
+            goes_well = only_look and now < since + OVERDUE_S and not (check and check.problem(now))
+            (self._looking.add if goes_well else self._looking.discard)(version)
+            if check and check.only_look and check.confirmed:
+                del self._checks[version]
+                check = None
+            if not (alone or only_look or self._turns_to_origin(version, manifest, now - since)):
                 self._call_off(version)
             elif version == self._ahead:
                 self._checks[version], self._ahead = _Check(now), None
@@ -257,7 +278,8 @@ class LastCopies:
                 out += 1
                 again = _Check(now, check.news, furthest=check.furthest) if check else None
                 self._checks[version] = again or _Check(now)
-                self._actions_due.add(ConfirmElsewhere(version, manifest))
+                self._checks[version].only_look = only_look
+                self._actions_due.add(ConfirmElsewhere(version, manifest, only_look=only_look))
         return waiting
 
     def _turns_to_origin(self, version: str, manifest: Manifest | None, waited_s: float) -> bool:
@@ -274,6 +296,7 @@ class LastCopies:
         """
         pressed, self._pressed = self._pressed, set()
         self._pressing = {version: since for version, since in self._pressing.items() if version in pressed}
+        self._looking &= pressed
         by_age = sorted(self._checks.items(), key=lambda item: item[1].asked_at)
         in_line = [version for version, check in by_age if check.confirmed or check.answered_at == inf]
         for version in () if pressed else in_line[1:]:
@@ -319,7 +342,15 @@ class LastCopies:
         return None
 
     def _is_confirmed(self, version: str) -> bool:
-        return version in self._checks and self._checks[version].confirmed
+        """By a whole read."""
+        check = self._checks.get(version)
+        return check is not None and check.confirmed and not check.only_look
+
+    def _takes_only_a_look(self, version: str, now: float) -> bool:
+        leases = self._leases
+        if version in self.latent:
+            return version not in leases.custody and version not in leases.orders.broken
+        return leases.is_thin(version, now)
 
     def _call_off(self, version: str) -> None:
         if (check := self._checks.get(version)) and check.answered_at == inf and not check.called_off:

@@ -24,6 +24,7 @@ class Leases:
         self.expects_starts = False
         """Whether a start or a further reload could come, so that room is worth having ready."""
         self._evictable: frozenset[str] = frozenset()
+        self._thin: frozenset[str] = frozenset()
         self._guarded: frozenset[str] = frozenset()
         self._last: frozenset[str] = frozenset()
         self._sole: frozenset[str] = frozenset()
@@ -38,7 +39,7 @@ class Leases:
         self.expects_starts = machine.duty is Duty.ACTIVE and may_get_more
         if (custody := orders.custody or _NONE) != self.orders:
             self.orders = custody
-            self.custody = frozenset(custody.held)
+            self.custody, self._thin = frozenset(custody.held), frozenset(custody.thin)
             self._evictable, self._last = frozenset(custody.evictable), frozenset(custody.last)
             self._guarded, self._sole = frozenset(custody.guarded), frozenset(custody.sole)
 
@@ -50,6 +51,13 @@ class Leases:
 
     def is_evictable(self, version: str, now: float) -> bool:
         return version in self._evictable and now < self._recent_until
+
+    def is_thin(self, version: str, now: float) -> bool:
+        return version in self._thin and now < self._recent_until
+
+    def is_covered(self, version: str, now: float) -> bool:
+        """Whether it can go with no read."""
+        return self.is_evictable(version, now) or self.is_thin(version, now)
 
     def has_other_custodian(self, version: str) -> bool:
         return self.awaits_leader(version) and version not in self._last

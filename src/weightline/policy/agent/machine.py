@@ -111,7 +111,8 @@ class AgentState:
         self._sequence = 0
         self._verify_asked_at = -inf
         self._versions: tuple[str, ...] = ()
-        self._in_memory: tuple[str, ...] = ()
+        self._in_memory: tuple[tuple[str, ...], tuple[str, ...], tuple[str, ...]] = (), (), ()
+        """The inventory's `in_memory`, `restorable` and `latent`."""
         self._unsynced: tuple[str, ...] = ()
         self._remains: tuple[str, ...] = ()
         self._begun: tuple[str, ...] = ()
@@ -151,7 +152,9 @@ class AgentState:
         # While the disk is being listed again, a running server's copy and pin must stay in the reports.
         if self.store.condition is Condition.SOUND:
             self._versions = tuple(sorted(copy.version for copy in copies))
-            self._in_memory = tuple(sorted(filter(self.store.listed, self.store.usage.in_memory)))
+            listed = tuple(sorted(filter(self.store.listed, self.store.usage.in_memory)))
+            restorable = tuple(version for version in listed if version in self.store.usage.made_from)
+            self._in_memory = listed, restorable, self.store.latent.names
             self._remains, self._begun, self._partial = self.store.remains(), self.store.begun(), False
             pinned = self.holdings.pinned() | self.holdings.recorded()
             self._unsynced = self.store.in_write_back(pinned, now)
@@ -160,7 +163,7 @@ class AgentState:
             self._versions, self._unsynced, self._partial = tuple(sorted(in_use)), (), True
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
         deltas, in_memory = self.store.listed_deltas(), self._in_memory
-        lists = versions, unsynced, self._remains, self._partial, self._begun, deltas, in_memory
+        lists = versions, unsynced, self._remains, self._partial, self._begun, deltas, *in_memory
         if lists != self._sent_versions:
             self._sent_versions = lists
             self._sequence += 1

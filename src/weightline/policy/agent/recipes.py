@@ -3,7 +3,8 @@
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from weightline.policy.agent.disk_usage import Copy, DiskUsage, HeldFile
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, HeldFile, Stage
+from weightline.policy.agent.layout import is_backing
 from weightline.records.manifests import FileEntry, Hop
 from weightline.records.plans import Recipe
 
@@ -50,3 +51,26 @@ def ingredients(
             hops[digest], deltas[choice[1]] = choice[0], None
             due += choice[0].bases
     return Ingredients(hops, list(bases), list(deltas))
+
+
+def usable_deltas(usage: DiskUsage) -> dict[Copy, dict[Copy, None]]:
+    """Each delta that the disk alone could apply, with all the listed copies that this would read."""
+    listed = [c for c in usage.copies.values() if c.stage is Stage.LISTED and not c.in_memory]
+    on_disk = {copy for copy in listed if not is_backing(copy.version)}
+    made: dict[str, dict[Copy, None]] = {}
+
+    def read_for(digest: str) -> dict[Copy, None] | None:
+        holders = (copy for file in usage.by_digest.get(digest, ()) if file.whole for copy in file.holders)
+        return next(({copy: None} for copy in holders if copy in on_disk), made.get(digest))
+
+    usable: dict[Copy, dict[Copy, None]] = {}
+    waiting = sorted((copy for copy in listed if copy.manifest.hops), key=lambda copy: copy.used_at)
+    while True:
+        for delta in waiting:
+            reads = [read_for(base) for hop in delta.manifest.hops for base in hop.bases]
+            if all(reads):
+                usable[delta] = {delta: None} | {copy: None for each in reads for copy in each or ()}
+                made |= {hop.target.digest: usable[delta] for hop in delta.manifest.hops}
+        if usable.keys().isdisjoint(waiting):
+            return usable
+        waiting = [delta for delta in waiting if delta not in usable]

@@ -49,7 +49,7 @@ class ReadyRoom:
             return
         victims = last_copies.order(unleased(), now, ahead=True)
         ready, also_ready = tee(copy for copy in victims if last_copies.is_ready(copy, now))
-        plain = (copy for copy in also_ready if not copy.precious or leases.is_evictable(copy.version, now))
+        plain = (copy for copy in also_ready if not copy.precious or leases.is_covered(copy.version, now))
         late = set(last_copies.late(now))
         shared = (
             copy
@@ -77,5 +77,5 @@ class ReadyRoom:
             room.bytes
             for name, room in usage.leftovers.items()
             if name not in kept
-            and (not usage.is_precious(name) or self._leases.is_evictable(version_in(name), now))
+            and (not usage.is_precious(name) or self._leases.is_covered(version_in(name), now))
         )

@@ -26,6 +26,7 @@ from weightline.policy.agent.eviction import CRAMPED_S, Evictor
 from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.in_memory import InMemory
 from weightline.policy.agent.last_copies import LastCopies
+from weightline.policy.agent.latent import LatentVersions
 from weightline.policy.agent.layout import backed_by, is_backing
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
@@ -112,7 +113,8 @@ class Store:
             self.last_copies,
             lambda version: self._repairs.pop(version, None),
         )
-        self.in_memory = InMemory(self.evictor, memory_bytes)
+        self.in_memory = InMemory(self.evictor, self.last_copies, memory_bytes)
+        self.latent = LatentVersions()
         self._backings = Backings(self.evictor)
 
     @property
@@ -310,6 +312,7 @@ class Store:
             self._reserve_all(needs, now)
             self.evictor.shrink(needs, now)
             self.evictor.discard_purged(needs, now)
+            self._trace_sources()
             self.last_copies.settle()
             self.rebuilds.advance(needs, self._stages, self._setbacks, now)
             self.in_memory.confirm(self._stages, self.rebuilds.waiting)
@@ -326,7 +329,10 @@ class Store:
         """Gives the needs with the leases of the releases in memory."""
         if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory or self.in_memory.kept):
             return needs
-        self._repairs |= {each.version: each for each in self._backings.review(self._stages, needs)}
+        self.in_memory.trace(self.usage)
+        self._trace_sources()
+        baseless = self.in_memory.baseless().difference(self.leases.orders.purged)
+        self._repairs |= {each.version: each for each in self._backings.review(self._stages, needs, baseless)}
         memory, wanted = self.in_memory, {**needs.awaited, **needs.ahead, **self._repairs}
         memory.refused &= wanted.keys()
         memory.crowded &= wanted.keys()
@@ -342,7 +348,13 @@ class Store:
                 # It may take its base's room only if the origin has it.
                 memory.lost += [manifest] * len(self.last_copies.unconfirmed({version: manifest}, now))
         memory.tidy(self._stages, needs, now)
-        return needs._replace(sources=memory.sources(self.usage, needs, now))
+        needs = needs._replace(sources=memory.sources(self.usage, needs, now))
+        self._trace_sources()
+        return needs
+
+    def _trace_sources(self) -> None:
+        self.last_copies.latent = latent = self.latent.review(self.usage, self.leases.orders.broken)
+        self.usage.made_from = latent | self.in_memory.on_disk(self.usage)
 
     def obey(self, orders: Orders, now: float) -> None:
         before = self.leases.orders
@@ -504,6 +516,12 @@ class Store:
         # Orders can overtake the guidance that releases a kept copy. That guidance names the fetch.
         may_be_stale = needs.wants.protect and group.keys().isdisjoint(needs.wants.fetch)
         if urgent and may_be_stale and now < attempts[0].awaited_since + GUIDANCE_WAIT_S:
+            return
+        is_owed = any(each.version == first for each in self.in_memory.lost)
+        if is_owed and not urgent and first not in self.last_copies.lost():
+            # Its base yields once the origin has answered. A refusal now would end the leader's request.
+            if work := self.last_copies.wait_for([first], attempts[0].manifest, now):
+                self._held_up[first] = work
             return
         rest = "pinned, awaited by other starts or kept" if urgent else "worth more"
         if lost := self.last_copies.lost():

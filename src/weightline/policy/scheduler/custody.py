@@ -20,7 +20,7 @@ HOLDERS_A_STEP = 10_000
 FIRST_REPORTS_S = 4.0
 """A new leader waits this long for machines to report, before it takes custodians to be away."""
 FRESH_READ_S = 10.0
-"""While the origin has lost a version, its other copies are marked for this long after a custodian's read."""
+"""A version that is lost or has few custodians has its copies marked for this long after one has read it."""
 _NOTHING = CustodyReport()
 
 
@@ -143,7 +143,7 @@ class Custodies:
         waits_for_origin, searched = False, 0
         if version := cache.state.holdable(name):
             handover = Handover(cache, self._holders, version)
-            if handover.was_just_read and version.origin_broken:
+            if handover.was_just_read:
                 self._fresh_until[name] = cache.working_s + FRESH_READ_S
             new = handover.decide(name in self._fresh_until, has_turn=name == self._turn)
             waits_for_origin, searched = handover.waits_for_origin, handover.searched
@@ -176,6 +176,7 @@ class Custodies:
         if self._leading:
             changed = {*(old.versions if old else ())} ^ {*(new.versions if new else ())}
             changed |= {*(old.in_memory if old else ())} ^ {*(new.in_memory if new else ())}
+            changed |= {*(old.restorable if old else ())} ^ {*(new.restorable if new else ())}
             self._due |= dict.fromkeys(sorted(changed))
 
     def _version_changed(self, old: Version | None, new: Version | None) -> None:
@@ -205,5 +206,5 @@ def end_custody(cache: SchedulerCache, machines: tuple[str, ...], versions: tupl
         if not leaving.isdisjoint(record.machines):
             rest = tuple(each for each in record.custodians if each.machine not in leaving)
             proving = tuple(name for name in record.proving if name not in leaving)
-            kept = Custody(record.name, record.generation, rest, record.covered, proving)
+            kept = Custody(record.name, record.generation, rest, record.covered, proving, thin=record.thin)
             cache.write(kept if rest else Deletion(Custody, record.name))

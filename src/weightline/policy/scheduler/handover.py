@@ -2,7 +2,8 @@
 
 Custody ends when three others have it, when another custodian has just read its copy, or when the origin has
 been read. A custodian counts only once it has answered the order that made it one, so no two machines can
-rely on each other.
+rely on each other. The same goes for any other copy, except that beside one or two custodians a look at the
+origin will do.
 """
 
 from collections import Counter, defaultdict
@@ -52,7 +53,7 @@ class Handover:
         self._holders: Collection[str] = self._state.holders.get(name, ())
         if version.terms.in_memory:
             inventories = self._state.inventories
-            self._holders = {each: None for each in self._holders if name not in inventories[each].in_memory}
+            self._holders = {each: None for each in self._holders if inventories[each].outlasts_reboot(name)}
         self._sparing: Collection[str] = holders.sparing.get(name, ())
         self._just_read: str | None = None
         self._custodians: dict[str, Custodian] = {}
@@ -69,17 +70,19 @@ class Handover:
 
     @property
     def was_just_read(self) -> bool:
-        return self._just_read is not None
+        """Ahead of need that counts only for what the origin has lost, since a look serves the rest."""
+        return self._just_read is not None and bool(self._pressing or self._version.origin_broken)
 
     def decide(self, lately_read: bool, has_turn: bool) -> Custody | None:
-        """`lately_read`: by a custodian, if the origin has lost it. `has_turn`: at the origin."""
+        """`lately_read`: by a custodian. `has_turn`: at the origin."""
         self._let_go()
         if not self._version.purged:
             self._appoint()
         covered = bool(self._firm()) and (lately_read or not self._version.origin_broken)
-        waiting = [name for name in self._pressing if name in self._custodians or not covered]
+        thin = covered and not lately_read and len(self._firm()) < CUSTODIANS
+        waiting = [name for name in self._pressing if name in self._custodians or thin or not covered]
         if not self._version.purged:
-            self._ask_for_reads(waiting, covered)
+            self._ask_for_reads(waiting)
         readers = {name for name, each in self._custodians.items() if each.read}
         proving = [
             name for name in waiting if self._version.purged or not readers or readers == {*waiting} == {name}
@@ -90,7 +93,7 @@ class Handover:
         custodians = tuple(self._custodians.values())
         is_sole = len(custodians) == 1 and self._is_alone(custodians[0].machine)
         record = Custody(
-            self._name, self._cache.generation, custodians, covered, tuple(sorted(proving)), is_sole
+            self._name, self._cache.generation, custodians, covered, tuple(sorted(proving)), is_sole, thin
         )
         return record if custodians else None
 
@@ -168,7 +171,7 @@ class Handover:
                     break
         return found
 
-    def _ask_for_reads(self, waiting: list[str], covered: bool) -> None:
+    def _ask_for_reads(self, waiting: list[str]) -> None:
         custodians = self._custodians
         able = [name for name in custodians if self._answers(name) and not self._drains(name)]
         for name in able:
@@ -176,7 +179,11 @@ class Handover:
                 self._ask(name, fresh=False)
         # Each of these leaves fewer than three behind, or is a copy of what the origin has lost.
         needy = [n for n in custodians if self._may_be_relieved(n) and len(set(able) - {n}) < CUSTODIANS]
-        needy += [n for n in waiting if n not in custodians and self._version.origin_broken and not covered]
+        needy += [
+            n
+            for n in waiting
+            if n not in custodians and (self._version.origin_broken or len(able) < CUSTODIANS)
+        ]
         if needy and not any(each.read and each.read.fresh for each in custodians.values()):
             reader = min(able, key=self._eagerness, default=None)
             if reader and needy != [reader]:

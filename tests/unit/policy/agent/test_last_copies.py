@@ -43,6 +43,13 @@ def test_it_stays_until_the_origin_has_answered(scene, asked):
     assert (scene.phase(start), scene.inventory) == (Phase.PINNED, ("newer:1", "wanted:1"))
 
 
+def test_an_answer_is_as_old_as_its_first_look_at_a_file(scene):
+    scene.queue(WANTED)
+    scene.settle()
+    answer(scene, "old:1", age_s=10.0)
+    assert "old:1" in scene.inventory
+
+
 def test_what_the_origin_has_lost_is_kept_and_reported(scene):
     scene.queue(WANTED)
     scene.settle()

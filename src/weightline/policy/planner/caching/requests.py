@@ -252,7 +252,7 @@ class Requests:
             suited = prefer(shun(able, fleet.slow_disks), warmer.suited(version))
             best = fleet.emptiest(prefer(shun(suited, version.of_other_ranks), version.with_base))
             if not best and begun < rescues:
-                best = warmer.lacking(version, fleet.dependable) & roomy
+                best = warmer.able_to_rescue(version, fleet.dependable & roomy)
             if not best or self._index.effort <= 0:
                 return
             racks_used = racks_used if without(best, racks_used) else 0

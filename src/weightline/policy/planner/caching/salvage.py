@@ -34,7 +34,7 @@ class Salvage:
                     in_vain.add((name, inventory.incarnation))
                 if (name, inventory.incarnation) not in in_vain:
                     untried |= host.bit & heard
-        for host in (fleet.hosts[i] for i in members(warmer.lacking(version, untried))):
+        for host in (fleet.hosts[i] for i in members(warmer.able_to_rescue(version, untried))):
             victims = warmer.values.evictable(host, now, forced=True)
             index.begin_fetch(host, version, Purpose.OPERATOR, now).victims = tuple(victims)
         return bool(untried)

@@ -1,7 +1,8 @@
 """Begins and ends the fetches and loads that no start waits for."""
 
 import math
-from operator import itemgetter
+from functools import reduce
+from operator import itemgetter, or_
 
 from weightline.policy.planner.caching.budget import Budget
 from weightline.policy.planner.caching.demand import HOUR_S
@@ -40,6 +41,16 @@ class Warmer:
         busy = version.holders | self.index.fetching | self.stalled.get(version, 0)
         idle = without(self._fleet.usable if among is None else among, busy)
         return idle & self._fleet.having("level", SITES_LEVEL) if version.whole else idle
+
+    def able_to_rescue(self, version: VersionState, among: Mask) -> Mask:
+        """Machines that lack it. One with an idle link is best, but only another rescue is waited for."""
+        rescuing = reduce(or_, (each.incoming for each in self.index.in_flight if self._is_at_risk(each)), 0)
+        able = without(among, version.holders | version.incoming | rescuing | self.stalled.get(version, 0))
+        return shun(able, self.index.fetching)
+
+    def _is_at_risk(self, version: VersionState) -> bool:
+        is_leaving = bool(version.holders & self._fleet.alive) and not version.at_hand & self._fleet.staying
+        return is_leaving or bool(version.record and version.record.origin_broken)
 
     def beside_gpus(self, version: VersionState) -> Mask:
         """Healthy machines that could start it now."""
@@ -117,12 +128,13 @@ class Warmer:
                 self.call_off(fetch, now)
 
     def make_way(self, host: MachineEntry, now: float) -> None:
-        """Gives the whole link to something more pressing."""
+        """Gives the whole link to something more pressing, which nothing is to a rescue."""
         for fetch in [
             f for f in host.fetches.values() if not f.is_awaited and f.purpose is not Purpose.ADOPTED
         ]:
-            self.index.dirty_versions[fetch.version] = None
-            self.call_off(fetch, now)
+            if not (fetch.purpose is Purpose.OPERATOR and self._is_at_risk(fetch.version)):
+                self.index.dirty_versions[fetch.version] = None
+                self.call_off(fetch, now)
 
     def origin_has_room(self, version: VersionState) -> bool:
         """Whether warming this version would leave the origin able to feed a cold start at full speed."""
