@@ -75,7 +75,8 @@ async def restore(
     _check_discarded(catalog, discard)
     _check_room(catalog, backup.stat().st_size)
     serials = info.serials if lost_keys is None else {}
-    replica.restoration = Restoration(backup, lasting or Lasting(info.cluster), serials, lost_keys)
+    made = info.generation, info.revision
+    replica.restoration = Restoration(backup, made, lasting or Lasting(info.cluster), serials, lost_keys)
     try:
         after = max(info.generation, time())
         await _await_opening(catalog, replica.rejoin.order(tuple(sorted(without)), True, monotonic(), after))

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from weightline.catalog import succession
 from weightline.controller.core import Core
 from weightline.controller.recovery import savers_of
-from weightline.etcd.backup import BackupInfo, check_backup, records_in
+from weightline.etcd.backup import check_backup, records_in
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import Keys
 from weightline.records.machines import Enrolment
@@ -59,19 +59,13 @@ async def plan_restore(
     succession.check_purpose(backup, restorer, drill, take_over)
     if drill or take_over:
         facts, lost_keys = succession.inherit(backup, facts, lists, drill)
-        return versions, _since(info, facts), lost_keys
+        return versions, facts, lost_keys
     cluster = info.cluster or facts.cluster
     # Controllers that had lost their id may have saved versions under a new one.
     interim = frozenset({facts.cluster} - {cluster, ""})
     facts = replace(facts, cluster=cluster, claimants=facts.claimants | interim)
     facts = facts.merged(lists.get(cluster, Lasting()))
-    return versions, _since(info, facts.merged(Lasting(predecessors=info.predecessors))), None
-
-
-def _since(backup: BackupInfo, facts: Lasting) -> Lasting:
-    """A list may be older than the backup."""
-    made = backup.generation, backup.revision
-    return replace(facts, settings={name: each for name, each in facts.settings.items() if each.seen > made})
+    return versions, facts.merged(Lasting(predecessors=info.predecessors)), None
 
 
 def _read(backup: Path, saved: Mapping[str, Manifest]) -> tuple[frozenset[str], frozenset[tuple[str, str]]]:

@@ -28,10 +28,19 @@ class Restoration:
     """A backup, and what is to hold on top of it."""
 
     backup: Path
+    made: tuple[int, int]
+    """The backup's generation and revision."""
     lasting: Lasting
     serials: dict[str, str]
     lost_keys: Keys | None = None
     """Those of the machines that must enrol again. None if the backup is this cluster's own."""
+
+    def facts_with(self, latest: Lasting) -> Lasting:
+        """The old catalog went on taking writes while this was planned, so `latest` may have more."""
+        facts = self.lasting.merged(latest) if latest.cluster == self.lasting.cluster else self.lasting
+        # A list may be older than the backup.
+        settings = {name: each for name, each in facts.settings.items() if each.seen > self.made}
+        return replace(facts, settings=settings)
 
 
 def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: float) -> Iterator[Change]:

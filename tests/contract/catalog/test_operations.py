@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.support.catalog.replicas import Replicas, back_up, note, retried, until
 from weightline.catalog import operations
 from weightline.etcd.backup import check_backup
-from weightline.etcd.lasting import Enrolled, Lasting
+from weightline.etcd.lasting import Enrolled, Lasting, remember
 from weightline.records.deployments import Deployment, RollLimits
 from weightline.records.machines import Enrolment, Inventory, Machine, MachineSpec
 from weightline.records.reasons import WeightlineError
@@ -212,6 +212,17 @@ async def test_a_restored_catalog_opens_with_the_names_of_machines_that_enrolled
         "early": Enrolment("early", "first", unheard=True),
         "late": Enrolment("late", "second", unheard=True),
     }
+
+
+async def test_a_restore_opens_with_what_was_revoked_while_it_was_planned(replicas: Replicas) -> None:
+    await replicas.write(Enrolment("leaver", "key"))
+    backup, catalog = await back_up(replicas), replicas.catalogs["c0"]
+    await replicas.notes("c0")
+    generation, planned = catalog.generation, Lasting(catalog.cluster)
+    remember(catalog.replica.config, replace(planned, revoked=frozenset({("leaver", "key")})))
+    await operations.restore(catalog, backup, generation, (), lasting=planned)
+    await replicas.notes("c0")
+    assert catalog.state.enrolments == {"leaver": Enrolment("leaver", None, ("key",))}
 
 
 async def test_a_restore_marks_the_machines_that_may_have_been_at_work_unlisted(replicas: Replicas) -> None:

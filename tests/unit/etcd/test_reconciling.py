@@ -1,5 +1,6 @@
 """What a catalog that has lost writes looks like when it opens again."""
 
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -9,10 +10,8 @@ from tests.support.agent.fake_agent import manifest_of
 from tests.support.agent.scene import SPEC
 from tests.support.policy.scheduling import Fleet
 from weightline.controller.recovery import Recovery, _commands_for, _commands_to_flag, _findings_in
-from weightline.controller.restoring import _since
-from weightline.etcd.backup import BackupInfo
 from weightline.etcd.lasting import Enrolled, Lasting, Setting, facts_in
-from weightline.etcd.reconciling import Keys, reconcile
+from weightline.etcd.reconciling import Keys, Restoration, reconcile
 from weightline.policy.state import CatalogState
 from weightline.records import commands
 from weightline.records.machines import Enrolment, Machine
@@ -45,7 +44,8 @@ def test_no_agent_is_held_to_a_lost_clusters_generation(lost_keys, generation) -
 
 def test_a_list_that_is_older_than_the_backup_says_nothing_of_its_deployments() -> None:
     settings = {"earlier": Setting((5, 9), ""), "later": Setting((5, 11), ""), "next": Setting((6, 1), "")}
-    assert _since(BackupInfo(3, 5, 10, 0.0), Lasting(settings=settings)).settings.keys() == {"later", "next"}
+    restoration = Restoration(Path(), (5, 10), Lasting(settings=settings), {})
+    assert restoration.facts_with(Lasting()).settings.keys() == {"later", "next"}
 
 
 def test_a_controller_that_never_saw_the_id_has_that_of_the_others() -> None:

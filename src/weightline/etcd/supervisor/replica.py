@@ -479,7 +479,8 @@ class Replica:
         if founding and founding.restore:
             if self.restoration is None:
                 return "the restore was given up"
-            restoration, facts = self.restoration, self.restoration.lasting
+            restoration = self.restoration
+            facts = restoration.facts_with(await asyncio.to_thread(lasting.recall, self.config))
         elif founding and founding.after_loss:
             facts = await asyncio.to_thread(lasting.recall, self.config)
         # Each turn counts for 2 s at most, since time that this process spent paused says nothing about etcd.
