@@ -20,6 +20,7 @@ from weightline.controller.messages import AgentNews, Ask, BetweenControllers, D
 from weightline.controller.neighbours import keep_telling_neighbours
 from weightline.controller.origin_probe import OriginProbe
 from weightline.controller.origin_tokens import OriginTokens
+from weightline.controller.pass_holders import keep_suspending_lost_holders
 from weightline.controller.recovery import Recovery
 from weightline.controller.retaining import Retainer
 from weightline.controller.sessions import agents
@@ -198,6 +199,7 @@ class Core:
                 self._other_versions.run(Path(self.config.etcd_credentials) / "other-versions.json")
             )
             tasks.create_task(self.origin_tokens.run())
+            tasks.create_task(keep_suspending_lost_holders(self))
 
     async def run_scheduling(self) -> None:
         """All of `run` but the work on the origin. It reaches the world only through its surroundings."""

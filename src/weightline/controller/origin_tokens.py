@@ -35,9 +35,9 @@ class OriginTokens:
             return None
         return machine_token(_standing_token(self._access.token_file), credential)
 
-    def pass_for(self, token: NamedToken, now: float) -> str | None:
+    def pass_for(self, holder: str, expires_at: float | None, now: float) -> str | None:
         path = self._bucket.access.token_file
-        return pass_for(token, _standing_token(path), now) if path else None
+        return pass_for(holder, expires_at, _standing_token(path), now) if path else None
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         for _, record in transitions:
@@ -45,7 +45,7 @@ class OriginTokens:
                 self._revoked.update(record.revoked)
                 self._changed.set()
             elif isinstance(record, NamedToken) and record.revoked and record.role in ("publish", "admin"):
-                self._revoked.add(holder_of(record))
+                self._revoked.add(holder_of(record.name))
                 self._changed.set()
 
     def notices(self) -> list[str]:

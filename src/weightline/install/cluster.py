@@ -27,6 +27,7 @@ from weightline.net.pki.tokens import tokens_in
 from weightline.origin.machine_tokens import machine_token
 from weightline.protocol.enrolment import expiring_join_token, new_join_token
 from weightline.records.joining import DAY_S
+from weightline.records.teams import new_secret
 
 CLUSTER_FORMAT = 1
 ORIGIN_AUTHORITY = "origin-ca.pem"
@@ -93,14 +94,16 @@ class Installation:
         return installation
 
     def share_origin_of(self, lender: ControllerConfig) -> None:
-        """Takes another site's access to Weightline's own origin, with the clients' tokens that it knows."""
+        """Takes another site's access to Weightline's own origin, and none of its clients' tokens.
+
+        The origin does not know this site's admin token, whose form therefore makes clients ask for a pass.
+        """
         rights = {"write": lender.origin, "read": lender.agent_origin or lender.origin}
         self._origin_tokens = {
             right: tokens_in(str(access.token_file))[0] for right, access in rights.items()
         }
         self._own_origin = True
-        theirs = config.load(lender.tokens_file, Tokens)
-        self.tokens = msgspec.structs.replace(theirs, gate=self.tokens.gate, join=self.tokens.join)
+        self.tokens = msgspec.structs.replace(self.tokens, admin=(new_secret(),))
         if lender.origin.ca_file:
             self._origin_authority = Path(lender.origin.ca_file).read_bytes()
             write_secret(self.folder / "authorities" / ORIGIN_AUTHORITY, self._origin_authority)

@@ -1,4 +1,4 @@
-"""What lets the holder of a named token upload to the own origin, which knows nothing of the catalog.
+"""What lets a publisher upload to the own origin, which does not know its token.
 
 A pass is sealed as a machine's token is, but under the controllers' write token, and is revoked the same way.
 """
@@ -11,20 +11,34 @@ from weightline.origin import layout
 from weightline.origin.disk import ObjectFiles
 from weightline.origin.machine_tokens import credential_in, machine_token
 from weightline.records.joining import DAY_S
-from weightline.records.teams import NamedToken
 
 REMEMBERED_UPLOADS = 100_000
+SUSPENDED = f"{layout.FORMAT}/suspended"
 _READ = (f"{layout.FILES}/", f"{layout.DATA}/", f"{layout.HINTS}/", f"{layout.VERSIONS}/", layout.WITNESS)
 
 
-def holder_of(token: NamedToken) -> str:
-    return token.name[:32]
+def holder_of(token_hash: str) -> str:
+    return token_hash[:32]
 
 
-def pass_for(token: NamedToken, write_token: str, now: float) -> str:
+def holders_folder(cluster: str) -> str:
+    """It has an object for each holder to whom that cluster has given a pass."""
+    return f"{layout.FORMAT}/passes/{cluster}"
+
+
+def suspension_key(holder: str) -> str:
+    """Unlike a revocation it is lifted, since a lost token may come back from another site or backup."""
+    return f"{SUSPENDED}/{holder}"
+
+
+def pass_for(holder: str, expires_at: float | None, write_token: str, now: float) -> str:
     """It lasts for one to two days, unless the token ends sooner, and is the same for a whole day."""
     until = (now // DAY_S + 2) * DAY_S
-    return machine_token(write_token, f"{holder_of(token)}-{int(min(until, token.expires_at or until))}")
+    return machine_token(write_token, f"{holder}-{int(min(until, expires_at or until))}")
+
+
+def is_of_a_pass(credential: str) -> bool:
+    return credential.partition("-")[2].isdecimal()
 
 
 def holder_in(offered: str, write_tokens: Iterable[str], now: float) -> str | None:

@@ -25,7 +25,7 @@ from weightline.origin.known_stores import open_store
 from weightline.origin.layout import copy_at
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
-from weightline.origin.passes import PassRights, holder_in
+from weightline.origin.passes import PassRights, holder_in, is_of_a_pass, suspension_key
 from weightline.origin.vetting import is_true
 from weightline.records.reasons import WeightlineError
 
@@ -89,7 +89,7 @@ class StandIn:
             raise Refusal(HTTPStatus.SERVICE_UNAVAILABLE, str(error)) from None
         if role == "admin" or (reads and of_metrics and role in ("metrics", "read", "start")):
             return None
-        if holder and not self._disk.has(revocation_key(holder)):
+        if holder and not any(map(self._disk.has, (revocation_key(holder), suspension_key(holder)))):
             key = request.path[1:].partition("/")[2]
             exists = bool(KEY.fullmatch(key)) and self._disk.has(key)
             if not of_metrics and self._pass_rights.allow(holder, request.command, key, exists):
@@ -108,7 +108,8 @@ class StandIn:
         except FileNotFoundError:
             return False
         if (credential := credential_in(token, known)) is not None:
-            return not self._disk.has(revocation_key(credential))
+            # A standby has the read token in place of the write token, and might seal a pass with it.
+            return not (is_of_a_pass(credential) or self._disk.has(revocation_key(credential)))
         return any(compare_digest(token.encode(errors="replace"), each.encode()) for each in known)
 
     def _route(self, request: Request, holder: str | None) -> Reply | None:

@@ -6,12 +6,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.support.origin.stand_in import noise, origin_in_loop, read_all, save, write_folder
+from tests.support.origin.stand_in import may_read, noise, origin_in_loop, read_all, save, write_folder
 from weightline.common.config import OriginAccess
+from weightline.net.pki.tokens import tokens_in
 from weightline.origin import layout
 from weightline.origin.errors import Denied, TooSlow
 from weightline.origin.layout import Kind, ObjectLink
 from weightline.origin.machine_tokens import machine_token
+from weightline.origin.passes import pass_for
 from weightline.origin.store import Origin
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
@@ -38,6 +40,12 @@ async def test_its_uploader_cannot_delete_a_recorded_file(origin, tmp_path, size
         with pytest.raises(Denied):
             await publisher(origin).bucket.delete(key)
     assert await read_all(origin.reader(), manifest.files) == {"w": noise(size)}
+
+
+async def test_a_pass_that_is_sealed_with_the_read_token_is_no_machines_token(origin):
+    [standing] = tokens_in(origin.config.read_token_file)
+    assert await may_read(origin.url, machine_token(standing, "a" * 32))
+    assert not await may_read(origin.url, pass_for("a" * 32, None, standing, time.time()))
 
 
 async def test_a_lost_file_cannot_be_replaced_by_other_bytes_even_after_a_restart(tmp_path):

@@ -10,6 +10,7 @@ from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.principals import token_of
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.pass_holders import give_pass
 from weightline.policy.sites.quorum import seat_of
 from weightline.records.commands import MakeToken, RevokeToken
 from weightline.records.joining import DAY_S
@@ -18,6 +19,7 @@ from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import (
     EVERY_TOKEN,
+    TOKEN_PREFIX,
     NamedToken,
     OriginPass,
     RevokedTokens,
@@ -85,9 +87,11 @@ async def revoke_all_tokens(api: Api, key: str | None) -> RevokedTokens:
 
 @routes("GET /v1/origin-pass", "admin", Lane.READ, also=("publish",))
 async def make_origin_pass(api: Api, request: web.Request) -> OriginPass:
-    """Get what lets this named token's holder upload to Weightline's own origin, for a day at least."""
-    token = api.principals.named(token_of(request) or "")
-    return OriginPass(api.core.origin_tokens.pass_for(token, api.core.now()) if token else None)
+    """Get what lets this token's holder upload to Weightline's own origin, for a day at least."""
+    token = api.principals.named(secret := token_of(request) or "")
+    if not (token or (secret.startswith(TOKEN_PREFIX) and api.core.tokens.role_of(secret) == "admin")):
+        return OriginPass(None)
+    return OriginPass(await give_pass(api.core, hash_of(secret), token.expires_at if token else None))
 
 
 async def _revoke(api: Api, principal: str, key: str | None) -> tuple[list[NamedToken], tuple[str, ...]]:
