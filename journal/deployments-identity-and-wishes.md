@@ -27,6 +27,8 @@ A different id does not by itself stop a server. An operator who follows the run
 Orders carry each wish. An agent reports one only if it is from an earlier generation and the orders do not show that it was heard, so ordinary reports have none.
 A backup's record is never sent as a wish, since a replica that was started on its word would then vouch for it.
 
+At first, an attachment that was copied from one machine was at once ordered on all other replicas, which then unloaded it and loaded it again. A replica now gets nothing until its own report has been looked at.
+
 ## Writes that come before the machines
 
 Refusing them would make the runbook's `scale` fail for up to 15 s whenever one machine is down. So they are accepted, and the record lists the fields that they named. When a newer wish arrives, those fields are applied on top of it, as if nothing had been lost.

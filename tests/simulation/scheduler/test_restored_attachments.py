@@ -56,3 +56,22 @@ def test_a_late_machine_undoes_no_detach(old_agents):
     fleet.cut = set()
     fleet.run(10)
     assert not fleet.adapters() and not fleet.catalog.attachments
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_no_server_is_given_again_what_it_has(old_agents, is_in_backup):
+    fleet = Restores(old_agents=old_agents)
+    backups = [fleet.back_up()]
+    fleet.change(version="a:1", replicas=3, drain_s=0)
+    backups.append(fleet.back_up())
+    attach(fleet, "sql:1")
+    fleet.restore(backups[is_in_backup])
+    fleet.run(20)
+    assert len(fleet.adapters()) == sum(len(agent.hooks) for agent in fleet.agents.values()) == 3
+
+
+def test_a_replica_whose_machine_reports_late_still_gets_a_new_one(old_agents):
+    fleet = serving(old_agents)
+    fleet.restore(fleet.back_up())
+    attach(fleet, "sql:1")
+    assert len(fleet.adapters()) == 3

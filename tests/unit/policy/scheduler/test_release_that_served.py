@@ -64,3 +64,15 @@ def test_no_write_of_a_team_starts_another_teams_version(present, changes, how, 
     command = commands.ChangeDeployment("chat", DeploymentChanges(**changes), move=how, asker=asker)
     refusal = fleet.submit(command).refusal
     assert (refusal and refusal.code) == (Code.FORBIDDEN if is_refused else None)
+
+
+def test_a_halted_canary_stays_one_when_its_good_release_is_retired_and_stopped():
+    fleet = deployed(6, 3, drain_s=0)
+    fleet.breaks = lambda start: start.spec.version == "a:2"
+    change(fleet, version="a:2", canary=1)
+    run_until(fleet, lambda: chat(fleet).halted)
+    fleet.breaks = lambda _: False
+    fleet.submit(commands.RetireVersion("a:1", force=True))
+    fleet.submit(commands.StopStarts(version="a:1"))
+    fleet.run(120)
+    assert versions(fleet) == ["a:2"] and chat(fleet).reason.code is Code.VERSION_RETIRED

@@ -115,6 +115,15 @@ class Bindings:
     def is_staged(self, binding: Binding) -> bool:
         return all(load.step in (Step.STAGED, Step.LOADING, Step.LOADED) for load in self._loads_of(binding))
 
+    def knows_loads_of(self, replica: Start) -> bool:
+        """After a restore, its servers may have any attachment until their reports have been looked at."""
+        for start in (each for each in self._state.bookings(replica) if each.name not in self._heard):
+            machine = self._state.machines.get(start.machine or "")
+            report = self._cache.report_of(machine) if machine else None
+            if report is None or ((held := holding_of(report, start)) and held.loads):
+                return False
+        return True
+
     def is_in_hook(self, binding: Binding) -> bool:
         """Its server is loading it, and may answer no probe meanwhile."""
         reason = self._state.starts[binding.start].reason

@@ -27,6 +27,7 @@ from weightline.records.commands import Attach, Detach
 from weightline.records.deployments import Deployment
 from weightline.records.limits import MAX_MACHINE_ATTACHMENTS, MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
 from weightline.records.loads import Ability
+from weightline.records.machines import Machine
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 
@@ -42,7 +43,6 @@ class Attachments:
     def __init__(self, cache: SchedulerCache) -> None:
         self._cache, self._state = cache, cache.state
         self._bindings = Bindings(cache, self._touch)
-        self.review = self._bindings.review
         self.may_reload = self._bindings.group_hooks.admit_reload
         self.on_handover: Callable[[Start], None] = lambda _: None
         """It is worth asking `may_stop` or `may_reload` again."""
@@ -75,6 +75,13 @@ class Attachments:
 
     def follow(self) -> None:
         self._leading = False
+
+    def review(self, machine: Machine) -> None:
+        self._bindings.review(machine)
+        if machine.name in self._moves.unheard and self._cache.report_of(machine):
+            self._moves.unheard.remove(machine.name)
+            for start in self._state.starts_on[machine.name].values():
+                self._offer(self._state.replica_of(start))
 
     def attach(self, command: Attach) -> None:
         cache, target, alias = self._cache, command.target, command.alias

@@ -29,6 +29,8 @@ class Moves:
     replicas: dict[str, float] = field(default_factory=dict)
     """Those that their deployment wants to stop, each with the time since when."""
     bindings: set[str] = field(default_factory=set)
+    unheard: set[str] = field(default_factory=set)
+    """The machines of replicas that were passed over, since nobody knew what they have."""
 
 
 def crowded_above(counts: Collection[int]) -> float:
@@ -96,6 +98,12 @@ class Spreading:
         own = self._state.attachments_of.get(target)
         return own is not None and target != self._wish.target and target.attachment(self._wish.alias) in own
 
+    def _can_take(self, replica: Start) -> bool:
+        if self._state.deleted_deployments.restored and not self._bindings.knows_loads_of(replica):
+            self._moves.unheard.update(replica.machines)
+            return False
+        return self._has_room(replica)
+
     def _with_room(self) -> list[Start]:
         """The replicas that have it, or could be given it now."""
         return [
@@ -104,7 +112,7 @@ class Spreading:
             if each.state in _LAUNCHED
             and each.name not in self._failed
             and not self._has_its_own(each)
-            and (each.name in self._current or each.name in self._outdated or self._has_room(each))
+            and (each.name in self._current or each.name in self._outdated or self._can_take(each))
         ]
 
     def _has_room(self, replica: Start) -> bool:

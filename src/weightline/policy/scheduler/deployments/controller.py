@@ -321,7 +321,8 @@ class Deployments:
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
         if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
             return deployment
-        return replace(without_halt(deployment), last_good=None, reason=None)
+        # A canary stays one until somebody promotes it.
+        return replace(without_halt(deployment), last_good=good if deployment.canary else None, reason=None)
 
     def _rollout(self, deployment: Deployment) -> Rollout:
         rollout = self._rollouts.get(deployment.name)
