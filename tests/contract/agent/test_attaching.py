@@ -154,6 +154,18 @@ async def test_what_cannot_be_attached_says_why(home):
                 await agent.attach(await agent.run(runtime), version)
 
 
+@needs_root
+@pytest.mark.parametrize("deployment", [None, "chat"])
+async def test_no_copy_is_mounted_from_a_disk_that_only_the_keeper_still_has(home, deployment):
+    async with launcher(home, {"r": shell("true", **HOOKS)}) as agent:
+        keeper = agent.server(start := await agent.run("r", deployment=deployment)).parent()
+        old_disk = f"mount -t tmpfs old {agent.root}; mkdir -p {agent.add_copy('later:1')}"
+        subprocess.run(["nsenter", f"--target={keeper.pid}", "--mount", "sh", "-ec", old_disk], check=True)
+        load = await agent.move(start, Wanted("a", "later:1", 1))
+        assert "mounted anew" in (agent.trouble(start) if deployment else load.reason.message)
+        assert (load is None) == bool(deployment)
+
+
 @pytest.mark.parametrize(("propagation", "folder"), [("private", f"{MODELS}/m@1"), ("slave", "own")])
 async def test_a_wrappers_own_mount_of_a_private_copy_stays_whole_after_the_write_back(
     home, propagation, folder

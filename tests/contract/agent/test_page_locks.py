@@ -1,6 +1,7 @@
 """On a real disk that rots: locked pages stay whatever happens, and no block is read from the disk twice."""
 
 import errno
+import mmap
 import os
 import signal
 import time
@@ -257,6 +258,17 @@ def test_over_a_rotten_disk_it_stays_until_the_file_is_repaired_or_deleted(subje
         files.uncache(str(subject.path))
         assert subject.path.read_bytes() != CONTENT, "the repair must see what is on the disk"
     eventually(subject.lockers_have_ended)
+
+
+def test_pages_that_another_program_maps_are_written_over_the_rot_that_they_would_hide_from_a_repair(subject):
+    with open(subject.path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+        assert pages[:] == CONTENT
+        subject.rot()
+        files.uncache(str(subject.path))
+        seen = subject.path.read_bytes()
+        sync(subject.path)
+    drop_cache(subject.path)
+    assert subject.path.read_bytes() == seen
 
 
 def test_what_a_check_found_absent_is_not_read_again_and_what_was_cached_is(subject):

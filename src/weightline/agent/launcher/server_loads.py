@@ -1,6 +1,7 @@
 """The agent's side of one server's loads: it writes their requests, and reads what the keeper has done."""
 
 import asyncio
+import errno
 import marshal
 import time
 from collections.abc import Awaitable, Callable
@@ -13,6 +14,7 @@ from weightline.agent.launcher.hooks import ON_ATTACH, ON_DETACH, ON_LOAD
 from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.keeper_record import MODELS, Progress, Request, Stage
 from weightline.agent.launcher.launch_specs import Launched, entries_of, mount_of
+from weightline.agent.launcher.mount_table import place_of
 from weightline.agent.launcher.placeholders import PLAIN_WORD
 from weightline.agent.launcher.probes import Failure
 from weightline.policy.agent import events, layout
@@ -36,6 +38,11 @@ FIRST_LOAD = -1
 """The serial of the load that launches a prestarted process. No orders name it."""
 _LOOK_EVERY_S = 0.25
 _PROBE_EVERY_S = 0.025
+_STORE_REPLACED = Reason(
+    Code.DISK_ERROR,
+    "the server can be given no further copy, since its machine's store has been mounted anew; replace it",
+    "cannot_load",
+)
 _STEPS = {
     None: Step.WAITING,
     Stage.STAGED: Step.STAGED,
@@ -95,6 +102,11 @@ class ServerLoads:
             return self._emit(events.LoadMoved(self._id, cannot_load(wanted)))
         if not PLAIN_WORD.fullmatch(wanted.name):
             return self._emit(events.LoadMoved(self._id, cannot_load(wanted, "its name is no plain word")))
+        if key not in self._keeper.notes.requests and self._has_another_store(wanted.version):
+            # A replica or a prestarted process is replaced by one that can be given it.
+            if self.launched.start.deployment or wanted.serial == FIRST_LOAD:
+                return self._emit(events.ServerTrouble(self._id, _STORE_REPLACED, fatal=True))
+            return self._emit(events.LoadMoved(self._id, Load(*key, Step.GONE, _STORE_REPLACED)))
         self._turn += 1
         request = Request(turn=self._turn, goal=wanted.goal.value, copy=mount_of(self._root, wanted.version))
         main = self._keeper.notes.serves or self.launched.start.spec.copy if wanted.name else wanted.version
@@ -214,6 +226,14 @@ class ServerLoads:
             self._emit(events.LoadMoved(self._id, load))
         elif load.reason:
             self._emit(events.ServerTrouble(self._id, load.reason, fatal=True))
+
+    def _has_another_store(self, copy: str) -> bool:
+        """Whether a copy's path leads its keeper elsewhere, as after a mount that did not reach it."""
+        folder = mount_of(self._root, copy)[1]
+        try:
+            return place_of(folder, self._keeper.parent or "self") != place_of(folder)
+        except OSError as error:
+            return error.errno not in (errno.ENOENT, errno.ESRCH, errno.EINVAL)  # Or the keeper has gone.
 
     def _seen_at(self, copy: str) -> str:
         name, folder = mount_of(self._root, copy)

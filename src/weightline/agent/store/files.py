@@ -1,6 +1,8 @@
 """Single operations on the store's files. They block, and none follows a symbolic link."""
 
+import mmap
 import os
+import re
 import stat
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -193,9 +195,18 @@ def uncache(path: str) -> None:
     """Sound pages in the cache would hide from a repair what has rotted beneath them.
 
     It opens the file as a writer, and so waits until an earlier agent's mapper has unlocked its pages.
+    Pages that another program maps cannot be dropped, so those are written again. Raises OSError.
     """
-    with suppress(OSError), open(os.open(path, os.O_RDWR | os.O_NOFOLLOW), "r+b", buffering=0) as file:
+    with open(os.open(path, os.O_RDWR | os.O_NOFOLLOW), "r+b", buffering=0) as file:
         # A write that failed earlier must not fail the repair too. Its pages go now.
         with suppress(OSError):
             kernel.check_write_back(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        size = 0 if kernel.is_on_tmpfs(file.fileno()) else os.fstat(file.fileno()).st_size
+        for start in range(0, size, _COPY_BYTES):
+            pages = kernel.cached_pages(file.fileno(), start, min(_COPY_BYTES, size - start))
+            for run in re.finditer(b"\1+", pages):
+                at = file.seek(start + run.start() * mmap.PAGESIZE)
+                content = os.pread(file.fileno(), len(run[0]) * mmap.PAGESIZE, at)
+                while content:
+                    content = content[file.write(content) :]
