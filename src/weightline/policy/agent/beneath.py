@@ -170,7 +170,8 @@ class Beneath:
             if hold.phase is not Phase.STOPPING:
                 hold.reason = None
             return
-        if not (hold.is_tied or hold.awaits_weights) and self._memory.locks.certain(hold.page_lock):
+        was_locked = self._memory.locks.certain(hold.page_lock) or hold.page_lock in self._memory.locks.lost
+        if was_locked and not (hold.is_tied or hold.awaits_weights):
             hold.is_tied = True
             self._actions_due.add(TieServer(*hold.address, hold.page_lock))
         if hold.phase is Phase.READY and not self._is_shielded(hold, hold.unconfirmed):

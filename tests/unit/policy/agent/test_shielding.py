@@ -184,6 +184,17 @@ def test_its_keeper_is_tied_to_the_lock_until_the_disk_has_been_read(scene, atta
     assert is_offered(scene, start) and not server.is_paused
 
 
+def test_it_is_tied_also_to_a_lock_that_is_lost_in_the_step_of_its_launch(scene, monkeypatch):
+    state, handle_all = scene.agent.state, scene.agent.state.handle_all
+
+    def handle(event, now):
+        is_last_check = isinstance(event, events.Inspected) and scene.agent.locked
+        return handle_all([event, *[events.LocksLost(tuple(scene.agent.locked))] * bool(is_last_check)], now)
+
+    monkeypatch.setattr(state, "handle", handle)
+    assert scene.agent.servers[launched(scene)].ties
+
+
 def test_one_whose_lock_is_only_in_doubt_is_paused_only_if_routers_cannot_be_told(scene):
     server = scene.agent.servers[start := started(scene)]
     scene.agent.tell(events.Tick(orders_age_s=60))
