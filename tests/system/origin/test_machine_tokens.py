@@ -78,7 +78,8 @@ def test_a_machine_forgotten_while_the_origin_is_down_is_refused_once_it_is_back
         url = ClusterFile.load(cluster.layout.cluster_file).origin
         assert asyncio.run(may_read(url, token))
         cluster.fault("kill", "origin")
-        client.manage("forget", "m0")
+        with pytest.raises(WeightlineError, match="a restore could undo it"):
+            client.manage("forget", "m0")
         eventually(lambda: "until it is told" in str(weightline_json("status", cluster=cluster)["notices"]))
         cluster.fault("restart", "origin")
         eventually(lambda: not asyncio.run(may_read(url, token)))

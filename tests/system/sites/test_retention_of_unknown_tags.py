@@ -40,7 +40,8 @@ def test_what_a_restore_has_lost_may_need_any_earlier_tag_and_old_claims_have_no
             real.run("scale", f"asleep-{tag}", "--version", f"m:{tag}", "--replicas", 0)
         for tag in "abcd":
             publish(real, version := f"old:{tag}")
-            (claim,) = (real.root / "origin/data").rglob(f"*{layout.version_key(version).rpartition('/')[2]}")
+            name = layout.version_key(version).rpartition("/")[2]
+            (claim,) = (real.root / "origin/data").rglob(f"*versions*{name}")
             fields = json.loads(claim.read_bytes())
             claim.write_text(json.dumps({field: fields[field] for field in ("manifest", "gpus")}))
             os.utime(claim, (yesterday := time.time() - 86_400, yesterday))
