@@ -6,7 +6,7 @@
 
 **Cause.** 0.6.0 left no note of a second saver, and a missing note counted as no user.
 
-**Fix.** A leader writes the notes for all its old versions at once, and then a mark under `clusters/` that it has. A cluster without that mark counts as a user of each version that has a claim of 0.6.0 or a second hold.
+**Fix.** A leader writes the notes for all its old versions at once, and then says so in its list at the origin. A new cluster says so in its first list. (A separate object came too late for one that became a guest at once, in 1 of 20 seeds of `--retention`.) A cluster that has not said so counts as a user of each version that has a claim of 0.6.0 or a second hold.
 
 **Test.** `test_a_missing_note_counts_only_once_the_neighbour_has_written_all_of_its_own` in `tests/contract/origin/test_purge.py`.
 

@@ -4,8 +4,9 @@ import asyncio
 import logging
 from typing import TYPE_CHECKING
 
+from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
-from weightline.origin.neighbours import NOTED, OUTLIVED, TAKEN_OVER, key_of
+from weightline.origin.neighbours import OUTLIVED, TAKEN_OVER, key_of
 from weightline.origin.tasks import in_parallel
 from weightline.records.levels import SITES_LEVEL
 
@@ -40,9 +41,10 @@ async def _tell(core: "Core", told: set[str]) -> None:
     for heir in sorted(heirs):
         await bucket.put(key_of(cluster, OUTLIVED, heir), b"")
     takeovers = {key_of(lost, TAKEN_OVER, cluster) for lost in catalog.predecessors if lost} - told
-    if (takeovers or cluster not in facts[NOTED]) and not catalog.recovering:
+    if (takeovers or not core.recovery.facts.has_noted_all) and not catalog.recovering:
         old = [each.name for each in catalog.state.versions.values() if not (each.claimant.at or each.purged)]
         await in_parallel(lambda name: core.origin.leave_note(name, cluster), old)
-        for key in (*sorted(takeovers), key_of(cluster, NOTED)):
+        for key in sorted(takeovers):
             await bucket.put(key, b"")
         told |= takeovers
+        core.recovery.remember(Lasting(cluster, has_noted_all=True))

@@ -153,13 +153,12 @@ async def _other_users(
     """Force overrules all but a fleet from which this site was removed."""
     if ((me := core.sites.me) is None and force) or not versions:
         return dict.fromkeys(versions, ())
-    facts = await neighbours.read(core.origin.bucket)
-    revived = facts[neighbours.OUTLIVED]
+    revived = (await neighbours.read(core.origin.bucket))[neighbours.OUTLIVED]
     own = core.recovery.saver_ids().union(consenting)
     own -= {cluster for cluster, heirs in revived.items() if heirs & own}
     savers = dict(zip(versions, await in_parallel(core.origin.savers_of, versions), strict=True))
     lists = await core.recovery.lists_at_origin(but=own)
-    if unnoted := lists.keys() - facts[neighbours.NOTED].keys() - _lost(lists, revived):
+    if unnoted := {name for name, each in lists.items() if not each.has_noted_all} - _lost(lists, revived):
         doubts = await in_parallel(partial(neighbours.may_lack_notes, core.origin), versions)
         savers |= {version: savers[version] | unnoted for version in compress(versions, doubts)}
     fleet = former_fleet(me, lists) if me else {}

@@ -27,7 +27,7 @@ from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
 from weightline.records.deployments import DeletedDeployments, Deployment
-from weightline.records.levels import LEVEL
+from weightline.records.levels import LEVEL, SITES_LEVEL
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
@@ -110,6 +110,8 @@ class Recovery:
         if (header := (catalog.generation, catalog.serials)) != self._serials:
             self._serials, serials = header, {name: Serial(seen, each) for name, each in header[1].items()}
             facts = facts.merged(Lasting(serials=serials, predecessors=catalog.predecessors))
+            if catalog.format >= SITES_LEVEL and not (catalog.state.versions or catalog.recovering):
+                facts = replace(facts, has_noted_all=True)
         if findings := dict(_findings_in(transitions, seen, catalog.recovering)):
             facts = facts.merged(Lasting(findings=findings))
         if settings := dict(_settings_in(transitions, seen)):

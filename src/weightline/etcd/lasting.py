@@ -131,6 +131,8 @@ class Lasting(Data):
     teams: dict[str, Team] = {}
     revoked_tokens: dict[str, NamedToken] = {}
     """No valid one is kept, or whoever can write to the origin could give itself a token."""
+    has_noted_all: bool = False
+    """The origin has a claim or a note for each of its versions. Release 0.6.0 left no notes."""
 
     @property
     def keys(self) -> set[tuple[str, str]]:
@@ -166,6 +168,7 @@ class Lasting(Data):
             settings=_latest(self.settings, newer.settings),
             released=(self.released | newer.released) - revoked,
             predecessors=self.predecessors | newer.predecessors,
+            has_noted_all=self.has_noted_all or newer.has_noted_all,
             claimants=self.claimants | newer.claimants,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
             rulings=_joined(self.rulings, newer.rulings),

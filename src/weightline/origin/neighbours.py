@@ -11,15 +11,13 @@ from weightline.origin.listing import whole_sizes
 from weightline.origin.store import Origin
 
 CLUSTERS = f"{layout.FORMAT}/clusters"
-NOTED = "noted"
-"""Each version that it has is shown as its own by a claim or a note. Release 0.6.0 left no notes."""
 TAKEN_OVER = "taken-over-by"
 OUTLIVED = "at-work-after"
 """The id of its heir follows each of these two."""
 
 
-def key_of(cluster: str, fact: str, heir: str = "") -> str:
-    return f"{CLUSTERS}/{cluster}/{fact}{'.' * bool(heir)}{heir}"
+def key_of(cluster: str, fact: str, heir: str) -> str:
+    return f"{CLUSTERS}/{cluster}/{fact}.{heir}"
 
 
 async def read(bucket: Bucket, cluster: str = "") -> defaultdict[str, dict[str, set[str]]]:

@@ -13,7 +13,6 @@ from tests.support.origin.pauses import Pauses
 from tests.support.origin.stand_in import listing, noise, read_all, save, write_folder
 from weightline.controller.purging import delete_files
 from weightline.etcd.lasting import Lasting
-from weightline.origin import neighbours
 from weightline.origin.layout import Claim
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
@@ -127,8 +126,8 @@ async def test_a_missing_note_counts_only_once_the_neighbour_has_written_all_of_
     await writer.claim(Claim(manifest, 1, cluster="first", at=at))
     purged = await purge_in_cluster("first", writer, manifest, second=Lasting("second"))
     assert purged.spared_for == ("second",) * may_have_it
-    await writer.bucket.put(neighbours.key_of("second", neighbours.NOTED), b"")
-    assert not (await purge_in_cluster("first", writer, manifest, second=Lasting("second"))).spared_for
+    noted = Lasting("second", has_noted_all=True)
+    assert not (await purge_in_cluster("first", writer, manifest, second=noted)).spared_for
 
 
 @pytest.mark.parametrize("requests", range(1, 15, 2))

@@ -55,7 +55,6 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
     with standby_of(production, "write") as standby:
         lists = production.root / "origin/data"
         eventually(lambda: len([*lists.rglob("*catalogs*")]) == 4)
-        eventually(lambda: len([*lists.rglob("*noted")]) == 2)
         before = objects_at_origin(production)
         rehearse(standby, production.root / "first")
         with standby.client() as client:
