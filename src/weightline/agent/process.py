@@ -327,6 +327,8 @@ class Agent:
             case messages.Question(ask=messages.CallGateway(gateway, version)):
                 self._visits.spawn(self._visits.call(gateway, version))
                 self._link.send(messages.Answer(message.id))
+            case messages.Question(ask=messages.IdentifyCopies(version)):
+                self._link.send(messages.Answer(message.id, identities=self._state.store.identities(version)))
             case messages.Question(ask=messages.ReadMetrics()):
                 self._link.send(messages.Answer(message.id, metrics.render(self._samples()).decode()))
             case messages.Question(ask=messages.ReadLogs() as ask):

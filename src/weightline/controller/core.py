@@ -15,6 +15,7 @@ from weightline.controller.health import Health
 from weightline.controller.hearing import Hearing
 from weightline.controller.leader.audit import Audit
 from weightline.controller.leader.leadership import Leadership
+from weightline.controller.lost_names import LostNames
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
 from weightline.controller.neighbours import keep_telling_neighbours
@@ -171,6 +172,7 @@ class Core:
         self.monotonic = clock.monotonic
         self.submit = self._submitter.submit
         self.ask = self._questions.ask
+        self.lost_names = LostNames(catalog, self.telemetry, self.ask)
 
         clock.hears_fleet = lambda: self._sessions.few_are_late(self.telemetry.awaited)
         self.replica.on_news = mesh.pulse
@@ -198,6 +200,7 @@ class Core:
             tasks.create_task(
                 self._other_versions.run(Path(self.config.etcd_credentials) / "other-versions.json")
             )
+            tasks.create_task(self.lost_names.run(Path(self.config.etcd_credentials) / "saved-names.json"))
             tasks.create_task(self.origin_tokens.run())
             tasks.create_task(keep_suspending_lost_holders(self))
 
@@ -367,6 +370,7 @@ class Core:
         self.audit.catalog_changed(others)
         self.departures.catalog_changed(others)
         self._other_versions.catalog_changed(others)
+        self.lost_names.catalog_changed(others)
         self.origin_tokens.catalog_changed(others)
         ended = self._ended.copy()
         self._ended.clear()

@@ -108,7 +108,13 @@ class CallGateway(Data, tag=True):
     version: str
 
 
-Query = ReadLogs | ReadMetrics | VerifyCopies | CallGateway
+class IdentifyCopies(Data, tag=True):
+    """Which files its copies of a version or of its parts have. Only an agent of level 4 may be asked."""
+
+    version: str
+
+
+Query = ReadLogs | ReadMetrics | VerifyCopies | CallGateway | IdentifyCopies
 
 
 class Question(Data, tag="question"):
@@ -122,6 +128,7 @@ class Answer(Data, tag="answer"):
     checked: tuple[str, ...] = ()
     damaged: tuple[str, ...] = ()
     refusal: Reason | None = None
+    identities: dict[str, str] = {}
 
 
 class Claim(Data, tag="claim"):

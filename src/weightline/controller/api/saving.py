@@ -82,7 +82,7 @@ async def save_new(
         if len(msgpack.encode(with_delta.to_save(body.warm))) <= MAX_COMMIT_BYTES:
             claim = with_delta
     await _refuse_as_the_leader_would(api, claim.to_save(body.warm), key)
-    if names.is_taken_by_another(claim):
+    if names.is_taken_by_another(claim) or await api.core.lost_names.had_other_bytes(manifest, terms.parts):
         await _give_way(api, version, hold)
     try:
         claim = await origin.claim(claim)

@@ -1,13 +1,11 @@
 """The versions that only the origin remembers, whose files may lie in a purged version's copy."""
 
 import asyncio
-import logging
 from contextlib import suppress
 from pathlib import Path
 
 from weightline.catalog.catalog import Catalog
-from weightline.common import checked_json
-from weightline.common.files import write_secret
+from weightline.controller import notes
 from weightline.origin.store import Origin
 from weightline.policy.state import Transition
 from weightline.records.base import Data
@@ -18,7 +16,6 @@ from weightline.records.versions import Version
 PAUSE_S = 1.0
 RETRY_S = 5.0
 NEWER_LIST_S = 1.0
-log = logging.getLogger(__name__)
 
 
 class Listing(Data):
@@ -52,7 +49,7 @@ class OtherVersions:
 
     async def run(self, note: Path) -> None:
         """Keeps the latest listing in `note`, which serves after a restart until the origin answers."""
-        self._recalled = noted = await asyncio.to_thread(_recall, note)
+        self._recalled = noted = await asyncio.to_thread(notes.recall, note, Listing)
         while await self._due.wait():
             if self._is_site() or (
                 self._is_of_this_catalog(self._latest) and self._purged() <= self._latest.good_for
@@ -64,7 +61,7 @@ class OtherVersions:
                 except WeightlineError:
                     await asyncio.sleep(RETRY_S)
             if self._latest.cluster and self._latest is not noted:
-                await asyncio.to_thread(_remember, note, noted := self._latest)
+                await asyncio.to_thread(notes.remember, note, noted := self._latest)
             if self._due.is_set():
                 await asyncio.sleep(PAUSE_S)
 
@@ -110,24 +107,3 @@ class OtherVersions:
             return str(error) or repr(error)
         self._latest = Listing(cluster, generation, purged, tuple(manifest for manifest, _ in claims))
         return ""
-
-
-def _recall(note: Path) -> Listing:
-    """Blocks. A note that is missing or damaged is good for no version."""
-    try:
-        if checked_json.has_checksum(text := note.read_bytes()):
-            return checked_json.decode(text, Listing)
-    except FileNotFoundError:
-        return Listing()
-    except (ValueError, OSError, WeightlineError):
-        pass
-    log.warning("%s is damaged or unreadable, and counts as missing", note)
-    return Listing()
-
-
-def _remember(note: Path, listing: Listing) -> None:
-    """Blocks."""
-    try:
-        write_secret(note, checked_json.encode(listing), durable=True)
-    except OSError as error:
-        log.warning("cannot write %s: %s", note, error.strerror)

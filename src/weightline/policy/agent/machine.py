@@ -422,10 +422,12 @@ class AgentState:
         # Until the first orders, nobody knows which of the copies starts are about to need.
         if self._position != (0, 0) or self.store.condition is Condition.BROKEN:
             ahead = self._manifests_of(wants.fetch)
-            unlaunched = self._manifests_of(self.holdings.versions(UNLAUNCHED))
+            saved = self._manifests_of(
+                [*self.holdings.versions(UNLAUNCHED), *filter(self.store.listed, pinned)]
+            )
             guided = now >= self._guided_from
             plans = self._guidance.plans
-            needs = Needs(awaited, pinned, ahead, wants, plans, guided, unlaunched, waiting, has_line)
+            needs = Needs(awaited, pinned, ahead, wants, plans, guided, saved, waiting, has_line)
             if self._bases or self._guidance.rebuilds:
                 rebuilds = {copy: each for copy, each in self._guidance.rebuilds.items() if copy in ahead}
                 needs = needs._replace(rebuilds=rebuilds, bases=self._bases)

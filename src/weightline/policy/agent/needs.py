@@ -21,8 +21,8 @@ class Needs(NamedTuple):
     plans: Mapping[str, FetchPlan]
     guided: bool = True
     """False while `wants` may not yet say which copies must be kept. No copy is evicted meanwhile."""
-    unlaunched: Mapping[str, Manifest] = {}
-    """Versions of starts that have no server yet. Under an inherited pin, the disk may have been swapped."""
+    saved: Mapping[str, Manifest] = {}
+    """Versions of starts. Under an inherited pin, the disk may have been swapped or the name saved anew."""
     pins: Sequence[Pin] = ()
     """The pins behind `awaited`. Without them, each version stands alone."""
     has_line: bool = False

@@ -38,13 +38,13 @@ from weightline.policy.agent.stages import Admit, Stages
 from weightline.policy.footprint import Footprint, Room, footprint, total_of
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
-from weightline.records.names import is_delta
+from weightline.records.names import is_delta, version_of
 from weightline.records.orders import Orders
 from weightline.records.pods import AWAITS_REPAIR
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.units import format_bytes
-from weightline.records.versions import named_in
+from weightline.records.versions import Archived, named_in
 
 GUIDANCE_WAIT_S = 8.0
 """If no guidance has come this long after the orders that need it, the agent goes on without it."""
@@ -135,6 +135,13 @@ class Store:
 
     def listed_deltas(self) -> tuple[str, ...]:
         return tuple(sorted(name for name in self.usage.deltas if self.listed(name) and not is_backing(name)))
+
+    def identities(self, version: str) -> dict[str, str]:
+        """Of its copies of the version and of its parts."""
+        held = (copy.manifest for copy in self.usage.copies.values() if not copy.is_delta)
+        return {
+            m.version: Archived.of(m).identity for m in held if m.files and version_of(m.version) == version
+        }
 
     def pinnable(self, version: str) -> Copy | None:
         """A listed copy, or one that may be pinned early and whose folder is not being renamed."""
@@ -413,7 +420,7 @@ class Store:
 
     def _review(self, needs: Needs) -> None:
         """Compares copies with their saved manifests, and lets go of those that nobody wants any more."""
-        known = {**needs.ahead, **needs.awaited, **needs.unlaunched}
+        known = {**needs.ahead, **needs.awaited, **needs.saved}
         copies, listed = self.usage.copies.items(), Stage.LISTED
         for version, copy in [each for each in copies if each[1].stage is not listed or each[0] in known]:
             saved, foreign = known.get(version), False

@@ -156,6 +156,15 @@ def test_a_disk_from_another_cluster_cannot_pass_off_other_bytes_under_the_same_
     assert scene.agent.is_whole(MODEL) and scene.agent.fetched == ["a", "impostor", "b"]
 
 
+def test_a_server_is_not_trusted_once_its_name_is_saved_with_other_bytes():
+    scene = Scene()
+    running = scene.run(manifest_of("m:1", a=300 * MB, earlier=300 * MB))
+    scene.manifests["m:1"] = MODEL
+    scene.send_orders()
+    scene.settle()
+    assert scene.inventory == () and scene.holding(running).reason.code is Code.DISK_ERROR
+
+
 def test_a_manifest_that_differs_only_in_its_folders_leaves_a_pinned_copy_listed():
     scene = Scene()
     running, fuller = scene.run(MODEL), replace(MODEL, folders=("empty",))
