@@ -36,4 +36,4 @@ async def test_a_backup_that_does_not_fit_on_the_disk_is_refused_with_the_cause(
     full = OSError(errno.ENOSPC, "No space left on device")
     monkeypatch.setattr(catalog, "open", Mock(side_effect=full), raising=False)
     with pytest.raises(WeightlineError, match=r"cannot restore.*No space left"):
-        await catalog.restore_catalog(Mock(**{"core.replica.disk.folder": tmp_path}), Mock(), Mock())
+        await catalog.restore_catalog(Mock(**{"core.replica.disk.folder": tmp_path}), Mock(), Mock(), Mock())

@@ -45,7 +45,7 @@ async def test_a_silent_learner_is_removed_unless_it_has_become_a_voter(promotio
     rejoin.update(phase=ReplicaPhase.VOTING, member_id=1, lead=Lead((1, 2, 3, 4), None))
     rejoin.seats = etcd.seats
     member = MemberSupervisor(etcd, rejoin, Mock(), Path())
-    member.header = Mock(voters_needed=4)
+    member.header = Mock(membership=rejoin.own.membership, voters_needed=4)
     await member.lead()
     assert etcd.removed == removed
 
@@ -74,7 +74,7 @@ async def test_the_lead_is_not_offered_to_a_paused_member_again_and_again(is_not
         rejoin.update(lead=None)
 
     member = MemberSupervisor(Mock(call=move_leader), rejoin, Mock(), Path())
-    member.header, member._checked_for = Mock(), {"c4": "earlier run"}
+    member.header, member._checked_for = Mock(membership=rejoin.own.membership), {"c4": "earlier run"}
     for _ in range(5):
         with suppress(UnavailableError):
             await member.lead()
@@ -90,7 +90,7 @@ async def test_a_leader_gives_way_again_if_the_lead_returns_while_the_learner_st
         offers.append((now, request.targetID))
 
     member = MemberSupervisor(Mock(call=move_leader), rejoin, Mock(), Path())
-    member.header, member._checked_for = Mock(), {"c4": "earlier run"}
+    member.header, member._checked_for = Mock(membership=rejoin.own.membership), {"c4": "earlier run"}
     for now in range(100):  # noqa: B007
         await member._hand_over_if_suspect(rejoin.recent(0.0))
     assert offers == [(0, 2), (10, 3), (30, 4), (70, 2)]
