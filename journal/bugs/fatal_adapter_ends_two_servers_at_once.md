@@ -6,7 +6,7 @@
 
 **Cause.** The first pause came to 0 s, and no try waited for the ended server's replacement.
 
-**Fix.** The pauses are 5, 20, 80 and then 300 s. However long servers take to start, a suspect is not tried on the last replica that serves.
+**Fix.** The pauses are 5, 15, 75 and then 300 s. However long servers take to start, a suspect is not tried on the last replica that serves.
 
 **Test.** `test_the_first_end_in_a_hook_is_followed_by_a_pause` in `tests/unit/policy/scheduler/test_bad_adapters.py`.
 

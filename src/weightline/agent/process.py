@@ -274,6 +274,8 @@ class Agent:
             case actions.MoveLoad(wanted=wanted):
                 held = self._state.store.usage.copies.get(wanted.version)
                 self._servers.move_load(action, held.manifest if held else None)
+            case actions.FollowHead():
+                self._servers.follow_head(action.start_id, action.load)
             case actions.ForgetLoad():
                 self._servers.forget_load(action.start_id, action.load)
             case actions.NoteWishes():

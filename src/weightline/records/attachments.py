@@ -99,6 +99,8 @@ class Binding(Data, tag="binding"):
     """Its attachment's, if this is the trial of a suspect."""
     watched_until: float = 0.0
     """Its attachment's when the hook was ordered, which tells whether it came after the latest crash."""
+    awaits_head: bool = False
+    """As in `Wanted`, for the other members of a group."""
 
     @property
     def is_on_trial(self) -> bool:
@@ -132,7 +134,7 @@ class Binding(Data, tag="binding"):
         return self.alias, copy_name(self.version, rank if self.in_parts else None), self.serial
 
     def order(self, rank: int) -> Wanted:
-        return Wanted(*self.key(rank), _GOALS.get(self.stage, Goal.LOADED))
+        return Wanted(*self.key(rank), _GOALS.get(self.stage, Goal.LOADED), self.awaits_head and rank > 0)
 
 
 def binding_name(start: str, alias: str, serial: int) -> str:

@@ -11,6 +11,8 @@ MAIN = ""
 
 HOOK_REFUSED, HOOK_FAILED, STILL_IN_USE = "hook_refused", "hook_failed", "still_in_use"
 """Causes: the server declined an attachment; it was stopped over a hook; it keeps a detached copy."""
+HOOK_MISSED = "hook_missed"
+"""A member of a group began to listen after the POST had been left out for it."""
 
 LoadKey = tuple[str, str, int]
 
@@ -42,6 +44,8 @@ class Wanted(Data):
     serial: int
     """Tells this try from others of the same name and version. Its hook runs at most once."""
     goal: Goal = Goal.LOADED
+    awaits_head: bool = False
+    """Rank 0 has yet to return from its hook, so a member that takes no calls still needs its old copy."""
 
     @property
     def key(self) -> LoadKey:

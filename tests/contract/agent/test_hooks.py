@@ -118,6 +118,25 @@ async def test_a_reload_does_not_count_while_the_server_fails_its_probe(home):
         assert (await reloading).step is Step.LOADED
 
 
+@pytest.mark.parametrize("hook", ["attach", "detach"])
+async def test_a_hook_that_waits_behind_a_reload_is_given_the_new_model_dir(home, hook):
+    runtime = engine.runtime(folder := home / "engine")
+    runtime[f"on_{hook}"]["json"]["base"] = "{model_dir}"
+    async with launcher(home, {"r": runtime}) as agent:
+        start = await ready_for(agent, hook)
+        agent.servers.move_load(MoveLoad(start, ORDERS["load"]))
+        await agent.move(start, ORDERS[hook])
+        assert engine.notes(folder, hook)[0]["base"] == f"{MODELS}/m@2"
+
+
+@pytest.mark.parametrize("on_load", [{"http": "/load"}, {"command": ["true"]}])
+async def test_no_process_is_prestarted_on_a_port_that_routers_hold(home, on_load):
+    runtime = engine.runtime(home / "engine", prestart=True, on_load=on_load)
+    async with launcher(home, {"r": runtime}) as agent:
+        agent.servers.begin_prestart(replace(QUEUED, state=State.RUNNING, endpoint="127.0.0.1:19999"))
+        assert "before it has its weights" in (await agent.next("s-1", events.PrestartEnded)).reason.message
+
+
 async def test_a_refused_attachment_is_unmounted_and_one_that_is_kept_is_named(home):
     async with launcher(home, {"r": engine.runtime(folder := home / "engine")}) as agent:
         start = await ready_for(agent, "detach")

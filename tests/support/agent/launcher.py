@@ -94,11 +94,14 @@ class Launcher:
         start = Start(
             name, wanted, State.PLACED, 0.0, gpus=gpus, deployment=deployment, cache_from=cache_from
         )
-        self._starts[name] = start
         if unconfirmed:
             self._unconfirmed.add(name)
-        self.servers.prepare_launch(start)
+        self.prepare(start)
         return name
+
+    def prepare(self, start: Start) -> None:
+        self._starts[start.name] = start
+        self.servers.prepare_launch(start)
 
     async def run(self, runtime: str, *arguments: Any, **options: Any) -> str:
         """Launches a server, and waits until it is ready."""

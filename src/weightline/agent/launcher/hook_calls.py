@@ -64,6 +64,16 @@ class HookCaller:
             os.close(output)
 
 
+def listens(call: "Call") -> bool:
+    from socket import create_connection
+
+    try:
+        create_connection(call["address"]).close()
+    except ConnectionRefusedError:
+        return False
+    return True
+
+
 def _post(call: "Call") -> bool:
     from http.client import HTTPConnection, HTTPException
 

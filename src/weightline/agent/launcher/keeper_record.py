@@ -69,6 +69,7 @@ class Request(SimpleNamespace):
     """The `Reason` why an agent has taken it back, for the next agent."""
     has_served: bool = False
     """An agent has found the server ready after this reload."""
+    awaits_head: bool = False
 
 
 class Progress:
@@ -156,6 +157,10 @@ class Notes(SimpleNamespace):
     """The byte of each one's tie, or 0 once that is undone. Otherwise its end adds the pause."""
     progress: dict[Key, tuple[str, str | None, bool]]
     """The arguments of each load's `Progress`. An agent deletes it along with the request."""
+    skipped: dict[str, Key]
+    """By name, the latest load whose POST was left out because the server did not listen."""
+    awaits_head: bool = False
+    """The server takes no POST, so its keeper waits for rank 0 to return from the hook."""
     serves: str | None = None
     """The copy that the latest `on_load` has left the server with."""
     freed: str | None = None
@@ -179,7 +184,9 @@ class Notes(SimpleNamespace):
     """The copy failed to reach the disk, so the server never started."""
 
     def __init__(self) -> None:
-        super().__init__(requests={}, unread={}, pauses={}, ties={}, progress={}, pins={}, attached={})
+        super().__init__(
+            requests={}, unread={}, pauses={}, ties={}, progress={}, skipped={}, pins={}, attached={}
+        )
 
     @property
     def must_hold(self) -> bool:

@@ -10,7 +10,7 @@ import select
 import time
 
 from weightline.agent.launcher import view
-from weightline.agent.launcher.hook_calls import Refusal
+from weightline.agent.launcher.hook_calls import Refusal, listens
 from weightline.agent.launcher.keeper_record import Progress, Reader, Request, Stage
 
 TYPE_CHECKING = False
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
     from weightline.agent.launcher.checksum import Entry
     from weightline.agent.launcher.hook_calls import HookCaller
-    from weightline.agent.launcher.keeper_record import Key, LaunchSpec, Mount, Notes
+    from weightline.agent.launcher.keeper_record import Call, Key, LaunchSpec, Mount, Notes
 
 _RETRY_S = 0.02
 """Nothing tells when the last file of a copy is closed."""
@@ -143,8 +143,11 @@ class Loader:
             if request.cache_note:
                 with open(request.cache_note, "ab") as note:
                     note.write(f"{key[1]}\n".encode())
-            # A member that takes no calls acts when rank 0 does.
-            return 0.0 if self._hooks.call(call) else float(call["timeout_s"])
+            if self._deliver(key, call, stage):
+                return 0.0
+            if stage == Stage.LOADING:
+                self._tell(skipped={key[0]: key})
+            return float(call["timeout_s"])
         except (Refusal, OSError) as error:
             failure = f"{call['title']} {error}"
             if isinstance(error, Refusal) and key[0] and stage == Stage.LOADING:
@@ -152,6 +155,21 @@ class Loader:
             else:
                 self._note(key, Stage.BROKEN, failure)
             return None
+
+    def _deliver(self, key: "Key", call: "Call", stage: str) -> bool:
+        """False for a member that takes no calls. It acts when rank 0 does, so this waits for that."""
+        notes = self._record.read()[1]
+        never_got_it = stage == Stage.UNLOADING and "address" in call and notes.skipped.get(key[0]) == key
+        while never_got_it or not self._hooks.call(call):
+            self._tell(awaits_head=True)
+            try:
+                while never_got_it or not listens(call):
+                    if not Request(**self._record.read()[1].requests[key]).awaits_head:
+                        return False
+                    time.sleep(_RETRY_S)
+            finally:
+                self._tell(awaits_head=False)
+        return True
 
     def _leave(
         self, key: "Key", copy: "Mount | None", stage: str, patience_s: float, failure: str | None = None

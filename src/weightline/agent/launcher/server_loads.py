@@ -21,6 +21,7 @@ from weightline.policy.agent import events, layout
 from weightline.policy.agent.actions import MoveLoad
 from weightline.records.loads import (
     HOOK_FAILED,
+    HOOK_MISSED,
     HOOK_REFUSED,
     MAIN,
     STILL_IN_USE,
@@ -43,6 +44,7 @@ _STORE_REPLACED = Reason(
     "the server can be given no further copy, since its machine's store has been mounted anew; replace it",
     "cannot_load",
 )
+_MISSED = Reason(Code.NOT_READY, f"a member opened its port only after {ON_ATTACH}", HOOK_MISSED)
 _STEPS = {
     None: Step.WAITING,
     Stage.STAGED: Step.STAGED,
@@ -87,7 +89,7 @@ class ServerLoads:
         loads = (self._load(key) for key in notes.requests if key[2] != FIRST_LOAD)
         return tuple(
             events.FoundLoad(
-                Wanted(*load.key, Goal(notes.requests[load.key]["goal"])),
+                self._asked(load.key),
                 load.step,
                 load.reason,
                 load.key in notes.unread,
@@ -109,7 +111,8 @@ class ServerLoads:
             return self._emit(events.LoadMoved(self._id, Load(*key, Step.GONE, _STORE_REPLACED)))
         self._turn += 1
         request = Request(turn=self._turn, goal=wanted.goal.value, copy=mount_of(self._root, wanted.version))
-        main = self._keeper.notes.serves or self.launched.start.spec.copy if wanted.name else wanted.version
+        request.awaits_head = wanted.awaits_head
+        main = self._coming_main() if wanted.name else wanted.version
         values = {"name": wanted.name or hooks.values["deployment"], "version": version_of(wanted.version)}
         values |= {"dir": self._seen_at(wanted.version), "model_dir": self._seen_at(main)}
         files, stdin = entries_of(manifest) if manifest else [], b""
@@ -135,9 +138,15 @@ class ServerLoads:
     def release_reads(self, key: LoadKey) -> None:
         self._ask(unread={key: None})
 
+    def follow_head(self, key: LoadKey) -> None:
+        if request := self._keeper.notes.requests.get(key):
+            self._ask(requests={key: request | {"awaits_head": False}})
+
     def forget(self, key: LoadKey) -> None:
         self._open.pop(key, None)
-        self._ask(**{part: {key: None} for part in ("requests", "progress", "unread", "pauses", "ties")})
+        entries = {part: {key: None} for part in ("requests", "progress", "unread", "pauses", "ties")}
+        skipped = {key[0]: None} if key[0] and self._keeper.notes.skipped.get(key[0]) == key else {}
+        self._ask(skipped=skipped, **entries)
         self._keeper.sum_up()
 
     def read_notes(self) -> None:
@@ -178,9 +187,36 @@ class ServerLoads:
             running = next((each for each in stages if each[1] in (Stage.LOADING, Stage.UNLOADING)), None)
             if running != timed:
                 timed, spent_s = running, 0.0
-            elif running and not notes.is_held:
+            elif running and not (notes.is_held or notes.awaits_head):
                 spent_s += min(time.monotonic() - began, 4 * _LOOK_EVERY_S)
                 self._time(*running, spent_s)
+
+    async def watch_for_late_port(self, listens: Callable[[], Awaitable[bool]]) -> None:
+        """A member that opens its port does take calls, so it lacks whatever was left out for it."""
+        while True:
+            skipped = [key for key in self._keeper.notes.skipped.values() if key not in self._open]
+            for key in skipped if skipped and await listens() else ():
+                if key[0] == MAIN:
+                    self._fail(key, f"it opened its port only after {ON_LOAD}")
+                elif self._keeper.notes.stage_of(key) == Stage.LOADED and key not in self._open:
+                    self._emit(events.LoadMoved(self._id, Load(*key, Step.LOADED, _MISSED)))
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    def _asked(self, key: LoadKey) -> Wanted:
+        request = Request(**self._keeper.notes.requests[key])
+        return Wanted(*key, Goal(request.goal), request.awaits_head)
+
+    def _coming_main(self) -> str:
+        """The server's own copy, once the keeper has done all that it has been asked so far."""
+        notes = self._keeper.notes
+        reloads = (
+            (request["turn"], key[1])
+            for key, request in notes.requests.items()
+            if key[0] == MAIN
+            and request["goal"] == Stage.LOADED
+            and notes.stage_of(key) not in (Stage.LOADED, Stage.UNGIVEN)
+        )
+        return max(reloads, default=(0, notes.serves or self.launched.start.spec.copy))[1]
 
     @property
     def _grace(self) -> str:

@@ -254,6 +254,10 @@ class Servers:
                 events.LoadMoved(order.start_id, cannot_load(order.wanted, "it has no running server"))
             )
 
+    def follow_head(self, start_id: str, load: LoadKey) -> None:
+        if supervisor := self._supervisors.get(start_id):
+            supervisor.loads.follow_head(load)
+
     def forget_load(self, start_id: str, load: LoadKey) -> None:
         if supervisor := self._supervisors.get(start_id):
             supervisor.loads.forget(load)
@@ -389,7 +393,7 @@ class Servers:
             await tidied.wait()
         try:
             name, runtime = self._runtime_of(start)
-            if start.endpoint and runtime.prestart and runtime.on_load and runtime.on_load.http:
+            if start.endpoint and runtime.prestart:
                 log.warning("%s: %s", start.name, _OPEN_WITHOUT_WEIGHTS.message)
                 return _OPEN_WITHOUT_WEIGHTS
             if "host" in runtime.placeholders or any(hook.http for hook in runtime.hooks.values()):

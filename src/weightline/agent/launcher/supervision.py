@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from io import FileIO
 from pathlib import Path
 
@@ -236,7 +237,14 @@ class Supervisor:
             self._report_health(await self._check())
         unchecked = is_new and self._probe is not None
         self._emit(events.ServerReady(self._id, unchecked))
+        if (port := self._launched.port) and self._launched.hooks and not self._launched.listens:
+            await self.loads.watch_for_late_port(partial(self._listens, Probe(self._host, port, None)))
         await self._check_health(unchecked)
+
+    async def _listens(self, port: Probe) -> bool:
+        with suppress(OSError):
+            return not await port.check(self._keeper.session)
+        return False
 
     async def _await_start_up(self) -> None:
         """It can take `on_load` once its port is open. For a command, its ready text also shows that."""
@@ -250,11 +258,8 @@ class Supervisor:
         by_output = not by_post and (launched.ready_on_stdout or not port)
         while True:
             took_s = time.monotonic() - (launched.prestarted_at or 0)
-            with suppress(OSError):
-                if (by_output and self._keeper.notes.ready) or (
-                    port and not await port.check(self._keeper.session)
-                ):
-                    break
+            if (by_output and self._keeper.notes.ready) or (port and await self._listens(port)):
+                break
             if took_s >= launched.ready_timeout_s:
                 message = f"the server had not started up within {launched.ready_timeout_s:g} s; see its logs"
                 self._stop_reason = Reason(Code.NOT_READY, message)

@@ -352,6 +352,13 @@ class MoveLoad(Data):
     """Its copy's write-back has not ended."""
 
 
+class FollowHead(Data):
+    """The load no longer `awaits_head`."""
+
+    start_id: str
+    load: LoadKey
+
+
 class ForgetLoad(Data):
     start_id: str
     load: LoadKey
@@ -457,6 +464,7 @@ Action = (
     | TieServer
     | PauseServer
     | MoveLoad
+    | FollowHead
     | ForgetLoad
     | NoteWishes
     | BeginPrestart

@@ -11,11 +11,12 @@ from math import inf
 
 from msgspec.structs import replace
 
-from weightline.policy.agent.actions import ActionQueue, ForgetLoad, MoveLoad, ReleaseReads
+from weightline.policy.agent.actions import ActionQueue, FollowHead, ForgetLoad, MoveLoad, ReleaseReads
 from weightline.policy.agent.events import FoundLoad, LoadMoved
 from weightline.policy.agent.pins import Hold, LoadHold
 from weightline.records.loads import (
     HOOK_FAILED,
+    HOOK_MISSED,
     MAIN,
     STILL_IN_USE,
     Goal,
@@ -69,6 +70,13 @@ class Loads:
                 hold.is_ordered = True
                 if each.goal is not Goal.STAGED and hold.goal is not Goal.GONE:
                     hold.goal = each.goal
+                if each.awaits_head:
+                    hold.awaits_head = True
+                elif each.goal is Goal.GONE or hold.asked is not Goal.GONE:
+                    self._follow_head(hold)
+            for hold in server.loads.values():
+                if not hold.is_ordered:
+                    self._follow_head(hold)
             self.review(server)
 
     def rule_out(self, server: Hold, failed: Iterable[Load]) -> None:
@@ -122,7 +130,10 @@ class Loads:
             if server.start.deployment:
                 message = f"the server was stopped over {load.name}, since {load.reason.message}"
                 self._give_up(server, Reason(Code.NOT_READY, message, HOOK_FAILED))
-        elif load.reason:
+        elif load.reason and load.reason.cause == HOOK_MISSED and hold.phase in UP:
+            hold.awaits_head = True
+            self.take_back(hold, load.reason)
+        elif load.reason and load.step is not Step.LOADED:
             hold.failure = hold.failure or load.reason
         if load.step is Step.GONE:
             self._end(hold)
@@ -170,6 +181,7 @@ class Loads:
         spec = StartSpec("", runtime=server.start.spec.runtime).of_copy(wanted.version)
         start = Start(name, spec, server.start.state, server.start.created_at)
         hold = LoadHold(start, Phase.WAITING, server=server, key=wanted.key, goal=wanted.goal)
+        hold.awaits_head = wanted.awaits_head
         server.loads[wanted.key] = hold
         return hold
 
@@ -177,7 +189,13 @@ class Loads:
         hold.asked, hold.step, hold.due = goal, _ONCE_ASKED[goal], False
         hold.turn = next(self._turns)
         facts = bool(hold.unconfirmed), hold.failure, bool(hold.private_bytes)
-        self._actions_due.add(MoveLoad(hold.server.start.name, Wanted(*hold.key, goal), *facts))
+        wanted = Wanted(*hold.key, goal, hold.awaits_head)
+        self._actions_due.add(MoveLoad(hold.server.start.name, wanted, *facts))
+
+    def _follow_head(self, hold: LoadHold) -> None:
+        if hold.awaits_head and hold.asked and hold.phase in ALIVE:
+            self._actions_due.add(FollowHead(hold.server.start.name, hold.key))
+        hold.awaits_head = False
 
     def _swap(self, server: Hold, hold: LoadHold) -> None:
         """The old copy is unpinned from here on, so nothing of it may stay locked."""

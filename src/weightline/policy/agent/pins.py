@@ -117,6 +117,7 @@ class LoadHold(Hold):
     goal: Goal
     is_ordered: bool = True
     """The latest orders name it, or none have come yet."""
+    awaits_head: bool = False
     asked: Goal | None = None
     """What the keeper was last told."""
     turn: int = 0

@@ -19,6 +19,7 @@ from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.retention import note_use
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.telemetry import holding_of
+from weightline.records.levels import LEVEL
 from weightline.records.loads import MAIN, Goal, Load, Step, Wanted
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Phase
@@ -63,11 +64,15 @@ class Reloads:
         return self._order(replica, lambda each: each.reload, has_turn)
 
     def load(self, replica: Start) -> Start:
-        return self._aim(replica, Goal.LOADED)
+        return self._aim(replica, Goal.LOADED, awaits_head=self._cache.format >= LEVEL)
 
-    def _aim(self, replica: Start, goal: Goal) -> Start:
+    def _aim(self, replica: Start, goal: Goal, awaits_head: bool = False) -> Start:
         has_turn = goal is Goal.LOADED
-        return self._order(replica, lambda each: each.reload and replace(each.reload, goal=goal), has_turn)
+
+        def wanted(each: Start) -> Wanted | None:
+            return each.reload and replace(each.reload, goal=goal, awaits_head=awaits_head and each.rank > 0)
+
+        return self._order(replica, wanted, has_turn)
 
     def _order(
         self, replica: Start, wanted: Callable[[Start], Wanted | None], has_turn: bool = False
@@ -111,6 +116,8 @@ class Reloads:
             is_ahead = replica.spec.version not in versions and not replica.is_loading
             if is_ready and len(versions) == 1 and (is_done or is_ahead):
                 self._follow(replica, holdings)
+            elif _has_returned(loads[0]) and any(x.reload and x.reload.awaits_head for x in bookings):
+                self._aim(replica, Goal.LOADED)
             else:
                 is_stuck = is_ready and (
                     any(map(_has_failed, filter(None, loads)))
@@ -200,6 +207,10 @@ class Reloads:
             self._stuck_since.pop(old.name, None)
         if new and new.has_turn and not (new.member or new.is_loading or new.name in self._drained):
             self._draining_since.setdefault(new.name, math.inf)
+
+
+def _has_returned(load: Load | None) -> bool:
+    return load is not None and (load.step is Step.LOADED or _has_failed(load))
 
 
 def _has_failed(load: Load) -> bool:

@@ -13,7 +13,8 @@ from weightline.policy.scheduler.retention import note_use
 from weightline.policy.telemetry import holding_of
 from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, binding_name
 from weightline.records.catalog import Deletion
-from weightline.records.loads import HOOK_FAILED, MAIN, Ability, Load, LoadKey, Step
+from weightline.records.levels import LEVEL
+from weightline.records.loads import HOOK_FAILED, HOOK_MISSED, MAIN, Ability, Load, LoadKey, Step
 from weightline.records.machines import Machine
 from weightline.records.names import part_of, version_of
 from weightline.records.reasons import Code, Reason
@@ -77,8 +78,9 @@ class Bindings:
             )
         )
 
-    def move(self, binding: Binding, stage: Stage) -> Binding:
-        return self._write(replace(binding, stage=stage, reason=None))
+    def move(self, binding: Binding, stage: Stage, reason: Reason | None = None) -> Binding:
+        awaits_head = stage is Stage.DETACHING and len(binding.machines) > 1 and self._cache.format >= LEVEL
+        return self._write(replace(binding, stage=stage, reason=reason, awaits_head=awaits_head))
 
     def explain(self, binding: Binding, reason: Reason) -> None:
         if binding.reason is None:
@@ -217,11 +219,13 @@ class Bindings:
                 self._write(replace(binding, stage=Stage.FAILED))
             elif len(gone) == len(loads):
                 self.delete(binding)
-        elif gone:
+            elif binding.awaits_head and loads[0].step is Step.GONE:
+                self._write(replace(binding, awaits_head=False))
+        elif gone := gone or [load for load in loads if load.reason and load.reason.cause == HOOK_MISSED]:
             reason = gone[0].reason or Reason(Code.STALLED, "its machine gave it up")
             if _has_ended_its_server(gone[0]):
                 self.trials.convict(binding, reason)
-            self._follow(self._write(replace(binding, stage=Stage.DETACHING, reason=reason)))
+            self._follow(self.move(binding, Stage.DETACHING, reason))
         elif all(load.step is Step.LOADED for load in loads):
             if not binding.is_loaded:
                 self._write(replace(binding, stage=Stage.ATTACHED, reason=None, pause_s=0.0))

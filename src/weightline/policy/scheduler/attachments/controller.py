@@ -289,7 +289,7 @@ class Attachments:
 
     def _attachment_changed(self, old: Attachment | None, new: Attachment | None) -> None:
         if new and new.kills > (old.kills if old else 0):
-            pause_s = min(FIRST_PAUSE_S * 4 ** min(new.kills - 1, 8), LONGEST_PAUSE_S)
+            pause_s = min(FIRST_PAUSE_S * max(1, 4 ** min(new.kills - 1, 8) - 1), LONGEST_PAUSE_S)
             self._tries_at_s[new.name] = self._cache.working_s + pause_s
         elif old and not (new and new.kills):
             self._tries_at_s.pop(old.name, None)
