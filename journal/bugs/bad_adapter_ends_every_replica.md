@@ -6,7 +6,7 @@
 
 **Cause.** Trust was final, and nothing kept an attachment from the last replica that served.
 
-**Fix.** A crash puts trusted attachments under watch, and a second makes them suspects. One serving replica is kept free of suspects, and an attachment for some replicas does not move from a crashed or hung server to the last one without it. See [the decision](../sparing-a-replica.md).
+**Fix.** A crash puts trusted attachments under watch, and a second makes them suspects. One serving replica is kept free of suspects, and an attachment for some replicas does not move from a crashed or hung server to the last one without it. A crash for which an adapter is convicted no longer pauses the deployment's replacements. See [the decision](../sparing-a-replica.md).
 
 **Test.** `tests/unit/policy/scheduler/test_bad_adapters.py`.
 

@@ -41,6 +41,8 @@ class SchedulerCache:
         self._stamps = 0
         self._listeners: dict[type, list[Callable[[Any, Any], None]]] = {k: [] for k in self.state.tables}
         self.end_listeners: list[Callable[[Start], None]] = []
+        self.ended_by_attachments: set[str] = set()
+        """The replicas that are ending, and for which an attachment has been convicted."""
         self._on_plain_starts: list[Callable[[Any, Any], None]] = []
         self._committed_at: float | None = None
         self._batch: dict[tuple[type, str], Change] = {}
@@ -100,6 +102,7 @@ class SchedulerCache:
         self.write(EndedStart(start.name, ended))
         for listener in self.end_listeners:
             listener(ended)
+        self.ended_by_attachments.discard(start.name)
         return ended
 
     def take_batch(self) -> list[Change]:

@@ -86,3 +86,12 @@ def test_crashes_that_other_replicas_outlive_cost_it_nothing() -> None:
         fleet.run(TRIAL_S / 2)
         assert len(fleet.routed("good")) == 3
         fleet.run(TRIAL_S)
+
+
+def test_the_servers_that_it_ends_do_not_count_against_their_release() -> None:
+    fleet = trusting(1, None, ())
+    fleet.breaks = lambda start: "bad" in fleet.loaded(start.name)
+    fleet.attach("bad", "a:1")
+    fleet.run(30)
+    deployment = fleet.catalog.deployments["chat"]
+    assert len(fleet.ended) == 3 and not (deployment.rounds or deployment.crashes or deployment.failures)

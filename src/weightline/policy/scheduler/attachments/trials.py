@@ -92,10 +92,9 @@ class Trials:
         convicted = alone or in_hook or (suspects if len(suspects) == 1 else [])
         after = Reason(why.code, f"{replica} ended after it was given it: {why.message}", HOOK_FAILED)
         for binding in convicted:
-            if binding in in_hook:
-                self.convict(binding, ended_while_loading(replica, why))
-            elif self._is_news(binding):
-                self.convict(binding, after)
+            if binding in in_hook or self._is_news(binding):
+                self.convict(binding, ended_while_loading(replica, why) if binding in in_hook else after)
+                self._cache.ended_by_attachments.add(replica)
         for binding in filter(self._is_news, suspects):
             wish, count = self._state.attachments[binding.attachment], len(suspects)
             company = max(1, min(count, wish.company) // 2) if wish.company else count

@@ -311,6 +311,8 @@ class Deployments:
         return deployment
 
     def _failed(self, deployment: Deployment, start: Start) -> Deployment:
+        if start.name in self._cache.ended_by_attachments:
+            return deployment  # That attachment pauses instead, so the base model comes back at once.
         return self._rollout(deployment).failures.record(deployment, start)
 
     def _without_retired_fallback(self, deployment: Deployment) -> Deployment:
