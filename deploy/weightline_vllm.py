@@ -5,7 +5,7 @@ Copy it to /opt/vllm. runtimes.toml shows its use: `serve OPTION...` is the serv
 
 vLLM's own routes do not suffice. Unloading an adapter only forgets its name, while requests in flight may
 read its files again. Reloading keeps the old tokenizer, configuration and prefix cache, and only warns if a
-tensor is missing.
+tensor is missing. Both report success for tensors that they leave out, so the hooks check what was loaded.
 """
 
 import json
@@ -20,8 +20,11 @@ MODEL = SCRATCH / "model"
 """A link to the copy. vLLM keys compiled code by this path and the configuration, so releases share it."""
 DRAIN_S = 45
 """Requests in flight get this long before a detach or a reload ends them. Keep it below `stop_grace`."""
-NOT_READ = (".safetensors", ".index.json", ".md", ".pt", ".pth", "trainer_state.json", "training_args.bin")
-"""The endings of the files that may differ in a release that is reloaded."""
+NOT_READ = (
+    r"(original|checkpoint-\d+|global_step\d+)/.*|.*\.md|[^/]*\.safetensors\.index\.json"
+    r"|(optimizer|scheduler|scaler|rng_state|trainer_state|training_args)[^/]*"
+)
+"""The files beside the weights that may differ in a release that is reloaded."""
 DONE = b"done"
 listener = None
 
@@ -49,7 +52,7 @@ def serve(options: list[str]) -> None:
         _, _, folder = json.loads(hook.makefile().readline())
         point_at(folder)
         hook.sendall(DONE)
-    own = "--middleware", "__main__.Hooks", "--worker-extension-cls", "__main__.Reloading"
+    own = "--middleware", "__main__.Hooks", "--worker-extension-cls", "__main__.Proving"
     sys.argv = ["vllm", "serve", str(MODEL), *own, *options]
     main()
 
@@ -59,20 +62,29 @@ def point_at(folder: str) -> None:
     link.replace(MODEL)
 
 
-def outline(folder: Path) -> dict[str, object]:
-    """What a reload cannot change: each tensor's type and shape, and the bytes of the other files."""
-    found = {}
-    for path in filter(Path.is_file, folder.resolve().rglob("*")):
-        if path.suffix == ".safetensors":
-            with path.open("rb") as file:
-                header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
-            header.pop("__metadata__", None)
-            found |= {name: (tensor["dtype"], tensor["shape"]) for name, tensor in header.items()}
-        elif not path.name.endswith(NOT_READ):
-            import hashlib
+def weights_in(folder: Path) -> set[Path]:
+    """The files that a reload reads. vLLM reads others, such as an embedder's Dense layer, only once."""
+    if not (index := folder / "model.safetensors.index.json").exists():
+        return set(folder.glob("*.safetensors"))
+    listed = json.loads(index.read_bytes())["weight_map"].values()
+    return {*map(folder.joinpath, listed), *folder.glob("consolidated*.safetensors")}
 
-            with path.open("rb") as file:
-                found[str(path.relative_to(folder.resolve()))] = hashlib.file_digest(file, "sha256").digest()
+
+def outline(folder: Path) -> dict[str, set]:
+    """What a reload cannot change: each tensor's type and shape, and the bytes of the other files."""
+    import hashlib
+    import re
+
+    found, weights = {}, weights_in(folder := folder.resolve())
+    for path in filter(Path.is_file, folder.rglob("*")):
+        with path.open("rb") as file:
+            if path in weights:
+                header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
+                header.pop("__metadata__", None)
+                for name, tensor in header.items():
+                    found.setdefault(name, set()).add((tensor["dtype"], *tensor["shape"]))
+            elif not re.fullmatch(NOT_READ, name := str(path.relative_to(folder))):
+                found[name] = {hashlib.file_digest(file, "sha256").digest()}
     return found
 
 
@@ -112,18 +124,32 @@ class Hooks:
         if changed := sorted(name for name in {*old, *new} if old.get(name) != new.get(name)):
             raise ValueError(f"{version} changes {', '.join(changed[:3])}, so it needs a restart")
         engine = self.state.engine_client
+        if hindrance := next(filter(None, await engine.collective_rpc("hindrance_to_reload")), None):
+            raise ValueError(f"vLLM may not reload {hindrance} rightly, so {version} needs a restart")
         await self.drain([task for task, pieces in self.bodies.items() if any(pieces)])
         await engine.pause_generation(mode="abort", clear_cache=True)
         point_at(folder)
-        await engine.collective_rpc("reload_and_repack")
+        if missed := sorted(set().union(*await engine.collective_rpc("reload_and_list_missed"))):
+            raise ValueError(f"vLLM did not reload {', '.join(missed[:3])}, so {version} needs a restart")
         self.state.openai_serving_models.base_model_paths[-1].name = version
         await engine.resume_generation()
 
     async def attach(self, name: str, folder: str) -> None:
         from vllm.entrypoints.serve.lora.protocol import LoadLoRAAdapterRequest
 
+        engine, models = self.state.engine_client, self.state.openai_serving_models
+        if models.is_base_model(name):
+            raise ValueError(f"{name} is the name by which clients ask for the base model")
+        faults, strays = zip(*await engine.collective_rpc("examine_adapter", args=(folder,)), strict=True)
+        if fault := next(filter(None, faults), None):
+            raise ValueError(fault)
+        if unused := sorted(set.intersection(*map(set, strays))):
+            raise ValueError(f"vLLM would not apply {', '.join(unused[:3])} to any layer of this model")
         request = LoadLoRAAdapterRequest(lora_name=name, lora_path=folder)
-        if not isinstance(outcome := await self.state.openai_serving_models.load_lora_adapter(request), str):
+        last_id = models.lora_id_counter.value
+        if not isinstance(outcome := await models.load_lora_adapter(request), str):
+            if models.lora_id_counter.value != last_id:  # A worker may have kept its files.
+                await engine.remove_lora(last_id + 1)
             raise ValueError(outcome.error.message)
 
     async def detach(self, name: str) -> None:
@@ -138,15 +164,157 @@ class Hooks:
             await asyncio.wait(requests)
 
 
-class Reloading:
-    def reload_and_repack(self) -> None:
-        """On a CPU, a head that is tied to the embeddings would keep its packed copy of the old ones."""
-        from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
+class Proving:
+    """Methods of each worker. They return what is wrong, since vLLM reads no reply after an exception."""
 
+    def hindrance_to_reload(self) -> str | None:
+        """What the model has beside plain layers. vLLM prepares some of that only at its first load."""
+        model, config = self.get_model(), self.model_config
+        kinds = {
+            "a draft model": self.vllm_config.speculative_config
+            and self.vllm_config.speculative_config.method not in ("ngram", "suffix"),
+            "quantised weights": config.quantization,
+            "weights in further files": getattr(model, "secondary_weights", None)
+            or getattr(model, "allow_patterns_overrides", None),
+            "derived weights": hasattr(model, "process_weights_after_loading")
+            or getattr(config.hf_text_config, "classifier_from_token", None),
+        }
+        kinds |= {
+            f"{name} ({type(each).__name__})": not is_plain(each) for name, each in model.named_modules()
+        }
+        return next(filter(kinds.get, kinds), None)
+
+    def reload_and_list_missed(self) -> list[str]:
+        """Spoils each weight first, so that one which is not loaded shows."""
+        import torch
+        from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
+
+        def corners() -> dict:
+            return {name: x.data[(0,) * x.ndim] for name, x in model.named_parameters() if x.numel()}
+
+        model = self.get_model()
+        # On a CPU, a layer keeps its packed weights in this function.
+        packed = {name: (x, x.cpu_linear) for name, x in model.named_modules() if "cpu_linear" in vars(x)}
+        with torch.inference_mode():
+            for corner in corners().values():
+                corner.fill_(torch.nan)
         self.reload_weights()
-        for layer in self.get_model().modules():
-            if isinstance(layer, ParallelLMHead) and hasattr(layer, "cpu_linear"):
-                layer.quant_method.process_weights_after_loading(layer)
+        tables = [each for each in model.modules() if isinstance(each, VocabParallelEmbedding)]
+        for table in tables if packed else ():  # A tied head is given no tensor, and so is not packed again.
+            table.quant_method.process_weights_after_loading(table)
+        missed = [name for name, corner in corners().items() if corner.isnan()]
+        missed += [name for name, (layer, before) in packed.items() if layer.cpu_linear is before]
+        is_tied = len({table.weight.data_ptr() for table in tables}) < max(2, len(tables))
+        if is_tied and self.model_config.word_embeddings_untied_by_checkpoint and has_own_head(MODEL):
+            missed.append("lm_head")
+        return missed
+
+    def examine_adapter(self, folder: str) -> tuple[str | None, list[str]]:
+        """Why it does not fit, and those of its modules for which this worker has no layer."""
+        from vllm.lora.request import LoRARequest
+
+        if not self.vllm_config.lora_config:
+            return "the server was started without --enable-lora", []
+        try:
+            loader = self.model_runner.lora_manager
+            modules = loader._load_adapter(LoRARequest("examined", 1, folder)).loras
+            widths = widths_of_layers(loader._adapter_manager)
+            for name in sorted(modules.keys() & widths.keys()):
+                check_module(name, modules[name], widths[name], self.model_config.get_hidden_size())
+            check_saved_tables(Path(folder), self.get_model())
+        except Exception as error:
+            return str(error) or type(error).__name__, []
+        return None if modules else "it has no LoRA tensors", [*modules.keys() - widths.keys()]
+
+
+def is_plain(layer) -> bool:
+    """Whether it holds only weights that are used as they are loaded, and nothing that is made from them."""
+    import torch
+    from vllm.lora.layers import BaseLayerWithLoRA
+    from vllm.model_executor.layers import attention, layernorm, linear, vocab_parallel_embedding
+    from vllm.model_executor.layers.rotary_embedding.base import RotaryEmbeddingBase
+
+    if isinstance(layer, BaseLayerWithLoRA | attention.Attention | attention.MMEncoderAttention):
+        return True
+    kept = filter(torch.is_tensor, (*layer.buffers(recurse=False), *vars(layer).values()))
+    has_more = any(each.is_floating_point() and each.numel() > 1 for each in kept)
+    is_rotary = isinstance(layer, RotaryEmbeddingBase) or ".rotary_embedding." in type(layer).__module__
+    if (has_more and not is_rotary) or hasattr(layer, "process_weights_after_loading"):
+        return False
+    plain = (
+        linear.LinearBase | vocab_parallel_embedding.VocabParallelEmbedding,
+        layernorm.RMSNorm | layernorm.GemmaRMSNorm | layernorm.LayerNorm,
+        torch.nn.Linear | torch.nn.Embedding | torch.nn.LayerNorm,
+    )
+    return all(isinstance(layer, plain) and each.ndim <= 2 for each in layer.parameters(recurse=False))
+
+
+def tensors_in(paths) -> dict:
+    """They are only mapped."""
+    from safetensors.torch import load_file
+
+    return {name: tensor for path in paths for name, tensor in load_file(path).items()}
+
+
+def has_own_head(folder: Path) -> bool:
+    """vLLM ties a head to the embeddings for good if they are equal in the first release."""
+    tensors = tensors_in(weights_in(folder))
+    heads = [tensors.pop(name) for name in [*tensors] if name.endswith("lm_head.weight")]
+    return not all(any(map(head.equal, tensors.values())) for head in heads)
+
+
+def widths_of_layers(manager) -> dict[str, tuple[int | None, int | None]]:
+    """By each name that an adapter may use, the layer's inputs and outputs over all workers, if known."""
+    from vllm.lora import layers
+    from vllm.model_executor.layers.linear import QKVParallelLinear
+
+    found = {}
+    for name, layer in manager.modules.items():
+        base, parts = layer.base_layer, manager.packed_modules.get(name, [name])
+        if isinstance(layer, layers.FusedMoEWithLoRA):
+            found |= dict.fromkeys((name, f"{name}.base_layer", *parts), (None, None))
+        elif isinstance(layer, layers.VocabParallelEmbeddingWithLoRA):
+            found[name] = base.org_vocab_size, base.embedding_dim
+        elif isinstance(layer, layers.LogitsProcessorWithLoRA):
+            found[name] = layer.hidden_size, base.vocab_size
+        else:
+            outputs = [*getattr(base, "output_sizes", [base.output_size])]
+            if isinstance(base, QKVParallelLinear):
+                outputs[1:] = [each // base.num_kv_head_replicas for each in outputs[1:]]
+            if len(parts) != len(outputs):  # vLLM itself checks a part that spans some of them.
+                outputs = [sum(outputs)] if len(parts) == 1 else [None] * len(parts)
+            found |= {part: (base.input_size, each) for part, each in zip(parts, outputs, strict=True)}
+    if manager.is_pooling_model:
+        return {name.removeprefix("model."): each for name, each in found.items()} | found
+    return found
+
+
+def check_module(name: str, module, widths: tuple[int | None, int | None], hidden_size: int) -> None:
+    """vLLM pads a tensor that is too small, and several workers each take their share of a larger one."""
+    a, b = module.lora_a, module.lora_b
+    if a is None or b is None:
+        raise ValueError(f"{name} has only one of lora_A and lora_B")
+    if not (a.isfinite().all() and b.isfinite().all()):
+        raise ValueError(f"{name} has values that are not finite")
+    inputs, outputs = widths
+    shapes, wanted = ((*a.shape,), (*b.shape,)), ((module.rank, inputs), (outputs or len(b), module.rank))
+    if inputs and shapes != wanted:
+        raise ValueError(f"{name} has the shapes {shapes}, and this model needs {wanted}")
+    if not inputs and hidden_size not in (a.shape[-1], b.shape[-2]):
+        raise ValueError(f"{name} has the shapes {shapes}, and this model has the width {hidden_size}")
+
+
+def check_saved_tables(folder: Path, model) -> None:
+    """PEFT saves the embeddings and the head beside an adapter of them, and vLLM uses the model's instead."""
+    saved = tensors_in(folder.glob("adapter_model.safetensors"))
+    for name, layer in model.named_modules():
+        ending = f".{name.rpartition('.')[2]}.base_layer.weight"
+        for key in [key for key in saved if key.endswith(ending)] if hasattr(layer, "shard_indices") else ():
+            share = layer.shard_indices
+            rows = saved[key][share.org_vocab_start_index : share.org_vocab_end_index]
+            own = layer.weight[: share.num_org_elements].cpu()
+            if rows.shape != own.shape or not rows.to(own.dtype).allclose(own, rtol=0.01, atol=1e-4):
+                raise ValueError(f"{key} differs from the model's, and vLLM would not use it")
 
 
 def model_in(pieces: list[bytes]) -> object:
@@ -160,11 +328,15 @@ def mend_cpu_adapters() -> None:
     """On a CPU, vLLM applies the last slot's adapter to a request that has none, if its batch is mixed."""
     from vllm.lora.ops import torch_ops
 
-    def shrink(inputs, weights, output, slots, scaling=1.0, original=torch_ops.bgmv_shrink) -> None:
-        original(inputs, weights, output, slots, scaling)
-        output.masked_fill_(slots[:, None] < 0, 0)
+    def masked(original):
+        def operation(inputs, weights, output, slots, *more, **named) -> None:
+            original(inputs.masked_fill(slots[:, None] < 0, 0), weights, output, slots, *more, **named)
 
-    torch_ops.bgmv_shrink = torch_ops.lora_ops.bgmv_shrink = shrink
+        return operation
+
+    for name in ("bgmv_shrink", "bgmv_expand", "bgmv_expand_slice"):
+        setattr(torch_ops, name, operation := masked(getattr(torch_ops, name)))
+        setattr(torch_ops.lora_ops, name, operation)
 
 
 if __name__ == "__mp_main__":  # A worker that was spawned.
