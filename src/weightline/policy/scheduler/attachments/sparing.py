@@ -7,7 +7,7 @@ from weightline.policy.scheduler.attachments.trials import CRASHES
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.attachments import Attachment, Stage
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import Start
+from weightline.records.starts import Start, State
 
 SPARED = Reason(Code.STALLED, "servers have failed with it, so one replica serves without it", "on_trial")
 _UNTOUCHED = (Stage.STAGING, Stage.FAILED)
@@ -26,7 +26,9 @@ class Sparing:
         """The replicas whose servers may have it."""
         self.failing = {id for id in self.exposed if self._trouble_of(id) in CRASHES}
         """They keep their bindings until they recover or end, or their end would count against nothing."""
-        self.awaits_verdict = any(self._trouble_of(id) is Code.SERVER_EXITED for id in self.failing)
+        running = (id for id in self.failing if self._state.starts[id].state is State.RUNNING)
+        self.awaits_verdict = any(self._trouble_of(id) is Code.SERVER_EXITED for id in running)
+        """A server that had it is down, and its agent is about to report its end."""
         self._is_suspect = size > 1 and wish.is_suspect(cache.now)
         # One that is meant for only some replicas must not end them all by moving from each to the next.
         self._may_move_harm = (wish.replicas or size) < size and (

@@ -172,6 +172,7 @@ class Spreading:
                 if not self._wish.proven and (is_tried or not may_try or not replica.is_serving):
                     continue
                 if self._sparing.awaits_verdict:
+                    self.has_spared = True
                     continue
                 if self._sparing.spares(replica):
                     self._bindings.explain(binding, SPARED)
