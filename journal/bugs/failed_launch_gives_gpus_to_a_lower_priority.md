@@ -10,4 +10,4 @@
 
 **Test.** `test_a_lower_priority_does_not_get_them_during_the_pause`.
 
-**Cost.** A deployment that keeps failing leaves its GPUs idle between tries, except for a higher priority.
+**Cost.** A deployment that keeps failing leaves its GPUs idle between tries, if only lower priorities want them.

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.support.policy.deployments import crash
+from tests.support.policy.deployments import change, crash, run_until
 from tests.support.policy.queueing import QueueFleet
 from weightline.records import commands
 from weightline.records.machines import Duty
@@ -68,4 +68,46 @@ def test_a_higher_priority_does(machines, fails_over):
         fleet.fail_over()
     fleet.deploy("chat", StartSpec("a:1", 8, priority=10), 1)
     fleet.run(5)
+    assert fleet.serving("chat")
+
+
+@pytest.mark.parametrize("machines", [None, 2])
+def test_an_equal_gets_them_from_a_deployment_that_keeps_failing(machines):
+    fleet = QueueFleet(machines or 1, gpus=8)
+    fleet.breaks = lambda start: start.deployment == "broken"
+    fleet.deploy("broken", StartSpec("b:1", 8, machines=machines), 1)
+    fleet.deploy("chat", StartSpec("a:1", 8), 1)
+    fleet.run(20)
+    assert fleet.serving("chat")
+
+
+def test_a_higher_count_beside_a_canary_is_no_replacement():
+    fleet = QueueFleet(1, gpus=8)
+    fleet.deploy("chat", StartSpec("a:1", 2), 4, max_unavailable=1)
+    fleet.run(10)
+    change(fleet, version="c:1", canary=1)
+    fleet.run(30)
+    fleet.join("second")
+    fleet.deploy("other", StartSpec("a:1", 2), 1)
+    fleet.deploy("wide", StartSpec("b:1", 8), 1)
+    change(fleet, replicas=7)
+    fleet.run(5)
+    fleet.submit(commands.DeleteDeployment("other"))
+    fleet.run(20)
+    assert fleet.serving("wide")
+
+
+@pytest.mark.parametrize("event", ["silence", "drain"])
+def test_a_group_that_is_stopped_for_room_keeps_the_free_machine_that_it_counts_on(event):
+    fleet = QueueFleet(3, gpus=8)
+    fleet.deploy("chat", StartSpec("a:1", 8, machines=2, priority=10), 1, drain_s=10, max_unavailable=1)
+    fleet.run(10)
+    (old,) = fleet.serving("chat")
+    if event == "silence":
+        fleet.silence(old.machines[1])
+    else:
+        fleet.submit(commands.SetDuty(old.machines[1:], Duty.DRAINING))
+    run_until(fleet, lambda: fleet.latest(old).stop_at)
+    fleet.deploy("low", StartSpec("b:1", 8, priority=-10), 1)
+    fleet.run(30)
     assert fleet.serving("chat")

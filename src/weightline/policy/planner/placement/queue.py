@@ -34,6 +34,8 @@ class Entry:
     """GPUs that its own replicas have freed. They are still its own, wherever it stands."""
     after_failure: bool = False
     """They were freed by a failure outside a roll, so any higher priority may have them."""
+    keeps_failing: bool = False
+    """Then so may its equals."""
     disks: frozenset[str] = frozenset()
     """The machines on which it frees disk room too."""
     awaited: Mapping[str, int] = field(default_factory=dict)
@@ -97,8 +99,8 @@ class Queue:
     def follow(self, deployment: Deployment, leading: bool) -> None:
         """Takes in a deployment's record. A leader's own entries are newer than that."""
         entry = self.entries.setdefault(deployment.name, Entry(deployment.name, deployment.spec))
-        if entry.spec != deployment.spec:
-            entry.spec = deployment.spec
+        if (entry.spec, entry.keeps_failing) != (facts := (deployment.spec, deployment.rounds > 1)):
+            entry.spec, entry.keeps_failing = facts
             self._seen_by.clear()
         if not leading:
             self._set_turn(entry, deployment.turn)
@@ -222,7 +224,7 @@ def _in_the_way(entry: Entry, machine: str, own: Entry, spec: StartSpec) -> int:
         return 0
     kept = WHOLE_MACHINE if machine in entry.disks else entry.kept.get(machine, 0)
     awaited = 0 if entry.lends and entry.spec.priority == spec.priority else entry.awaited.get(machine, 0)
-    if entry.after_failure and spec.priority > entry.spec.priority:
+    if entry.after_failure and spec.priority > entry.spec.priority - entry.keeps_failing:
         kept = 0
     if own.replaces and machine in entry.long_shots and spec.priority >= entry.spec.priority:
         awaited = 0

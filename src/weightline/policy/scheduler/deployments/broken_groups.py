@@ -58,6 +58,7 @@ class BrokenGroups:
             room = outgoing.room_after(lack, self._ending(census))
             while room.fitting < lack.count and (victims := outgoing.fewest(room, silent, len(silent))):
                 room.count_on(victims)
+                outgoing.claim_beside(lack, victims, self._spares.values())
                 for start in victims:
                     self.ended(start)
                     census.stop(start, census.absent)

@@ -3,12 +3,13 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
+from itertools import chain, filterfalse, islice
 
 from weightline.policy.scheduler.deployments.census import Census
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.group_room import GroupRoom
 from weightline.policy.scheduler.deployments.outgoing import Lack, Outgoing
-from weightline.policy.scheduler.deployments.room import Room
+from weightline.policy.scheduler.deployments.room import Room, by_machine
 from weightline.records.starts import Start, StartSpec, State
 
 QUESTIONS_A_PASS = 5_000
@@ -68,13 +69,31 @@ class OutgoingGroups(Outgoing):
             must_go = [drained.pop()] if drained else []
             if not (victims := must_go or self.fewest(room, ripe.values(), budget)):
                 break
-            gain = room.count_on(victims)
+            if gain := room.count_on(victims):
+                self.claim_beside(lack, victims)
             wanted -= 1 if must_go else gain
             budget -= len(victims)
             for start in victims:
                 census.stop(start, census.old)
                 ripe.pop(start.name, None)
         return budget
+
+    def claim_beside(self, lack: Lack, victims: list[Start], preferred: Iterable[str] = ()) -> None:
+        """Claims the free machines that a replica needs beside theirs, before others take those."""
+        state, spec, width = self._context.cache.state, lack.spec, lack.spec.gpus or 0
+        freed = by_machine(each for start in victims for each in state.bookings(start))
+        own = [name for name, starts in freed.items() if self._room.slots(spec, name, starts)]
+        free, racks = self._free_slots(spec), {state.machines[name].spec.rack for name in own}
+        first = dict.fromkeys(preferred)
+        others = (
+            name
+            for name in chain(first, filterfalse(first.__contains__, free))
+            if name not in freed and name not in lack.shunned
+            if free.get(name, 0) * width > self._room.claimed.get(name, 0)
+            if not spec.same or state.machines[name].spec.rack in racks
+        )
+        for name in islice(others, max(0, (spec.machines or 1) - len(own))):
+            self._room.claim(name, width)
 
     def fewest(self, room: GroupRoom, candidates: Collection[Start], most: int) -> list[Start]:
         """Those whose end lets a replica in. Several are sought within one rack first."""

@@ -125,7 +125,7 @@ class Rollout:
             self._warming_since_s, self._warming_for = now_s, deployment.canary
         awaits_warming = not rests and now_s - self._warming_since_s <= WARM_GRACE_S
         self._room = Room(context, deployment)
-        self._room.set_replacing(bool(census.old) or len(census.current) < self._deployment.standing)
+        self._room.set_replacing(deployment.replicas <= self._deployment.standing)
         spans = any(spec and (spec.machines or 1) > 1 for spec in (plan.new, plan.good))
         outgoing = OutgoingGroups if spans or any(start.group for start in replicas) else Outgoing
         self._outgoing = outgoing(context, census, self._room, awaits_warming)

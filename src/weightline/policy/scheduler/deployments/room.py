@@ -77,6 +77,9 @@ class Room:
         """What it keeps through the pause that follows is not kept from a higher priority."""
         self._queue.set_after_failure(self._entry, True)
 
+    def claim(self, machine: str, gpus: int) -> None:
+        self._queue.keep_more(self._name, machine, gpus)
+
     def claim_a_spot(self, spec: StartSpec) -> None:
         """Claims free room, for the sake of which a replica was stopped."""
         spots = self._context.starts.find_spots(spec, deployment=self._name)
