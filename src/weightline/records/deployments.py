@@ -156,6 +156,8 @@ class Deployment(Wish, tag="deployment"):
     """The catalog had lost it altogether, and it is made up from the replicas that were found running."""
     guessed: tuple[str, ...] = ()
     """The replicas that were started on the backup's word."""
+    superseded: bool = False
+    """A machine's wish has replaced other settings that the backup had."""
     stale: bool = False
     """A lasting fact or a running replica shows that the backup's release is out of date."""
 
@@ -236,6 +238,7 @@ class Deployment(Wish, tag="deployment"):
             named=(),
             adopted=False,
             guessed=(),
+            superseded=False,
             stale=self.stale or bool(changed_at),
             unknown_since=now,
             granted=None,

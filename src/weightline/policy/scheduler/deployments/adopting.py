@@ -75,6 +75,7 @@ def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish
         named=known.named,
         unknown_since=known.unknown_since,
         guessed=known.guessed,
+        superseded=known.superseded or not (known.adopted or known.etag == wish.etag),
     )
     if not known.named:
         return base

@@ -40,7 +40,7 @@ def _of_restore(deployment: Deployment, census: Census, trouble: Reason | None) 
         return Reason(Code.CONFLICT, message)
     others = (each for each in census.current if each.spec.ranked_as(deployment.spec) != deployment.target)
     is_rolling = census.plan.holds and not deployment.canary and any(others)
-    is_from_machines = deployment.copied > deployment.basis and not deployment.named
+    is_from_machines = deployment.superseded and not deployment.named
     differs = is_rolling or is_from_machines or len(census.current) > deployment.replicas
     if trouble is None and census.plan.holds and differs:
         message = "the catalog was restored, so no replica is stopped until this deployment is set again"
