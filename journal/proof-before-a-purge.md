@@ -51,3 +51,4 @@ So it counts only where 0.6.0 may have saved the version unnoted: the claim is t
 - `--used-within` is a duration on each site's own clock, which is the median of its controllers'.
 - Tags that two clusters saved before they joined are ordered by their clocks. They go only once an operator sets the rule again, and `--dry-run` shows which.
 - Between a site of 0.7.0 and any other, clocks still order settings. No rule takes anything until all trusted sites are upgraded.
+- While a machine is unheard after a restore, `retire` can still take the version of a deployment that the backup lacks altogether. `purge` cannot.

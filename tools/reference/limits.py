@@ -9,7 +9,7 @@ from weightline.controller.api import connections, eventlog, inputs, replies, se
 from weightline.controller.leader import history, sizes
 from weightline.etcd.supervisor.upkeep import Limits
 from weightline.policy.sites.membership import MOST_SITES
-from weightline.records import changes, deadlines, limits, manifests, names, teams
+from weightline.records import changes, deadlines, limits, manifests, names, retention, teams
 from weightline.records.starts import MAX_MEMBERS
 
 _QUOTA = Limits().quota_bytes
@@ -50,6 +50,8 @@ _LIMITS: dict[str, list[_Limit]] = {
         ("Characters in a machine's name", names.MAX_NAME_LENGTH),
         ("Days to a drain's deadline", int(deadlines.MAX_WITHIN_S / history.DAY_S)),
         ("Teams", teams.MAX_TEAMS),
+        ("Names that have or had a rule of `retain`", retention.MAX_RULES),
+        ("Such names of one team", retention.MAX_RULES_OF_A_TEAM),
         ("Valid named tokens", teams.MAX_LIVE_TOKENS),
     ],
     "The catalog": [
