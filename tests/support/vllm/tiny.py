@@ -35,6 +35,8 @@ def _model(folder: str, seed: int, kind: str, **more: object) -> None:
     sizes |= {} if kind in ("gpt2", "bert") else {"num_key_value_heads": 1}
     maker = transformers.AutoModel if kind == "bert" else transformers.AutoModelForCausalLM
     made = maker.from_config(transformers.AutoConfig.for_model(kind, **sizes, **more))
+    if kind == "gemma2":  # It scales its tied embeddings up, and would only repeat the last word.
+        made.get_input_embeddings().weight.data /= 20
     made.bfloat16().save_pretrained(folder)
     words = tokenizers.Tokenizer(tokenizers.models.WordLevel({f"w{n}": n for n in range(WORDS)}, "w0"))
     words.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
@@ -79,7 +81,7 @@ if __name__ == "__main__":
     os.chdir(sys.argv[1])
     for tag in (1, 2):
         for each in (*PLAIN, "mixtral"):
-            _model(f"{each}-{tag}", tag, each, tie_word_embeddings=each == "gpt2")
+            _model(f"{each}-{tag}", tag, each)
     for tag in (1, 2, 3):
         _embedder(f"embedder-{tag}", tag, dense_seed=tag // 3)
         _model(f"tied-{tag}", tag, "llama", tie_word_embeddings=True)
