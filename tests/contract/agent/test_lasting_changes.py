@@ -1,61 +1,73 @@
-"""A server cannot change the programs, libraries and caches from which later servers run."""
+"""What a server and the machine see of each other's changes to programs, caches and outputs."""
 
 import os
 from pathlib import Path
 
 import pytest
 
-from tests.support.agent.confined import confined, either_user, home, needs_root, output_of, shell, write
-from tests.support.agent.launcher import launcher, until
+from tests.support.agent.confined import NOBODY, confined, home, needs_root, output_of, shell, write
+from tests.support.agent.launcher import launcher
 
 __all__ = ["home"]
 
+SHARED_CODE = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="all that a server sees is as writable as on the machine"
+)
+
+
+@pytest.fixture
+def cache(home: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """Scripts reach it by a pattern, since a path that they spell out is exposed."""
+    monkeypatch.setenv("HOME", f"{home}/user")
+    return write(home / "user/.cache/huggingface/module.py", "fetched\n").parent
+
+
+@SHARED_CODE
+async def test_a_server_leaves_no_code_in_a_cache_that_its_runtime_does_not_expose(home, cache):
+    await output_of(home, shell("cd; cd .c?che/hug*; echo changed >> module.py"))
+    assert (cache / "module.py").read_text() == "fetched\n"
+
+
+@SHARED_CODE
+async def test_a_server_cannot_change_the_libraries_of_its_installation(home):
+    library = write(home / "venv/lib/module.py", "right")
+    script = '#!/bin/sh\necho wrong | tee "${0%/*/*}"/l?b/module.py\necho ready\nexec sleep 600'
+    command = [str(write(home / "venv/bin/serve", script))]
+    await output_of(home, {"command": command, "ready": {"stdout": "ready"}})
+    assert library.read_text() == "right"
+
+
+async def test_writes_to_a_cache_below_an_exposed_folder_reach_the_machine(home, cache):
+    await output_of(home, shell("cd; cd .c?che/hug*; echo data > tuned", expose=[str(cache.parent)]))
+    assert (cache / "tuned").read_text() == "data\n"
+
+
+async def test_a_running_server_sees_the_files_that_the_machine_saves_in_a_cache(home, cache):
+    async with launcher(home, {"r": shell("true")}) as agent:
+        seen = Path(f"/proc/{agent.server(await agent.run('r')).pid}/root{cache}")
+        assert (seen / "module.py").read_text() == "fetched\n" and not (seen / "added").exists()
+        for name in ("module.py", "added"):
+            write(cache / "draft", "new").replace(cache / name)
+            assert (seen / name).read_text() == "new"
+
 
 @needs_root
-@either_user
-def test_the_system_is_read_only_with_all_that_is_mounted_in_it(home, user):
-    script = "for path in /usr /usr/share /etc/passwd /dev/null; do [ -w $path ] && echo $path; done"
-    server = confined(home, user, script, "mount -t tmpfs -o mode=777,nosuid more /usr/share")
-    assert server.communicate()[0] == "/dev/null\n"
+async def test_a_cache_keeps_its_owner_and_mode(home, cache):
+    os.chown(cache, NOBODY, NOBODY)
+    cache.chmod(0o700)
+    assert await output_of(home, shell("cd; stat -c '%u %a' .c?che/hug*")) == f"{NOBODY} 700\n"
 
 
-@pytest.mark.parametrize("project_is_named", [False, True])
-async def test_an_installation_is_read_only_but_for_a_folder_that_is_named_in_it(home, project_is_named):
-    project = home / "project"
-    library, output = write(project / "venv/lib/module.py", "right"), project / "venv/output"
-    output.mkdir()
-    script = (
-        '#!/bin/sh\necho wrong | tee "${0%/*/*}"/l?b/module.py\ntouch "$1/made"\necho ready\nexec sleep 600'
-    )
-    command = [write(project / "venv/bin/serve", script), output, *[project] * project_is_named]
-    said = await output_of(home, {"command": [*map(str, command)], "ready": {"stdout": "ready"}})
-    assert "Read-only file system" in said and library.read_text() == "right" and (output / "made").exists()
+@needs_root
+def test_a_disk_that_is_mounted_in_a_cache_is_there(home, cache):
+    write(cache / "hub/w", "beneath\n")
+    mounts = f"mount -t tmpfs disk {cache}/hub; echo mounted > {cache}/hub/w"
+    server = confined(home, 0, f"cat {cache}/hub/w", mounts, expose=[], environment={"HOME": f"{home}/user"})
+    assert server.communicate()[0] == "mounted\n"
 
 
-@pytest.mark.parametrize("is_exposed", [False, True])
-async def test_its_changes_to_a_cache_in_home_are_its_own_unless_that_is_exposed(
-    home, monkeypatch, is_exposed
-):
-    monkeypatch.setenv("HOME", f"{home}/user")
-    module = write(home / "user/.cache/huggingface/module.py", "fetched\n")
-    script = "cd; cd .c?che/hug*; echo changed >> module.py; cat module.py"
-    runtime = shell(script, expose=[str(module.parent)] * is_exposed)
-    assert await output_of(home, runtime) == "fetched\nchanged\n"
-    assert module.read_text() == "fetched\n" + "changed\n" * is_exposed
-
-
-async def test_a_file_that_the_machine_replaces_stays_read_only(home, monkeypatch):
-    monkeypatch.setenv("HOME", f"{home}/user")
-    settings = write(home / "user/.nccl.conf", "old")
-    async with launcher(home, {"r": shell("true")}) as agent:
-        seen = Path(f"/proc/{agent.server(await agent.run('r')).pid}/root{settings}")
-        write(home / "user/draft", "newer").replace(settings)
-        await until(lambda: _size(seen) == len("newer"))
-        assert not os.access(seen, os.W_OK)
-
-
-def _size(path: Path) -> int:
-    try:
-        return path.stat().st_size
-    except FileNotFoundError:
-        return 0
+async def test_an_output_that_is_named_in_an_installation_is_writable_at_each_start(home):
+    output = write(home / "app/var/usage.jsonl", "first\n")
+    script = write(home / "app/bin/serve", '#!/bin/sh\necho second >> "$1"\necho ready\nexec sleep 600')
+    await output_of(home, {"command": [str(script), str(output)], "ready": {"stdout": "ready"}})
+    assert output.read_text() == "first\nsecond\n"

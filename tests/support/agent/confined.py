@@ -30,7 +30,8 @@ confinement.begin_pid_namespace()
 if child := os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
 mounting.begin_mounts()
-confinement.confine(Exposure(**json.loads(exposure)), {})
+environment = (fields := json.loads(exposure)).pop("environment", {})
+confinement.confine(Exposure(**fields), environment)
 if os.path.isdir(home):
     os.chdir(home)
 os.execv("/bin/sh", ["sh", "-c", script])

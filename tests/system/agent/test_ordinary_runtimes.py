@@ -139,12 +139,12 @@ async def test_editable_packages_of_the_users_are_there(home, monkeypatch):
     assert await output_of(home, runtime, params={"file": f"{home}/etc/public"}) == "open\n"
 
 
-async def test_caches_of_models_and_kernels_in_home_are_usable_and_its_keys_are_not_there(home, monkeypatch):
+async def test_caches_of_models_and_kernels_in_home_last_and_its_keys_are_not_there(home, monkeypatch):
     monkeypatch.setenv("HOME", f"{home}/me")
     lay_out(home, {"me/.cache/huggingface/hub/w": "cached\n", "me/.triton/old": "", "me/.ssh/id": "key\n"})
-    script = "cd; cat .cache/huggingface/hub/w .ssh/id 2>/dev/null; touch .triton/new .cache/other; ls .tri*"
-    assert await output_of(home, shell(script)) == "cached\nnew\nold\n"
-    assert not (home / "me/.triton/new").exists() and not (home / "me/.cache/other").exists()
+    script = "cd; cat .cache/huggingface/hub/w .ssh/id 2>/dev/null; touch .triton/new .cache/other"
+    assert await output_of(home, shell(script)) == "cached\n"
+    assert (home / "me/.triton/new").exists() and not (home / "me/.cache/other").exists()
 
 
 @pytest.mark.parametrize("name", ["app.sock", "uds"])

@@ -4,7 +4,6 @@ import os
 import stat
 
 from weightline.agent.launcher import mount_table
-from weightline.agent.launcher.access import Access
 from weightline.agent.launcher.keeper_record import SERVER_HOME, Exposure
 from weightline.agent.launcher.machine_tree import MachineTree
 from weightline.agent.launcher.mount_table import within
@@ -39,8 +38,6 @@ class AllowList:
         self.links: dict[str, str] = {}
         self.narrowed: set[str] = set()
         """Folders on the way to a secret. Their other entries are shown in their place."""
-        self.rules: dict[str, int] = {}
-        """The `Access` to some of the paths."""
         self._awaited: dict[str, str] = {}
         """Each folder in which a path that the runtime itself names has yet to appear, with that path."""
         self._tree = MachineTree(environment.get("HOME", ""))
@@ -60,11 +57,6 @@ class AllowList:
             path = path.rpartition("/")[0]
         return path in self.shown
 
-    def access_to(self, path: str) -> int:
-        while path and path not in self.rules:
-            path = path.rpartition("/")[0]
-        return Access.SHARED if (access := self.rules.get(path, Access.NAMED)) == Access.NAMED else access
-
     def hides(self, path: str) -> bool:
         return _lies_in(path, self._tree.hidden)
 
@@ -82,33 +74,28 @@ class AllowList:
                 self._tree.hidden |= others if name in names else set()
         return found
 
-    def show(self, path: str, access: int | None) -> tuple[str, int | None, dict[str, str]]:
+    def show(self, path: str) -> tuple[str, int | None, dict[str, str]]:
         """Returns the real path, its mode unless it is not shown, and the links that lead there."""
         real, mode, links = self._resolve_open(path)
         opaque = next((point for point in self._tree.opaque if within(real, point)), None)
         if not (opaque or mode) or not self._add(opaque or real, not mode or stat.S_ISDIR(mode), links):
             return real, None, {}
-        if access and not opaque:
-            self.rules[real] = max(access, self.rules.get(real, access))
         return real, mode, links
 
-    def await_path(self, path: str, is_needed: bool, is_output: bool) -> None:
+    def await_path(self, path: str, is_needed: bool) -> None:
         """Shows the nearest folder above a path that is absent. A script may only be trying it."""
         folder, _, links = self._resolve_open(path)
         if any(within(folder, point) for point in self._tree.opaque):
             return
         while folder and not (mode := self._tree.resolve(folder)[1]):
             folder = folder.rpartition("/")[0]
-        if folder and mode and stat.S_ISDIR(mode) and self._add(folder, True, links):
-            if is_needed:
-                self._awaited[folder] = path
-            if is_output:
-                self.rules[folder] = Access.SHARED
+        if folder and mode and stat.S_ISDIR(mode) and self._add(folder, True, links) and is_needed:
+            self._awaited[folder] = path
 
     def show_around(self, path: str) -> None:
         """Shows the folder of a real path, unless that would have to be narrowed anyway."""
         if (folder := os.path.dirname(path)) not in self._ways and not self.hides(path):
-            self.show(folder, Access.SHARED)
+            self.show(folder)
 
     def _resolve_open(self, path: str) -> tuple[str, int | None, dict[str, str]]:
         """The real path is empty if the server must not have it from the machine."""

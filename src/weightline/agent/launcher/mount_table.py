@@ -4,7 +4,6 @@ import os
 
 COVER = "weightline-hidden"
 """The source of each tmpfs that covers a folder."""
-_FLAGS = {"nosuid": os.ST_NOSUID, "nodev": os.ST_NODEV, "noexec": os.ST_NOEXEC}
 _ESCAPES = {"\\040": " ", "\\011": "\t", "\\012": "\n", "\\054": ",", "\\134": "\\"}
 
 
@@ -13,8 +12,7 @@ class Mount:
 
     def __init__(self, line: str) -> None:
         before, _, after = line.partition(" - ")
-        self.id, self.parent, self.device, root, point, flags = before.split(" ")[:6]
-        self.flags = sum(_FLAGS.get(flag, 0) for flag in flags.split(","))
+        self.id, self.parent, self.device, root, point = before.split(" ")[:5]
         self.kind, self.source, options = after.split(" ")[:3]
         self.root = _unescape(root)
         """What it shows, as a path within its file system."""

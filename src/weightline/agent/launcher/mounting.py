@@ -22,12 +22,9 @@ def mount(source: str | None, target: str, kind: str | None, flags: int, options
     check(f"mount {target}", libc.mount(*texts[:3], ctypes.c_ulong(flags), texts[3]))
 
 
-def make_read_only(path: str, flags: int | None = None) -> None:
-    """Changes this one mount, and not those that follow it in other namespaces.
-
-    Given its present `flags`, it asks nothing of the file system, which may be a dead one.
-    """
-    inherited = (os.statvfs(path).f_flag if flags is None else flags) & (NOSUID | NODEV | NOEXEC)
+def make_read_only(path: str) -> None:
+    """Changes this one mount, and not those that follow it in other namespaces."""
+    inherited = os.statvfs(path).f_flag & (NOSUID | NODEV | NOEXEC)
     mount(None, path, None, REMOUNT | BIND | RDONLY | inherited)
 
 

@@ -3,15 +3,12 @@
 import os
 import stat
 
-from weightline.agent.launcher.access import Access
 from weightline.agent.launcher.keeper_record import Exposure
 from weightline.agent.launcher.machine_tree import MachineTree, read
 from weightline.agent.launcher.named_paths import library_folders, named_in, relative_in
 from weightline.agent.launcher.system_paths import (
-    CACHES,
     CONTAINER_CLIENTS,
     DAEMON_CLIENTS,
-    DEVICES,
     LINKS,
     LOGIN_SCRIPTS,
     SYSTEM,
@@ -32,7 +29,6 @@ _OUTPUT_ENDINGS = (".log", ".out", ".err", ".pid", ".lock", ".db", ".sqlite", ".
 """Servers delete, rotate or replace these, or write a journal beside them."""
 _LOGIN_OPTIONS = {"--login", "-l", "-lc", "-cl", "-i", "-ic", "-ilc", "-lic", "-elc", "-lec"}
 _PROGRAM_FOLDERS = ("bin", "sbin", "libexec", "condabin")
-_LIBRARY_FOLDERS = {"lib", "lib64", "site-packages"}
 _NO_NEIGHBOURS = "/bin"
 """Stands for the folder of a text that is not read together with what lies beside it."""
 _INSTALLATIONS = ("", "/bin", "/.venv/bin", "/venv/bin", "/versions/*/bin", "/envs/*/bin")
@@ -55,9 +51,7 @@ class Needs:
         """Each relative path, with the folder and depth of its script. They wait for all named folders."""
 
     def gather(self, exposure: Exposure) -> None:
-        self._show_matches(Access.READ_ONLY, *SYSTEM.split())
-        self._show_matches(Access.OWN_CHANGES, *CACHES.split())
-        self._show_matches(Access.SHARED, *DEVICES.split(), *exposure.expose)
+        self._show_matches(*SYSTEM.split(), *exposure.expose)
         for link in LINKS:
             self._allowed.real(link)
         for file in ("/etc/ld.so.conf", "/etc/ld.so.preload", *self._tree.matches("/etc/ld.so.conf.d/*")):
@@ -65,7 +59,7 @@ class Needs:
         for prefix in SYSTEM_PREFIXES:
             self._show_editable(prefix)
         for folder in (*self._search, *self._libraries):
-            self._allowed.show(folder, Access.READ_ONLY)
+            self._allowed.show(folder)
         for text in exposure.named:
             self._follow(text, _SCRIPT_DEPTH)
         for relative in self._relative:  # It grows meanwhile.
@@ -75,7 +69,7 @@ class Needs:
                 for path in self._tree.matches(pattern):
                     self._show_named(path, 1)
         if exposure.has_daemon or not self._followed.isdisjoint(CONTAINER_CLIENTS):
-            self._show_matches(Access.SHARED, *DAEMON_CLIENTS.split())
+            self._show_matches(*DAEMON_CLIENTS.split())
 
     def _follow(self, text: str, depth: int, folder: str = "", has_programs: bool = True) -> None:
         """`folder` is that of the script which has this text."""
@@ -117,14 +111,12 @@ class Needs:
         """A server may make a path that is absent, or make anew what the last server left."""
         real, mode, _ = self._tree.resolve(path)
         if mode is None:
-            self._allowed.await_path(path, is_needed, is_needed or path.endswith(_OUTPUT_ENDINGS))
+            self._allowed.await_path(path, is_needed)
         elif _is_left_over(real, mode):
             self._allowed.show_around(real)
 
     def _show_named(self, path: str, depth: int) -> None:
-        _, mode, _ = self._tree.resolve(path)
-        is_for_data = depth and mode and stat.S_ISDIR(mode) and _LIBRARY_FOLDERS.isdisjoint(path.split("/"))
-        real, mode, links = self._allowed.show(path, Access.NAMED if is_for_data else None)
+        real, mode, links = self._allowed.show(path)
         if mode and stat.S_ISDIR(mode) and real not in self._folders:
             self._folders[real] = None
             # It may be an installation, or hold several, as those of pyenv and conda do.
@@ -159,7 +151,7 @@ class Needs:
             return
         if not first + rest:
             for each in library_folders(path):
-                self._allowed.show(each, None if os.path.normpath(each) == folder else Access.READ_ONLY)
+                self._allowed.show(each)
         elif depth:
             is_shell = "sh" in first if first.startswith("#!") else not path.endswith(_SCRIPT_ENDINGS[2:])
             self._follow(_without_comments(f"{first}\n{rest}"), depth - 1, folder, has_programs=is_shell)
@@ -169,15 +161,14 @@ class Needs:
         if (key := f"{folder}/") in self._followed:
             return
         self._followed.add(key)
-        # Any other script may write beside itself.
-        self._allowed.show(folder, Access.READ_ONLY if _is_program_folder(folder) else None)
+        self._allowed.show(folder)
         prefix = os.path.dirname(folder)
         if not _is_program_folder(folder) or prefix == "/":
             return
         for part in ("lib", "lib64", "libexec", "share") if prefix == self._tree.home else ("",):
-            self._allowed.show(f"{prefix}/{part}", Access.READ_ONLY)
+            self._allowed.show(f"{prefix}/{part}")
         if self._tree.look(f"{prefix}/conda-meta"):
-            self._show_matches(Access.READ_ONLY, "~/.conda/envs")
+            self._show_matches("~/.conda/envs")
         for line in _text(f"{prefix}/pyvenv.cfg").splitlines():
             if line.startswith("home"):
                 self._show_installation(self._allowed.real(line.partition("=")[2].strip()))
@@ -192,11 +183,11 @@ class Needs:
 
     def _show_named_in(self, file: str) -> None:
         for name, _ in named_in(_without_comments(_text(file)), self._tree.home):
-            self._allowed.show(name, Access.READ_ONLY)
+            self._allowed.show(name)
 
-    def _show_matches(self, access: int, *patterns: str) -> None:
+    def _show_matches(self, *patterns: str) -> None:
         for path in (path for pattern in patterns for path in self._tree.matches(pattern)):
-            self._allowed.show(path, access)
+            self._allowed.show(path)
 
 
 def _is_program_folder(folder: str) -> bool:

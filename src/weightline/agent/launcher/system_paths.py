@@ -2,7 +2,7 @@
 
 SYSTEM = (
     # Programs and libraries.
-    "/usr /usr/local/* /bin /sbin /lib* /nix/store /gnu/store /snap "
+    "/usr /usr/local/* /bin /sbin /lib* /nix/store /gnu/store /snap /sys "
     "/run/current-system /run/opengl-driver "
     "/etc/alternatives /etc/ld.so.* /etc/ld-musl-* /etc/python* /etc/java* /etc/perl /etc/fonts "
     "/etc/terminfo /etc/profile /etc/profile.d /etc/bash.bashrc /etc/bashrc /etc/mime.types /etc/magic "
@@ -19,27 +19,21 @@ SYSTEM = (
     "/etc/ssl/certs /etc/ssl/cert.pem /etc/ssl/ca-bundle.pem /etc/ssl/*.cnf /etc/ca-certificates "
     "/etc/pki/ca-trust /etc/pki/tls/certs /etc/pki/tls/cert.pem /etc/pki/tls/*.cnf /etc/crypto-policies "
     "/var/lib/ca-certificates "
-    # The files of accelerators' drivers.
-    "/etc/nvidia* /etc/nccl.conf /etc/cufile.json /etc/libibverbs.d /etc/rdma "
-    "/etc/OpenCL /etc/vulkan /etc/glvnd /opt/rocm* /opt/amdgpu /opt/amazon /opt/aws/neuron "
-    "/opt/cuda /etc/ucx /etc/openmpi ~/.nccl.conf "
-    # What `pip install --user` and uv install.
-    "~/.local/lib ~/.local/share/uv/python"
-)
-"""These are read-only."""
-DEVICES = (
-    "/sys /dev/null /dev/zero /dev/full /dev/random /dev/urandom /dev/tty /dev/log /dev/fuse /dev/hugepages "
-    "/dev/sgx* /dev/char "
-    # Accelerators, their networks and their daemons.
+    # Plain devices.
+    "/dev/null /dev/zero /dev/full /dev/random /dev/urandom /dev/tty /dev/log /dev/fuse /dev/hugepages "
+    "/dev/sgx* "
+    # Accelerators, their networks and their drivers' files.
     "/dev/nvidia* /dev/dri /dev/kfd /dev/dxg /dev/accel* /dev/neuron* /dev/tenstorrent /dev/davinci* "
     "/dev/vfio /dev/infiniband /dev/gdrdrv /dev/cxi* /dev/knem /dev/xpmem /dev/shm/cuda.shm.* "
-    "/run/nvidia* /tmp/nvidia-mps"
-)
-CACHES = (
+    "/run/nvidia* /tmp/nvidia-mps /etc/nvidia* /etc/nccl.conf /etc/cufile.json /etc/libibverbs.d /etc/rdma "
+    "/etc/OpenCL /etc/vulkan /etc/glvnd /opt/rocm* /opt/amdgpu /opt/amazon /opt/aws/neuron "
+    "/opt/cuda /dev/char /etc/ucx /etc/openmpi ~/.nccl.conf "
+    # Where libraries keep the models that they have fetched and the kernels that they have compiled.
     "~/.cache/huggingface ~/.cache/torch* ~/.cache/vllm ~/.cache/sglang ~/.cache/flashinfer "
-    "~/.cache/llama.cpp ~/.triton ~/.nv ~/nltk_data ~/.local/share/uv/tools ~/.cache/uv"
+    "~/.cache/llama.cpp ~/.triton ~/.nv ~/nltk_data "
+    # What `pip install --user` and uv install.
+    "~/.local/lib ~/.local/share/uv/python ~/.local/share/uv/tools ~/.cache/uv"
 )
-"""Where libraries keep what they have fetched or compiled. A server's changes to these are its own."""
 LINKS = ("/var/run", "/etc/mtab")
 """These are kept as links, and show nothing by themselves. Docker's and NVIDIA's clients look in /var/run."""
 SYSTEM_PREFIXES = ("/usr", "/usr/local", "~/.local")

@@ -10,7 +10,6 @@ import os
 import stat
 
 from weightline.agent.launcher import mounting, wrappers
-from weightline.agent.launcher.access import Access
 from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
 from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
 from weightline.agent.launcher.mount_table import COVER, mounts, within
@@ -21,7 +20,6 @@ STAGE = "/proc/sys"
 _PROC = "/proc/sys/proc"
 _ASIDE = "/proc/sys/proc/sys"
 """Where a copy is made read-only before the server gets it. No mount here reaches the server."""
-_FILE_ASIDE = "/proc/sys/proc/version"
 _OWN_MEMORY = "/proc"
 """The file system of the private folders. It is out of sight once /proc is mounted."""
 _BYTES_PER_FILE = 16 * 1024
@@ -37,9 +35,9 @@ _DEVICE_LINKS = {"/dev/ptmx": "pts/ptmx", "/dev/fd": "/proc/self/fd"} | {
 _unmounting = _thread.allocate_lock()
 """A place can have two mounts, and a path names whichever is on top."""
 
-Upkeep = tuple[dict[str, bool], dict[str, str], list[str]]
-"""Whether each single file that is shown is read-only, where each copy is mounted besides under MODELS, and
-the mounts that are writable at STAGE and must not be for the server.
+Upkeep = tuple[list[str], dict[str, str], list[str]]
+"""The single files that are shown, where each copy is mounted besides under MODELS, and the mounts that are
+writable at STAGE and must not be for the server.
 """
 
 
@@ -88,7 +86,6 @@ class Builder:
                 self._mount_empty(path, "narrowed")
             else:
                 self._give_private(path)
-        self._restrict()
         twins = {}
         for paths, target, writable in self._exposure.binds:
             if within(target, self._exposure.store):
@@ -98,7 +95,7 @@ class Builder:
         mount("proc", self._make_folder("/proc"), "proc", NOSUID | NODEV | NOEXEC)
         mount(None, f"{STAGE}/proc", None, mounting.PRIVATE)
         files = [path for path, is_folder in allowed.shown.items() if not is_folder]
-        return {path: allowed.access_to(path) != Access.SHARED for path in files}, twins, self._sealed
+        return files, twins, self._sealed
 
     def _make_folder(self, path: str) -> str:
         if path.rstrip("/") not in self._made:
@@ -131,41 +128,6 @@ class Builder:
         except (FileNotFoundError, PermissionError):
             # Its owner has just deleted it, or the server could not have used it either.
             (os.rmdir if is_folder else os.unlink)(target)
-
-    def _restrict(self) -> None:
-        """Makes a mount of each folder at which the access changes, and then applies it to every mount."""
-        allowed = self._allowed
-        for path in sorted(allowed.rules.keys() - allowed.shown.keys()):
-            if allowed.shows(path) and allowed.access_to(path) != allowed.access_to(os.path.dirname(path)):
-                mount(path, STAGE + path, None, BIND | REC)
-        for each in mounts():
-            path = each.point.removeprefix(STAGE)
-            if path != each.point and allowed.shows(path) and allowed.access_to(path) != Access.SHARED:
-                try:
-                    mounting.make_read_only(each.point, each.flags)
-                except OSError as error:
-                    if error.errno not in (errno.ENOENT, errno.EINVAL, errno.EACCES):
-                        raise  # These mean that no path leads to that mount.
-        for path in sorted(filter(allowed.shows, {*allowed.shown, *allowed.rules})):
-            if allowed.access_to(path) == Access.OWN_CHANGES and os.path.isdir(path):
-                self._keep_changes_private(path)
-
-    def _keep_changes_private(self, path: str) -> None:
-        os.makedirs(changes := f"{STAGE}{_OWN_MEMORY}/changes{path}/upper")
-        os.mkdir(work := f"{changes}-work")
-        # By descriptor, since the options cannot hold every path.
-        layers = [open_folder((each,)) for each in (path, changes, work)]
-        options = "lowerdir={},upperdir={},workdir={}".format(*(f"/proc/self/fd/{each}" for each in layers))
-        try:
-            mount("private", STAGE + path, "overlay", NOSUID | NODEV, options)
-        except OSError:
-            return  # It stays read-only, as for an ordinary user before Linux 5.11.
-        finally:
-            for layer in layers:
-                os.close(layer)
-        for below in sorted(self._allowed.rules):
-            if within(below, path) and self._allowed.access_to(below) == Access.SHARED:
-                mount(below, STAGE + below, None, BIND | REC)
 
     def _bind(self, paths: tuple[str, ...], target: str, writable: bool) -> None:
         os.close(_bind(paths, self._make_folder(target), writable))
@@ -233,17 +195,17 @@ def detach(name: str, folder: str, twin: str | None) -> None:
         os.rmdir(place)
 
 
-def show_again(files: dict[str, bool]) -> None:
+def show_again(files: list[str]) -> None:
     """A mount stays with its file, such as /etc/resolv.conf, which the machine may replace or delete."""
-    for path, is_read_only in files.items():
+    for path in files:
         if (identity := _identity(path)) != (before := _identity(STAGE + path)):
             try:
-                _show_again(path, before is not None, identity is not None, is_read_only)
+                _show_again(path, before is not None, identity is not None)
             except OSError:
                 continue  # The next look tries again.
 
 
-def _show_again(path: str, was_there: bool, is_there: bool, is_read_only: bool) -> None:
+def _show_again(path: str, was_there: bool, is_there: bool) -> None:
     """Only ever a single file, and by no link: neither the machine nor the server may lead it elsewhere."""
     if os.path.realpath(target := STAGE + path) != target:
         return
@@ -253,13 +215,7 @@ def _show_again(path: str, was_there: bool, is_there: bool, is_read_only: bool) 
     if is_there and os.path.realpath(path) == path and not os.path.isdir(path):
         os.mknod(target)
         try:
-            mount(path, _FILE_ASIDE, None, BIND)
-            try:
-                if is_read_only:
-                    mounting.make_read_only(_FILE_ASIDE)
-                mount(_FILE_ASIDE, target, None, BIND)
-            finally:
-                mounting.detach(_FILE_ASIDE)
+            mount(path, target, None, BIND)
         except OSError:
             os.unlink(target)
 

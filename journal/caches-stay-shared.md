@@ -1,0 +1,26 @@
+# Caches and installations stay shared
+
+**Problem.** All that a server sees is as writable as on the machine. In an independent test, by a model, one team's server left a module in `~/.cache/huggingface`, and another team's server imported it.
+
+**What failed.** We mounted the system and installations read-only, and put an overlay on each cache in `HOME`, whose changes went to the server's memory. That stopped the module. A second independent test, by a model, then found five faults in plain use, each in 2 of 2 runs and none in 0.7.0:
+
+| Fault | Cause |
+|---|---|
+| A server read a mix of old and new files after the machine had updated a cache | An overlay remembers the names that it has looked up. The kernel leaves changes to a lower layer undefined |
+| It read the old files beneath a disk that was mounted in a cache | A lower layer has none of the mounts below it |
+| What it wrote and synced in an exposed `~/.cache` vanished | The cache's own rule outranked the operator's rule above it |
+| A server that gave up root could not write to its own cache | An overlay's root takes the owner of the upper folder |
+| A runtime started only once, since its output in `/opt/app/var` then turned read-only | Paths were sorted into code and data by their names |
+
+| Option | Verdict |
+|---|---|
+| Mend each fault | The middle three can be mended. The first is inherent in an overlay on a live folder, and the last in guessing what is code |
+| Read-only caches | Libraries lock and compile there. Not tried |
+| Leave the caches out | It hides models that were fetched ahead. Not tried |
+| Copy the caches at each launch | They hold whole models, and a copy misses later updates too. Not tried |
+| Keep only the system read-only | Outputs are named under `/usr/local` too, and the caches would stay open. Not tried |
+| **Undo the change** | Chosen |
+
+**Why.** The old bug needs servers that load code from a place where another has left different code. The new ones gave wrong bytes and lost synced writes to a single server that did nothing unusual.
+
+**What remains.** One server can still leave code that later ones run. A runtime avoids the shared caches with `HOME = "{cache_dir}"`. A sound fix needs the runtime to say what it writes, so that nothing is guessed. `tests/contract/agent/test_lasting_changes.py` has the open bug as two expected failures, and a test for each of the five faults.
