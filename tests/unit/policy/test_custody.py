@@ -465,6 +465,25 @@ def test_a_rescue_does_not_wait_for_a_plain_warm():
     assert cluster.nodes["m1"].agent.state._guidance.wants.fetch == ("old:1",)
 
 
+@pytest.mark.parametrize(("holder", "machines"), [("m0", 2), ("m0", 5), ("m1", 3)])
+def test_a_known_loss_has_the_links_before_a_copy_that_is_only_stranded(holder, machines):
+    cluster = holding(1, machines)
+    cluster.cache("other:1", holder)
+    leavers = tuple(sorted({"m0", holder}))
+    staying = [node for name, node in cluster.nodes.items() if name not in leavers]
+    for node in staying:
+        node.is_hung = True  # So that no fetch ends.
+
+    def fetched() -> set[str]:
+        cluster.run(1)
+        return {name for node in staying for name in node.agent.state._guidance.wants.fetch}
+
+    cluster.submit(commands.DrainBy(leavers, Deadline("spot", cluster.now + 60, 60)))
+    lost = min({"old", "other"} - {min(fetched()).removesuffix(":1")})
+    cluster.submit(commands.RecordDamage(f"{lost}:1", (), (Damage(f"w/{lost}", lost),)))
+    assert fetched() == fetched() == {f"{lost}:1"}
+
+
 def test_a_purged_versions_copies_leave_with_no_read_although_the_origin_is_away():
     cluster = holding(5)
     cluster.origin_is_away = True

@@ -129,12 +129,18 @@ class Requests:
         return bool(is_going and fleet.dependable) and not version.at_hand & fleet.dependable
 
     def _may_take_off(self, version: VersionState) -> bool:
-        """Whether a holder's link has room for it, beside the other copies that only such holders have."""
+        """Whether a holder's link has room for it, beside the other copies that only such holders have.
+
+        The rescue of a version that the origin has lost shares no link with it, even if that began later.
+        """
         fleet, index = self._fleet, self._index
         going = [each for each in index.in_flight if each.holders and not each.holders & fleet.dependable]
-        return bool(version.incoming) or any(
+        free = without(version.holders & fleet.alive, fleet.silent)
+        for each in filter(self._warmer.is_nearly_lost, going):
+            free = without(free, each.holders)
+        return bool(free and version.incoming) or any(
             sum(index.rates.fetch_s(each) for each in going if each.holders >> holder & 1) < _TAKING_OFF_S
-            for holder in members(without(version.holders & fleet.alive, fleet.silent))
+            for holder in members(free)
         )
 
     def steer(self, version: VersionState, now: float) -> bool:
@@ -258,6 +264,9 @@ class Requests:
             racks_used = racks_used if without(best, racks_used) else 0
             if host := warmer.fetch(version, without(best, racks_used), Purpose.OPERATOR, now, spared=spared):
                 racks_used |= fleet.having("rack", host.spec.rack)
+                if warmer.is_nearly_lost(version):
+                    stranded = filter(self._is_stranded, self._index.in_flight)
+                    self._index.dirty_versions |= dict.fromkeys(stranded)
             else:
                 fleet.rule_out_cramped((version,), best)
                 if ask and spared:

@@ -43,10 +43,22 @@ class Warmer:
         return idle & self._fleet.having("level", SITES_LEVEL) if version.whole else idle
 
     def able_to_rescue(self, version: VersionState, among: Mask) -> Mask:
-        """Machines that lack it. One with an idle link is best, but only another rescue is waited for."""
-        rescuing = reduce(or_, (each.incoming for each in self.index.in_flight if self._is_at_risk(each)), 0)
+        """Machines that lack it. One with an idle link is best, but only as urgent a rescue is waited for."""
+        urgent = (each for each in self.index.in_flight if self._holds_its_own(each, version))
+        rescuing = reduce(or_, (each.incoming for each in urgent), 0)
         able = without(among, version.holders | version.incoming | rescuing | self.stalled.get(version, 0))
         return shun(able, self.index.fetching)
+
+    def is_nearly_lost(self, version: VersionState) -> bool:
+        """Whether the origin has lost it, and no dependable machine has it."""
+        is_lost = bool(version.record and version.record.origin_broken)
+        return is_lost and not version.at_hand & self._fleet.dependable
+
+    def _holds_its_own(self, version: VersionState, rival: VersionState | None) -> bool:
+        """Whether copying it is a rescue that does not give way to the rival."""
+        if rival and self.is_nearly_lost(rival):
+            return self.is_nearly_lost(version)
+        return self._is_at_risk(version)
 
     def _is_at_risk(self, version: VersionState) -> bool:
         is_leaving = bool(version.holders & self._fleet.alive) and not version.at_hand & self._fleet.staying
@@ -97,7 +109,7 @@ class Warmer:
         if not offers or (best := min(offers, key=itemgetter(0)))[0] > worth:
             return None
         _, host, victims = best
-        self.make_way(host, now)
+        self.make_way(host, now, version)
         # Only the agent knows which copies it can give up safely. It takes no more than it needs.
         offered = self.values.evictable(host, now, asked, spared) if why is Purpose.OPERATOR else victims
         index.begin_fetch(host, version, why, now).victims = tuple(offered)
@@ -127,12 +139,12 @@ class Warmer:
             if stalled or slow or not version.startable:
                 self.call_off(fetch, now)
 
-    def make_way(self, host: MachineEntry, now: float) -> None:
-        """Gives the whole link to something more pressing, which nothing is to a rescue."""
+    def make_way(self, host: MachineEntry, now: float, rival: VersionState | None = None) -> None:
+        """Gives the whole link to something more pressing. A rescue yields only to a more urgent one."""
         for fetch in [
             f for f in host.fetches.values() if not f.is_awaited and f.purpose is not Purpose.ADOPTED
         ]:
-            if not (fetch.purpose is Purpose.OPERATOR and self._is_at_risk(fetch.version)):
+            if not (fetch.purpose is Purpose.OPERATOR and self._holds_its_own(fetch.version, rival)):
                 self.index.dirty_versions[fetch.version] = None
                 self.call_off(fetch, now)
 
