@@ -75,6 +75,7 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
             deadline=None,
             notice="",
             resumes=None,
+            dead_by_operator=False,  # It may have been mended since.
         )
         if name in forgotten:
             yield Deletion(Machine, name)

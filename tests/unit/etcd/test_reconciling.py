@@ -12,9 +12,11 @@ from tests.support.policy.scheduling import Fleet
 from weightline.controller.recovery import Recovery, _commands_for, _commands_to_flag, _findings_in
 from weightline.etcd.lasting import Enrolled, Lasting, Setting, facts_in
 from weightline.etcd.reconciling import Keys, Restoration, reconcile
+from weightline.policy.needs import refuse_new_purge
 from weightline.policy.state import CatalogState
 from weightline.records import commands
-from weightline.records.machines import Enrolment, Machine
+from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Damage, Version
 
 
@@ -40,6 +42,14 @@ def test_no_agent_is_held_to_a_lost_clusters_generation(lost_keys, generation) -
     """One that enrolled in the heir before the restore knows only an earlier one, and would be refused."""
     state = reopened(Machine("m0", SPEC, 7, "process", generation=5), lost_keys=lost_keys)
     assert state.machines["m0"].generation == generation
+
+
+def test_a_machine_that_only_the_backup_has_given_up_may_serve_any_version() -> None:
+    """It may have been mended since."""
+    dead = Machine("m0", SPEC, 7, "process", dead=True, dead_by_operator=True)
+    state = reopened(dead, Inventory("m0", 7, 1, (), ""), Version("m:1", manifest_of("m:1", w=1), 1, 0.0))
+    with pytest.raises(WeightlineError, match="m0 may serve it"):
+        refuse_new_purge(state, "m:1")
 
 
 def test_a_list_that_is_older_than_the_backup_says_nothing_of_its_deployments() -> None:
