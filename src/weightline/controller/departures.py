@@ -93,7 +93,7 @@ class Departures:
                         departure.returns, departure.vouched = departure.returns + 1, {}
 
     async def see_off(self, leads: Callable[[], bool], now: Callable[[], float]) -> None:
-        """Checks each custodian that has a deadline, unasked, while its copies could still be saved."""
+        """Checks each machine that has a deadline, unasked, while its last copies could still be saved."""
 
         async def check(name: str) -> None:
             with suppress(WeightlineError):
@@ -104,8 +104,10 @@ class Departures:
             state = self._catalog.state
             async with asyncio.TaskGroup() as tasks:
                 for name, machine in state.machines.items() if leads() else ():
-                    if machine.deadline and now() < machine.deadline.at and state.custody_on.get(name):
-                        tasks.create_task(check(name))
+                    if machine.deadline and now() < machine.deadline.at:
+                        inventory = state.inventories.get(name)
+                        if state.custody_on.get(name) or (inventory and inventory.latent):
+                            tasks.create_task(check(name))
 
     async def confirm(self, machines: Collection[str], drain: Drain | None = None) -> tuple[str, ...]:
         """Returns the holders that it relies on. It raises, with the cause `last_copy`, until all is safe.
@@ -232,9 +234,10 @@ class Departures:
     async def _risks_beyond_lists(self, leaving: frozenset[str], prover: Prover) -> dict[str, _Verdict]:
         """Looks at the origin for what no listed copy shows, and no machine that stays has."""
         state, unlisted = self._catalog.state, self._unlisted_on(leaving)
+        has = "does not answer, and may have fetched"
 
         async def check(name: str) -> _Verdict:
-            version, (machine, has) = state.holdable(name), unlisted[name]
+            version, machine = state.holdable(name), unlisted[name]
             is_elsewhere = any(each not in leaving and stays(state, each) for each in state.sources(name))
             if version is None or version.purged or version.barred or is_elsewhere:
                 return None
@@ -325,7 +328,7 @@ class Departures:
         state, held = self._catalog.state, dict[str, str]()
         for name in sorted(leaving):
             if inventory := at_stake_on(state, name):
-                held |= dict.fromkeys(inventory.held, name)
+                held |= dict.fromkeys((*inventory.held, *inventory.latent), name)
             if has_stake(state, name) and (report := self._reports.get(name)):
                 whole = (
                     w for w in report.work if w.phase is Phase.VERIFYING or w.done_bytes == w.total_bytes
@@ -333,18 +336,16 @@ class Departures:
                 held |= dict.fromkeys((*(report.remains or ()), *(work.version for work in whole)), name)
         return held
 
-    def _unlisted_on(self, leaving: Collection[str]) -> dict[str, tuple[str, str]]:
-        """What else may go with them, each with a machine and the words for how that has it.
+    def _unlisted_on(self, leaving: Collection[str]) -> dict[str, str]:
+        """What else may go with them, each with a machine.
 
         A machine that is not heard may have fetched any version since its last report.
         """
-        state, unlisted = self._catalog.state, dict[str, tuple[str, str]]()
+        state, unlisted = self._catalog.state, dict[str, str]()
         staked = [name for name in sorted(leaving) if has_stake(state, name)]
         if away := [name for name in staked if not (self._holders.is_heard(name) and name in self._reports)]:
             names = (each for v in state.versions.values() for each in part_names(v) or [v.name])
-            unlisted |= dict.fromkeys(names, (away[0], "does not answer, and may have fetched"))
-        for inventory in filter(None, map(state.inventories.get, staked)):
-            unlisted |= dict.fromkeys(inventory.latent, (inventory.name, "has, as a base and deltas,"))
+            unlisted |= dict.fromkeys(names, away[0])
         held = self._held_on(leaving)
         return {name: where for name, where in unlisted.items() if name not in held}
 

@@ -423,6 +423,18 @@ async def test_a_last_copy_counts_in_any_form_until_an_operator_gives_it_up(
     assert not state.machines
 
 
+@pytest.mark.parametrize("other", ["", "silent", "damaged"])
+async def test_a_base_and_delta_go_only_once_the_version_has_been_read_elsewhere(origin, fleet, other):
+    fleet.add("m0")
+    fleet.cache.write(replace(fleet.cache.state.inventories["m0"], latent=("m:1",)))
+    if other:
+        fleet.add("m1", "m:1", condition=other)
+    rot(origin.holding(WEIGHTS))
+    assert "the last copy of m:1" in (await fleet.refusal("m0")).message
+    fleet.add("m1", "m:1")
+    assert await fleet.departures.confirm(["m0"], fleet.drain) == ("m1",)
+
+
 async def test_a_machine_that_is_not_heard_may_have_fetched_whatever_the_origin_has_lost(origin, fleet):
     fleet.add("m0", condition="silent")
     assert await fleet.departures.confirm(["m0"]) == ()
