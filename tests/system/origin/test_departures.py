@@ -281,7 +281,7 @@ def test_rot_that_keeps_size_and_date_costs_no_last_copy(up, tmp_path):
         client.publish("m:1", write_folder(tmp_path / "m", {"w": WEIGHTS}), warm=1)
         publish(cluster, "new:1", 3_000_000, warm=0)
         eventually(lambda: list(client.copies(version="m:1")))
-        objects = (cluster.layout.disk("origin") / "objects").iterdir()
+        objects = (cluster.layout.disk("origin") / "objects").glob("v1,[df]*")
         rot(next(path for path in objects if path.read_bytes() == WEIGHTS))
         assert "no_disk_space" in weightline("start", "new:1", cluster=cluster).stderr
         eventually(lambda: client.get_version("m:1").origin_broken)
