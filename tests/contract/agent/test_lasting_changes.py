@@ -71,3 +71,21 @@ async def test_an_output_that_is_named_in_an_installation_is_writable_at_each_st
     script = write(home / "app/bin/serve", '#!/bin/sh\necho second >> "$1"\necho ready\nexec sleep 600')
     await output_of(home, {"command": [str(script), str(output)], "ready": {"stdout": "ready"}})
     assert output.read_text() == "first\nsecond\n"
+
+
+@needs_root
+@pytest.mark.parametrize("variable", ["HOME", "TMPDIR"])
+@pytest.mark.parametrize("shown_by", ["expose", "named"])
+def test_a_frozen_folder_refuses_a_new_file_that_it_could_not_keep(home, variable, shown_by):
+    (home / "output").mkdir()
+    exposure = {"expose": [], "secrets": [], "environment": {variable: str(home)}, shown_by: [str(home)]}
+    said = confined(home, 0, "touch usage output/usage 2>&1", **exposure).communicate()[0]
+    assert "Read-only file system" in said and (home / "output/usage").exists()
+
+
+@needs_root
+def test_libraries_can_begin_their_caches_in_a_frozen_home(home):
+    (home / ".triton").mkdir()
+    script = "mkdir -p .cache/vllm .triton/cache && echo made"
+    assert confined(home, 0, script, environment={"HOME": str(home)}).communicate()[0] == "made\n"
+    assert (home / ".triton/cache").exists() and not (home / ".cache").exists()

@@ -34,6 +34,8 @@ SYSTEM = (
     # What `pip install --user` and uv install.
     "~/.local/lib ~/.local/share/uv/python ~/.local/share/uv/tools ~/.cache/uv"
 )
+HOME_CACHES = (".cache", ".triton", ".nv")
+"""Libraries fail if they cannot make these, so a frozen HOME that lacks one gets a private one."""
 LINKS = ("/var/run", "/etc/mtab")
 """These are kept as links, and show nothing by themselves. Docker's and NVIDIA's clients look in /var/run."""
 SYSTEM_PREFIXES = ("/usr", "/usr/local", "~/.local")

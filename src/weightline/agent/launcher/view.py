@@ -14,6 +14,7 @@ from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
 from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
 from weightline.agent.launcher.mount_table import COVER, mounts, within
 from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, REC, SHARED, mount
+from weightline.agent.launcher.system_paths import HOME_CACHES
 
 STAGE = "/proc/sys"
 """Every machine has this folder, it lies on no disk, and nothing in it is ever shown."""
@@ -52,11 +53,16 @@ class Builder:
         self._private_copy = private_copy
         self._allowed = allowed = AllowList(exposure, environment)
         self._store = allowed.real(exposure.store)
-        usual = *TEMPORARY, environment.get("TMPDIR", ""), environment.get("HOME", "")
+        home = environment.get("HOME", "")
+        usual = *TEMPORARY, environment.get("TMPDIR", ""), home
         folders = {allowed.real(path) for path in usual if path.startswith("/")}
+        # These are exposed, so a new file there must be refused, or it would be lost with the server.
+        frozen = allowed.narrowed - {*map(allowed.real, TEMPORARY)}
+        if home.startswith("/") and (home := allowed.real(home)) in frozen:
+            folders |= {path for name in HOME_CACHES if not os.path.lexists(path := f"{home}/{name}")}
         self._private = {
             path
-            for path in folders
+            for path in folders - frozen
             if not (allowed.shows(path) or allowed.hides(path) or within(SERVER_HOME, path))
             and not (within(path, SERVER_HOME) or within(path, "/proc"))
         }
