@@ -197,7 +197,11 @@ def uncache(path: str) -> None:
     It opens the file as a writer, and so waits until an earlier agent's mapper has unlocked its pages.
     Pages that another program maps cannot be dropped, so those are written again. Raises OSError.
     """
-    with open(os.open(path, os.O_RDWR | os.O_NOFOLLOW), "r+b", buffering=0) as file:
+    try:
+        descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW)
+    except FileNotFoundError:
+        return  # It has no pages.
+    with open(descriptor, "r+b", buffering=0) as file:
         # A write that failed earlier must not fail the repair too. Its pages go now.
         with suppress(OSError):
             kernel.check_write_back(file.fileno())
