@@ -186,6 +186,11 @@ class Deployment(Wish, tag="deployment"):
             del releases[releases.index(self.last_good) :]
         return spec.whole.ranked_as(self.spec) in (*releases, self.last_good)
 
+    def accounts_for(self, spec: StartSpec) -> bool:
+        """Whether a server of it is no sign of a lost write. One of an earlier release may still drain."""
+        earlier = [release.spec for release in self.history] if self.is_vouched_for else []
+        return self.may_run(spec) or spec.whole.ranked_as(self.spec) in earlier
+
     @property
     def target(self) -> StartSpec:
         """The release that is to make up the count."""

@@ -270,3 +270,42 @@ def test_a_deletion_becomes_a_lasting_fact_and_a_record_that_a_restore_drops_doe
     fleet.submit(commands.DeleteDeployment("chat"))
     assert dict(_settings_in([gone, (None, fleet.catalog.deleted_deployments)], seen))
     assert not dict(_settings_in([gone], seen))
+
+
+def roll_back_with_a_long_drain(fleet: Restores) -> None:
+    fleet.change(drain_s=90)
+    assert fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), move="rollback")) is None
+    fleet.run(15)
+
+
+@either_agents
+@either_facts
+@pytest.mark.parametrize("after_s", [0, 5])
+def test_a_count_does_not_prefer_the_servers_that_were_draining(old_agents, with_facts, after_s):
+    fleet = serving(2, old_agents=old_agents)
+    backup = fleet.back_up()
+    fleet.change(version="a:2")
+    roll_back_with_a_long_drain(fleet)
+    before = fleet.servers()
+    assert fleet.versions() == ["a:1"] * 2 + ["a:2"] * 2
+    fleet.restore(backup, with_facts)
+    fleet.run(after_s)
+    fleet.change(replicas=2, drain_s=0)
+    # With no wish, nothing says which of the two releases is meant.
+    assert fleet.servers() == {id: each for id, each in before.items() if old_agents or each == "a:1"}
+    fleet.change(replicas=0)
+    assert not fleet.servers()
+
+
+@either_facts
+def test_a_server_that_was_draining_costs_no_canary_its_limit(with_facts):
+    fleet = serving(3)
+    backup = fleet.back_up()
+    fleet.change(version="a:2", canary=1)
+    roll_back_with_a_long_drain(fleet)
+    fleet.change(version="a:3", canary=1)
+    assert "a:2" in fleet.versions()
+    fleet.restore(backup, with_facts)
+    fleet.run(5)
+    fleet.change(version="a:3", replicas=3, drain_s=0)
+    assert fleet.versions() == ["a:1"] * 2 + ["a:3"]

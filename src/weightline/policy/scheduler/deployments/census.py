@@ -73,6 +73,9 @@ class Census:
                 self.absent.append(start)
             else:
                 (self.current if self._is_wanted(start) else self.old).append(start)
+        placed = (start for start in self.current if start.state is not State.QUEUED)
+        found = [start.spec.ranked_as(plan.new) for start in placed] if deployment.stale else []
+        self._is_undecided = deployment.replicas > 0 and any(spec != found[0] for spec in found)
         if plan.is_partial and len(self.current) > plan.wanted:
             # The good release takes the surplus over, so it goes only as that comes to serve.
             by_worth = self.current_by_worth()
@@ -109,8 +112,9 @@ class Census:
         """Whether the replica must be left running because the deployment's count came from a backup.
 
         Such a count may be out of date, so it must not scale down what serves today.
+        Nor may any count choose among releases, while nothing says which of them is meant.
         """
-        holds_count = self.plan.holds and "replicas" not in self._deployment.named
+        holds_count = self.plan.holds and (self._is_undecided or "replicas" not in self._deployment.named)
         return holds_count and start.state is not State.QUEUED and start.name not in self._guessed
 
     def is_drained(self, start: Start) -> bool:

@@ -58,7 +58,7 @@ def reviewed(context: Context, deployment: Deployment) -> Deployment:
     replicas, found = cache.state.starts_of_deployment[deployment.name], _found(cache, deployment)
     share = None if deployment.is_vouched_for else 1 if deployment.halted else deployment.canary
     has_spread = share is not None and found.count(deployment.spec) > share
-    stale = deployment.stale or has_spread or not all(map(deployment.may_run, found))
+    stale = deployment.stale or has_spread or not all(map(deployment.accounts_for, found))
     guessed = tuple(name for name in deployment.guessed if name in replicas)
     for start in [replicas[name] for name in guessed]:
         if (stale or not deployment.may_run(start.spec)) and start.state is not State.STOPPING:
