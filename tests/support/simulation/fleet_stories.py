@@ -235,3 +235,20 @@ async def a_retired_name_that_only_the_controllers_remember_is_not_saved_again(w
     await alone.restore(backup)
     await asyncio.sleep(5)
     assert await _cause_of(world.save(alone, "m:1", b"other")) == "version_retired"
+
+
+@story
+async def what_a_guest_revoked_spares_the_fleets_token_once_it_is_trusted(world: SharedNames) -> None:
+    a, guest = await _sites(world, "ag")
+    await guest.call(
+        lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("own")), None)
+    )
+    await guest.call(lambda api: tokens.revoke_token(api, "ci", None))
+    await guest.call(lambda api: tokens.revoke_all_tokens(api, None))
+    await a.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    await world.fleet.remove("g", by="a")
+    await asyncio.sleep(5)
+    await world.fleet.join(guest, await world.fleet.invite("a", "g"))
+    await asyncio.sleep(10)
+    for site in (a, guest):
+        assert [site.state.tokens[hash_of(each)].revoked for each in ("own", "ci")] == [True, False]

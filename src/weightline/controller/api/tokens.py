@@ -108,10 +108,13 @@ async def _announce(api: Api, tokens: list[NamedToken]) -> tuple[str, ...]:
 
 
 def _scope(api: Api) -> str:
-    """A fleet has the id of its founder, whose earlier tokens and revocations are therefore the fleet's."""
+    """A fleet has the id of its founder, whose earlier tokens and revocations are therefore the fleet's.
+
+    A guest or a removed site exchanges no tokens with the fleet, so it has a scope of its own.
+    """
     if (site := api.core.sites.me) is None:
         return api.core.catalog.cluster
-    return seat_of(site) if site.removed else site.fleet
+    return seat_of(site) if site.removed or site.guest else site.fleet
 
 
 def _order(token: NamedToken) -> str:
