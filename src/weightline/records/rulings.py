@@ -95,15 +95,17 @@ def with_revocations(facts: Sequence[Fact], known: Mapping[str, NamedToken]) -> 
     """Adds that each token, known or among them, is revoked if it was made unaware of a revocation."""
     if not (heard := {f.name: f.merged(known.get(f.name)) for f in facts if isinstance(f, NamedToken)}):
         return facts
-    tokens, revoked_at = list({**known, **heard}.values()), defaultdict[tuple[str, bool], float](float)
+    tokens = list({**known, **heard}.values())
+    revoked_at, timed_at = defaultdict[str, float](float), defaultdict[str, float](float)
     revocations = defaultdict[str, list[Revocation]](list)
     for revocation in latest_of(each for token in tokens for each in token.revocations):
         revocations[revocation.principal].append(revocation)
-    for token in sorted(tokens, key=lambda token: token.revoked_at):
-        revoked_at[token.principal, bool(token.revocations)] = token.revoked_at
+    for token in tokens:
+        timed_at[token.principal] = max(timed_at[token.principal], token.revoked_by_clock_at)
+        revoked_at[token.principal] = max(revoked_at[token.principal], token.revoked_at)
     for token in (token for token in tokens if not token.revoked):
         # Where 0.7.0 has made either the token or the revocation, only their times are on record.
-        at = max(revoked_at[token.principal, False], revoked_at[token.principal, token.scope is None])
+        at = max(timed_at[token.principal], revoked_at[token.principal] if token.scope is None else 0.0)
         concerning = (*revocations[token.principal], *revocations[EVERY_TOKEN])
         if token.made_at < at or any(map(token.is_ended_by, concerning)):
             heard[token.name] = replace(token, revoked=True)

@@ -80,13 +80,23 @@ class NamedToken(Data, tag="token"):
     seen: Revocations = ()
     """Those that were known when it was made, and so do not end it."""
     revocations: Revocations = ()
+    timed_at: float = 0.0
+    """Keeps `revoked_by_clock_at` once the record has `revocations` too."""
+
+    @property
+    def revoked_by_clock_at(self) -> float:
+        """When 0.7.0 last revoked its principal. Nothing else is on record of such a revocation."""
+        return self.timed_at if self.revocations else self.revoked_at
 
     def merged(self, other: "NamedToken | None") -> "NamedToken":
         both = self, other or self
         later = max(both, key=lambda token: (token.revoked, token.revoked_at, -token.made_at))
         fuller = max(both, key=lambda token: (token.scope is not None, token.scope, token.seen))
         revocations = latest_of(each for token in both for each in token.revocations)
-        return replace(later, scope=fuller.scope, seen=fuller.seen, revocations=revocations)
+        timed_at = max(token.revoked_by_clock_at for token in both) if revocations else 0.0
+        return replace(
+            later, scope=fuller.scope, seen=fuller.seen, revocations=revocations, timed_at=timed_at
+        )
 
     def is_ended_by(self, revocation: Revocation) -> bool:
         """Of two calls that were made apart, nothing shows which came first, so the revocation wins."""

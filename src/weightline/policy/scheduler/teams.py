@@ -72,7 +72,11 @@ def revoke_token(cache: SchedulerCache, command: RevokeToken) -> None:
     for token in tokens:
         if not token.revoked or token is tokens[-1]:
             at, revocations = max(cache.now, token.revoked_at), latest_of((*token.revocations, revocation))
-            cache.write(replace(token, revoked=True, revoked_at=at, revocations=revocations))
+            # A controller of 0.7.0 names no scope, so its revocation goes by the clocks.
+            timed_at = token.revoked_by_clock_at if command.scope else at
+            cache.write(
+                replace(token, revoked=True, revoked_at=at, revocations=revocations, timed_at=timed_at)
+            )
 
 
 def _called(cache: SchedulerCache, principal: str) -> list[NamedToken]:

@@ -1,6 +1,7 @@
 """A revocation ends each token of its name that was made unaware of it, whatever the clocks say."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.policy.queueing import QueueFleet
 from tests.support.policy.scheduling import Fleet
@@ -45,6 +46,24 @@ def test_it_ends_a_token_that_its_site_had_yet_to_hear_of(rotator_tells_first, s
     make(rotator, "by a clock that is behind", scope=scope)
     tell(rotator, revoker)
     assert valid(revoker.catalog) == valid(rotator.catalog) == {"unrelated", "by a clock that is behind"}
+
+
+@pytest.mark.parametrize("leader_is_upgraded", [False, True])
+def test_one_by_the_last_release_ends_a_rotated_token_after_the_upgrade(leader_is_upgraded):
+    rotator, revoker = QueueFleet(1), QueueFleet(1)
+    make(rotator, "old", scope=None)
+    tell(rotator, revoker)
+    rotator.submit(RevokeToken("ci", "fleet", "rotator"))
+    make(rotator, "new")
+    revoker.run(60)
+    stored = replace(revoker.catalog.tokens["old"], revoked=True, revoked_at=revoker.now)
+    revoker.submit(RevokeToken("ci") if leader_is_upgraded else HearRulings((), facts=(stored,)))
+    tell(rotator, revoker)
+    tell(revoker, rotator)
+    assert not valid(revoker.catalog) and not valid(rotator.catalog)
+    make(rotator, "afterwards")
+    tell(rotator, revoker)
+    assert valid(revoker.catalog) == {"afterwards"}
 
 
 def test_it_spares_a_namesake_in_a_fleet_that_its_cluster_joins_later():
