@@ -18,7 +18,7 @@ only so that it could publish. And a token that a restore had lost kept its pass
 | Short passes | A client keeps one pass for a whole upload, which can take hours |
 | A pass names its generation, and a restore ends all earlier ones | It breaks valid publishers' uploads, and an origin of 0.7.0 cannot parse it |
 | Note each holder at the origin, and revoke those that are unknown | A lost token can come back from another site or a later backup, and would stay locked out |
-| The same, but only suspend it until its next pass is given | Chosen |
+| The same, but only suspend it until the token is known again | Chosen. A site first asks the others for a named token |
 
 Only the chosen options were built, and their cost was not measured. It is one round trip to the origin for each publish with
 a pass, and one listing a minute by each controller.

@@ -9,12 +9,20 @@ import logging
 from typing import TYPE_CHECKING
 
 from weightline.controller.origin_tokens import COMPARE_EVERY_S, RETRY_S
-from weightline.origin.passes import SUSPENDED, holder_of, holders_folder, suspension_key
+from weightline.origin.passes import (
+    SUSPENDED,
+    holder_of,
+    holders_folder,
+    named_holders_folder,
+    suspension_key,
+)
 from weightline.origin.tasks import in_parallel, together
 from weightline.records.teams import hash_of
 
 if TYPE_CHECKING:
     from weightline.controller.core import Core
+
+COMPARE_AGAIN_S = 5.0
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +33,8 @@ async def give_pass(core: "Core", token_hash: str, expires_at: float | None) -> 
     await core.barrier()
     if core.recovery.is_drill or not (sealed := core.origin_tokens.pass_for(holder, expires_at, core.now())):
         return None
-    note = f"{holders_folder(core.catalog.cluster)}/{holder}"
+    folder_of = named_holders_folder if token_hash in core.catalog.state.tokens else holders_folder
+    note = f"{folder_of(core.catalog.cluster)}/{holder}"
     await together(bucket.put(note, b""), bucket.delete(suspension_key(holder)))
     return sealed
 
@@ -37,19 +46,35 @@ async def keep_suspending_lost_holders(core: "Core") -> None:
         if not core.catalog.loaded or core.recovery.is_drill or core.names.is_guest:
             continue
         try:
-            now = core.catalog.generation, core.recovery.saver_ids(), core.tokens.admin_tokens()
+            tokens = core.tokens.admin_tokens(), len(core.catalog.state.tokens)
+            now = core.catalog.generation, core.recovery.saver_ids(), tokens
             if now != done or core.monotonic() >= due_at:
-                await _suspend_lost_holders(core)
-                done, due_at = now, core.monotonic() + COMPARE_EVERY_S
+                rest_s = COMPARE_EVERY_S if await review_holders(core) else COMPARE_AGAIN_S
+                done, due_at = now, core.monotonic() + rest_s
         except Exception as error:  # Nothing that the origin answers may stop the controller.
             log.debug("cannot compare the origin's passes with the tokens yet: %r", error)
 
 
-async def _suspend_lost_holders(core: "Core") -> None:
-    bucket, clusters = core.origin.bucket, filter(None, core.recovery.saver_ids())
-    notes = await in_parallel(bucket.sizes, [*map(holders_folder, clusters)])
-    if holders := {key.rpartition("/")[2] for keys in notes for key in keys}:
-        await core.barrier()
+async def review_holders(core: "Core") -> bool:
+    """Also lifts the suspensions of tokens that have come back. False if other sites have yet to be heard."""
+
+    def lost_among(holders: set[str]) -> set[str]:
         known = (*core.catalog.state.tokens, *map(hash_of, core.tokens.admin_tokens()))
-        if lost := set(map(suspension_key, holders.difference(map(holder_of, known)))):
-            await in_parallel(lambda key: bucket.put(key, b""), lost - (await bucket.sizes(SUSPENDED)).keys())
+        return set(map(suspension_key, holders.difference(map(holder_of, known)))) - suspended
+
+    bucket, clusters = core.origin.bucket, [*filter(None, core.recovery.saver_ids())]
+    listings = await in_parallel(bucket.sizes, [*map(holders_folder, clusters)])
+    if not (notes := [key.rpartition("/") for keys in listings for key in keys]):
+        return True
+    holders = {holder for _, _, holder in notes}
+    named = {holder for folder, _, holder in notes if folder in map(named_holders_folder, clusters)}
+    suspended = set(await bucket.sizes(SUSPENDED))
+    await core.barrier()
+    valid = named.intersection(holder_of(t.name) for t in core.catalog.state.tokens.values() if not t.revoked)
+    await in_parallel(bucket.delete, suspended.intersection(map(suspension_key, valid)))
+    await in_parallel(lambda key: bucket.put(key, b""), lost_among(holders - named))
+    # A named token that a restore has lost is still valid if another site has it.
+    if lost_among(named) and not await core.names.hear_surely():
+        return False
+    await in_parallel(lambda key: bucket.put(key, b""), lost_among(named))
+    return True

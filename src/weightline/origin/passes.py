@@ -26,6 +26,11 @@ def holders_folder(cluster: str) -> str:
     return f"{layout.FORMAT}/passes/{cluster}"
 
 
+def named_holders_folder(cluster: str) -> str:
+    """The part of that folder for named tokens, which other sites may know too."""
+    return f"{holders_folder(cluster)}/named"
+
+
 def suspension_key(holder: str) -> str:
     """Unlike a revocation it is lifted, since a lost token may come back from another site or backup."""
     return f"{SUSPENDED}/{holder}"

@@ -88,6 +88,7 @@ class SharedNames:
         self.registrar = Registrar(sites, origin.bucket)
         self.quorum = Quorum(sites, hearsay)
         self.hear_all = hearsay.hear_all
+        self.hear_surely = hearsay.hear_surely
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
         self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
         self._ancestry = Ancestry(lambda: self._catalog.state, self._make_known)

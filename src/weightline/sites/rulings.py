@@ -90,6 +90,12 @@ class Hearsay:
             async with asyncio.timeout(FIRST_WAIT_S):
                 await asyncio.gather(*map(self.compare, self._peers()))
 
+    async def hear_surely(self) -> bool:
+        """Like `hear_all`, but it waits. False if a comparison fails, or if this site is cut off."""
+        if peers := self._peers():
+            return all(await asyncio.gather(*map(self.compare, peers)))
+        return not (shares_names(self._sites) and nearest_trusted(self._sites))
+
     def _peers(self) -> list[str]:
         sites = self._sites
         return list(filter(sites.is_reachable, nearest_trusted(sites))) if shares_names(sites) else []

@@ -15,7 +15,9 @@ from weightline.controller.api import versions as calls
 from weightline.controller.api.context import Api
 from weightline.controller.api.sites import join_sites
 from weightline.controller.api.viewer import Viewer
+from weightline.controller.pass_holders import give_pass, review_holders
 from weightline.origin import layout
+from weightline.origin.passes import holder_of, suspension_key
 from weightline.records import commands
 from weightline.records.reasons import WeightlineError
 from weightline.records.site_views import JoinBody
@@ -252,3 +254,29 @@ async def what_a_guest_revoked_spares_the_fleets_token_once_it_is_trusted(world:
     await asyncio.sleep(10)
     for site in (a, guest):
         assert [site.state.tokens[hash_of(each)].revoked for each in ("own", "ci")] == [True, False]
+
+
+@story
+async def a_restore_suspends_no_pass_of_a_token_that_another_site_has(world: SharedNames) -> None:
+    async def give_passes(api: Api) -> None:
+        api.core.origin_tokens.pass_for = lambda *_: "sealed"
+        for secret in keys:
+            await give_pass(api.core, hash_of(secret), None)
+
+    async def suspended(api: Api) -> list[str]:
+        api.core.tokens = SimpleNamespace(admin_tokens=tuple)
+        await review_holders(api.core)
+        return [secret for secret, key in keys.items() if key in world.store.objects]
+
+    keys = {secret: suspension_key(holder_of(hash_of(secret))) for secret in ("ci", "once in the file")}
+    a, b = await _sites(world, "ab")
+    backup = await b.back_up()
+    await a.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    await b.call(give_passes)
+    world.fleet.cut("b", origin=False)
+    await _lose_everything(b, backup)
+    assert not b.state.tokens and await b.call(suspended) == ["once in the file"]
+    world.store.objects[keys["ci"]] = b""
+    world.fleet.heal()
+    await asyncio.sleep(30)
+    assert await b.call(suspended) == ["once in the file"]
