@@ -27,6 +27,7 @@ only a cut has this effect.
 | **Commit at once, and answer 503 until the origin has it** | Chosen |
 
 A guest has no access to the origin, so any trusted site writes its list there. Keeping it in that site's catalog would have tied it to one site, and to that site's own restores.
+While every trusted site runs 0.7.0, none can. The guest then acknowledges from its own disks, as 0.7.0 did, since its operator cannot upgrade another party's site.
 
 `drain`, `declare-dead`, `warm --keep` and `site set` are not promised to outlast a restore, so they still wait for 2 s at most.
 

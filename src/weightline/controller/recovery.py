@@ -75,6 +75,7 @@ class Recovery:
         self._uploading = Chore(_SAVE_EVERY_S, _ORIGIN_RETRY_S)
         self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = self._upload_problem = ""
+        self._has_no_keeper = False
         origin.bucket.check_writable = lambda: self.refuse_in_drill("write to the origin")
 
     async def run(self) -> None:
@@ -153,13 +154,14 @@ class Recovery:
         """Call it between a commit and its acknowledgement, so that a restore repeats what was acknowledged.
 
         It raises unless the facts are at the origin, where the loss of every controller's disk spares them.
+        A guest whose trusted sites all run 0.7.0 has only its disks, and uploads once one is upgraded.
         """
         with suppress(TimeoutError):
             async with asyncio.timeout(_SECURE_S):
                 await self._saving.turn()
                 for earlier in range(_SECURE_TRIES):
                     await asyncio.sleep(earlier * RETRY_S)
-                    if await self._uploading.turn():
+                    if await self._uploading.turn() or self._has_no_keeper:
                         return
         message = (
             "this is in force, but a restore could undo it until the origin has a record of it "
@@ -357,6 +359,7 @@ class Recovery:
         except WeightlineError as error:
             log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
             self._upload_problem = str(error)
+            self._has_no_keeper = error.reason.cause == "upgrade_unfinished"
             return False
         return True
 

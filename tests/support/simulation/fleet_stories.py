@@ -15,6 +15,7 @@ from weightline.controller.api import versions as calls
 from weightline.controller.api.context import Api
 from weightline.controller.api.sites import join_sites
 from weightline.controller.api.viewer import Viewer
+from weightline.controller.lasting_lists import KEEP
 from weightline.controller.pass_holders import give_pass, review_holders
 from weightline.origin import layout
 from weightline.origin.passes import holder_of, suspension_key
@@ -280,3 +281,21 @@ async def a_restore_suspends_no_pass_of_a_token_that_another_site_has(world: Sha
     world.fleet.heal()
     await asyncio.sleep(30)
     assert await b.call(suspended) == ["once in the file"]
+
+
+@story
+async def a_guest_forgets_before_any_trusted_site_can_keep_its_list(world: SharedNames) -> None:
+    a, guest = await _sites(world, "ag")
+    await guest.submit(commands.EnrolMachine("m0", "key"))
+    backup, tables = (
+        await guest.back_up(),
+        [each.core.sites.serve.__self__._handlers for each in a.controllers],
+    )
+    unknown_before_the_upgrade = [table.pop(KEEP.name) for table in tables]
+    await guest.submit(commands.ForgetMachines(("m0",)))
+    await guest.leader.core.recovery.secure()
+    for table, handler in zip(tables, unknown_before_the_upgrade, strict=True):
+        table[KEEP.name] = handler
+    await asyncio.sleep(10)
+    await _lose_everything(guest, backup)
+    assert guest.state.enrolments["m0"].revoked == ("key",)
