@@ -61,6 +61,7 @@ from weightline.sites.newcomers import Newcomers
 from weightline.sites.proofs import Proofs
 from weightline.sites.rulings import Hearsay
 from weightline.sites.survey import Survey
+from weightline.sites.witnesses import Witnesses
 
 Subscriber = Callable[[list[Transition], list[Start], int], None]
 
@@ -173,6 +174,9 @@ class Core:
         self.submit = self._submitter.submit
         self.ask = self._questions.ask
         self.lost_names = LostNames(catalog, self.telemetry, self.ask)
+        self.witnesses = Witnesses(
+            self.sites, self.lost_names.were_others, lambda name: name in self.recovery.facts.retired
+        )
 
         clock.hears_fleet = lambda: self._sessions.few_are_late(self.telemetry.awaited)
         self.replica.on_news = mesh.pulse

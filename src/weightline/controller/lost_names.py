@@ -74,15 +74,21 @@ class LostNames:
         name = manifest.version
         if known := self._catalog.state.versions.get(name) or self._unnoted.get(name):
             return not known.has_bytes_of(manifest)
+        return await self.were_others(name, lambda: identities_of(manifest, parts))
+
+    async def were_others(self, name: str, offer: Callable[[], dict[str, str]]) -> bool:
+        """The same, where only `identities_of` the version are at hand, as when another site saves it."""
+        if known := self._catalog.state.versions.get(name) or self._unnoted.get(name):
+            return (known.archived or Archived.of(known.manifest)).identity != offer().get(name)
         if name in self._identities:
-            return self._identities[name] != _identity(manifest)
+            return self._identities[name] != offer().get(name)
         # Otherwise any copy of that name is another cluster's, which its agent replaces.
         if not self._catalog.has_lost_writes:
             return False
         await self._await_inventories()
         if not (held := await self._held_as(name)):
             return False
-        offered = {each.version: _identity(each) for each in (manifest, *part_manifests(manifest, parts))}
+        offered = offer()
         return any(offered.get(copy) not in identities for copy, identities in held.items())
 
     async def _await_inventories(self) -> None:
@@ -122,6 +128,11 @@ class LostNames:
             )
             raise WeightlineError(troubles[0].reason.code, message)
         return held
+
+
+def identities_of(manifest: Manifest, parts: Parts) -> dict[str, str]:
+    """Of the whole version, and of each of its parts."""
+    return {each.version: _identity(each) for each in (manifest, *part_manifests(manifest, parts))}
 
 
 def _identity(manifest: Manifest) -> str:

@@ -299,3 +299,20 @@ async def a_guest_forgets_before_any_trusted_site_can_keep_its_list(world: Share
     await asyncio.sleep(10)
     await _lose_everything(guest, backup)
     assert guest.state.enrolments["m0"].revoked == ("key",)
+
+
+@story
+async def no_site_gives_other_bytes_to_a_name_that_a_restored_one_remembers(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    backup, objects = await a.back_up(), dict(world.store.objects)
+    world.fleet.cut("b")
+    await asyncio.sleep(10)
+    await world.save(a, "m:1", b"first")
+    world.store.objects = objects
+    await a.restore(backup)
+    await asyncio.sleep(5)
+    world.fleet.heal()
+    await asyncio.sleep(30)
+    assert "m:1" not in a.state.taken
+    assert await _cause_of(world.save(b, "m:1", b"other")) == "version_conflict"
+    await world.save(b, "m:1", b"first")

@@ -14,6 +14,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
+from weightline.controller.lost_names import identities_of
 from weightline.origin.layout import Claim, holds_folder, new_id, version_key
 from weightline.origin.tasks import together
 from weightline.policy.retention import time_of_save
@@ -30,6 +31,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import owner_of
 from weightline.records.versions import Terms
 from weightline.records.views import VersionBody
+from weightline.sites.witnesses import Offer
 
 LOOK_S = 1.0
 """How long the origin may hold up the answer that a version is unknown."""
@@ -84,6 +86,11 @@ async def save_new(
     await _refuse_as_the_leader_would(api, claim.to_save(body.warm), key)
     if names.is_taken_by_another(claim) or await api.core.lost_names.had_other_bytes(manifest, terms.parts):
         await _give_way(api, version, hold)
+    if names.are_shared:
+        offer = Offer(version, identities_of(manifest, terms.parts))
+        if objection := await api.core.witnesses.objection_to(offer):
+            await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
+            raise WeightlineError.of(objection)
     try:
         claim = await origin.claim(claim)
     except WeightlineError as error:
