@@ -38,7 +38,8 @@ async def list_tokens(api: Api, query: PageQuery) -> Page[TokenView]:
     """List the named tokens, also those that have expired or been revoked."""
     after = query.after
     await api.catch_up()
-    tokens = sorted((each for each in api.state.tokens.values() if _order(each) > after), key=_order)
+    named = (each for each in api.state.tokens.values() if each.principal != EVERY_TOKEN)
+    tokens = sorted((each for each in named if _order(each) > after), key=_order)
     cursor = cursor_after(_order(tokens[query.limit - 1])) if len(tokens) > query.limit else None
     return Page([_view(api, token) for token in tokens[: query.limit]], cursor)
 
@@ -82,7 +83,7 @@ async def revoke_all_tokens(api: Api, key: str | None) -> RevokedTokens:
     require_format(api.core.catalog.format, LEVEL, "revoking every token")
     await api.core.names.hear_all()
     revoked, unheard = await _revoke(api, EVERY_TOKEN, key)
-    return RevokedTokens(tuple(sorted({token.principal for token in revoked})), unheard)
+    return RevokedTokens(tuple(sorted({token.principal for token in revoked} - {EVERY_TOKEN})), unheard)
 
 
 @routes("GET /v1/origin-pass", "admin", Lane.READ, also=("publish",))

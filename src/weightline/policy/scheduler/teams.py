@@ -61,6 +61,8 @@ def revoke_token(cache: SchedulerCache, command: RevokeToken) -> None:
         require_format(cache.format, LEVEL, "revoking every token")
         for name in list(cache.state.invitations):
             cache.write(Deletion(Invitation, name))
+        # A revocation is kept on a token's record. No secret has this hash, and no list shows it.
+        tokens = tokens or [NamedToken(EVERY_TOKEN, EVERY_TOKEN, "metrics")]
     elif not tokens:
         message = f"there is no token called {shown(command.principal)}; `weightline tokens` lists them"
         if len(cache.state.sites) > 1:

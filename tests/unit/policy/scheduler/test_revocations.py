@@ -77,9 +77,11 @@ def test_it_spares_a_namesake_in_a_fleet_that_its_cluster_joins_later():
     assert valid(member.catalog) == valid(joiner.catalog) == {"the fleet's"}
 
 
-def test_revoking_all_also_ends_what_another_site_makes_meanwhile():
+@pytest.mark.parametrize("has_a_token", [True, False])
+def test_revoking_all_also_ends_what_another_site_makes_meanwhile(has_a_token):
     revoker, other = QueueFleet(1), QueueFleet(1)
-    make(revoker, "stolen")
+    if has_a_token:
+        make(revoker, "stolen")
     tell(revoker, other)
     revoker.submit(RevokeToken(EVERY_TOKEN, "fleet", "revoker"))
     make(other, "the thief's next", "spare")
