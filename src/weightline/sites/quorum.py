@@ -5,7 +5,14 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from weightline.policy.sites.quorum import bench_of, benches_in, is_quorum, seat_of, suffice_to_catch_up
+from weightline.policy.sites.quorum import (
+    bench_of,
+    benches_in,
+    is_majority,
+    is_quorum,
+    seat_of,
+    suffice_to_catch_up,
+)
 from weightline.policy.state import Transition
 from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
@@ -82,8 +89,13 @@ class Quorum:
             if bench != bench_of(known):
                 return await self.poll(name, vote)
             if not asked:
+                needed = (
+                    "until they have caught up after an upgrade, a join or a restore, all"
+                    if is_majority(bench, ballots)
+                    else "most"
+                )
                 message = (
-                    f"most trusted sites must answer for {name}, and {listed(silent)} cannot be asked; "
+                    f"{needed} trusted sites must answer for {name}, and {listed(silent)} cannot be asked; "
                     "try again later, or use `weightline site remove` for a site that is gone for good"
                 )
                 raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, NO_MAJORITY)
