@@ -309,3 +309,24 @@ def test_a_server_that_was_draining_costs_no_canary_its_limit(with_facts):
     fleet.run(5)
     fleet.change(version="a:3", replicas=3, drain_s=0)
     assert fleet.versions() == ["a:1"] * 2 + ["a:3"]
+
+
+@either_facts
+def test_a_namesake_whose_machine_reports_late_does_not_pass_for_the_deleted_one(with_facts):
+    fleet = serving(2, machines=1)
+    backup = fleet.back_up()
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.change(version="a:2", replicas=2, drain_s=0)
+    id, fleet.cut = fleet.chat.id, {"m0"}
+    fleet.restore(backup, with_facts)
+    fleet.run(18)
+    assert fleet.ask(version="a:2", replicas=2) is None
+    fleet.cut = set()
+    fleet.run(10)
+    assert fleet.chat.id == id
+    backup = fleet.back_up()
+    fleet.change(version="a:3")
+    before = fleet.servers()
+    fleet.restore(backup, with_facts)
+    fleet.run(20)
+    assert len(before) == 2 and fleet.servers() == before

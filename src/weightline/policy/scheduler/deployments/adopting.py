@@ -84,7 +84,7 @@ def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish
         # It has gone on under a release that was set since.
         base = replace(
             known,
-            id=min(known.id, wish.id),
+            id=wish.id,
             replicas=asked.replicas,
             limits=asked.limits,
             updated_at=cache.now,
