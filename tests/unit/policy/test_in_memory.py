@@ -11,6 +11,8 @@ from tests.support.policy.rebuilding import Releases, release, weights_of
 from weightline.policy.agent import actions, events
 from weightline.policy.agent.in_memory import IDLE_S, MOST_DELTAS
 from weightline.records import commands
+from weightline.records.deadlines import Deadline
+from weightline.records.machines import Duty
 from weightline.records.reasons import Code
 from weightline.records.starts import State
 
@@ -294,6 +296,25 @@ def test_a_lost_release_is_made_again_from_its_base_and_delta_and_then_kept():
     cluster.lost.add("to-a1")
     keep(cluster, "hot:1", "lost")
     assert [each.version for each in cluster.state.leases.values()] == ["hot:1"]
+
+
+def test_a_deadline_saves_the_releases_that_are_left_as_a_base_and_deltas():
+    cluster = Releases(2, memory_bytes=2 * SIZE)
+    cluster.submit(commands.SetDuty(("m1",), Duty.CORDONED))
+    names = [f"hot:{number}" for number in range(5)]
+    for name in names:
+        cluster.cache(name, "m0")
+    for _ in range(2):  # Or the deltas of the earlier ones would travel with them.
+        cluster.submit(commands.RetireVersion(names.pop()))
+    assert "hot:2" in cluster.state.inventories["m0"].latent
+    cluster.origin_is_away = True
+    cluster.submit(commands.DrainBy(("m0",), Deadline("spot", cluster.now + 60, 60)))
+    cluster.run(40)
+    saved = cluster.state.inventories["m1"]
+    assert sorted({*saved.versions, *saved.latent}) == names
+    settled = dict(cluster.state.inventories)
+    cluster.run(10)
+    assert cluster.state.inventories == settled
 
 
 def test_a_restore_that_ends_a_lost_releases_lease_does_not_cost_its_copy():

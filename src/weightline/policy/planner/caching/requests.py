@@ -48,8 +48,10 @@ class Requests:
         """Call it when its record or its inventory has changed."""
         is_doomed = bool(host.record and host.record.deadline and not host.record.dead)
         self._doomed = assign(self._doomed, host.bit, is_doomed)
-        for version in sorted(host.held, key=lambda each: each.bytes) if is_doomed else ():
-            self.in_force[version] = self._index.dirty_versions[version] = None
+        if is_doomed:
+            left = map(self._index.version, self._salvage.left_on(host))
+            for version in (*sorted(host.held, key=lambda each: each.bytes), *left):
+                self.in_force[version] = self._index.dirty_versions[version] = None
 
     def forget(self, machine: Mask) -> None:
         self.asked_on = {version: without(mask, machine) for version, mask in self.asked_on.items()}
@@ -174,6 +176,7 @@ class Requests:
         self._protect(version)
         if self._salvage.steer(version, now):
             return True
+        left_on = 0 if last else self._salvage.stranded_on(version, self._doomed)
         keeping, among = self._labelled(version)
         held = (version.holders & fleet.staying & among).bit_count()
         if (version in self._values.asked) != bool(asked and held <= asked):
@@ -194,9 +197,19 @@ class Requests:
             unsought, last = unsought + 1, 1
         yielding = self._asks[version] if asked and not last and kept >= keep else None
         self._fetch(version, max(missing, unsought) if last else missing, unsought, now, yielding, among)
-        if not (keep or asked or last or version.holders & self._doomed):
+        if left_on and not version.incoming & left_on:
+            self._salvage.begin(version, self._one_at_leisure(left_on), now)
+        if not (keep or asked or last or version.holders & self._doomed or left_on):
             del self.in_force[version]
-        return held < wanted or kept < keep or unrescued > 0 or is_stranded
+        return held < wanted or kept < keep or unrescued > 0 or is_stranded or bool(left_on)
+
+    def _one_at_leisure(self, machines: Mask) -> Mask:
+        """One whose copies are not being saved just now, since a new copy could push those out."""
+        busy = self._index.fetching | self._fleet.silent
+        for each in self.in_force:
+            if self._is_stranded(each):
+                busy |= each.holders if each.incoming else without(each.holders, self._index.on_disk(each))
+        return sum(1 << i for i in islice(members(without(machines, busy)), 1))
 
     def _protect(self, version: VersionState) -> None:
         """Copies on machines that are leaving count for nothing, unless they are among the last."""
@@ -237,6 +250,8 @@ class Requests:
         """
         fleet, warmer, racks_used = self._fleet, self._warmer, 0
         idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.is_awaited]
+        remaking = self._salvage.stranded_on(version, self._doomed)
+        idle = [fetch for fetch in idle if not remaking & fetch.host.bit]
         (keep, _, last), (keeping, asking) = self._counts(version), self._labelled(version)
         wanted_on = (
             _EVERY_MACHINE if last or self._is_stranded(version) else asking | (keeping if keep else 0)

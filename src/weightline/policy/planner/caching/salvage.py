@@ -1,10 +1,10 @@
-"""Makes a copy again from the files that a machine has left of a version that the origin has lost."""
+"""Makes a copy again from the files that a machine has left of a version that is lost or stranded."""
 
 from collections.abc import Mapping
 
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
-from weightline.policy.planner.index.masks import members, without
+from weightline.policy.planner.index.masks import Mask, members, without
 from weightline.records.machines import Inventory
 from weightline.records.reasons import Code
 
@@ -17,8 +17,27 @@ class Salvage:
         self._in_vain: dict[VersionState, set[tuple[str, int]]] = {}
         """Machines, with their incarnations, that lack a lost file. Each try would read all that is left."""
 
+    def left_on(self, host: MachineEntry) -> tuple[str, ...]:
+        inventory = self._inventories.get(host.name)
+        return (*inventory.remains, *inventory.latent) if inventory else ()
+
+    def stranded_on(self, version: VersionState, doomed: Mask) -> Mask:
+        """Those of `doomed` that could make it again, if nobody else has it or its base and deltas."""
+        fleet = self._warmer.index.fleet
+        if not (doomed and version.startable and fleet.dependable) or version.at_hand & fleet.alive:
+            return 0
+        left = sum(1 << i for i in members(doomed) if version.name in self.left_on(fleet.hosts[i]))
+        others = (name for name, each in self._inventories.items() if version.name in each.latent)
+        return left if left and not fleet.mask(others) & fleet.dependable else 0
+
+    def begin(self, version: VersionState, machines: Mask, now: float) -> None:
+        warmer, index = self._warmer, self._warmer.index
+        for host in (index.fleet.hosts[i] for i in members(warmer.able_to_rescue(version, machines))):
+            victims = warmer.values.evictable(host, now, forced=True)
+            index.begin_fetch(host, version, Purpose.OPERATOR, now).victims = tuple(victims)
+
     def steer(self, version: VersionState, now: float) -> bool:
-        """Returns whether it is under way, or waits for a machine."""
+        """Returns whether that of a lost version is under way, or waits for a machine."""
         warmer, index, record = self._warmer, self._warmer.index, version.record
         fleet = index.fleet
         if not (record and record.origin_broken and version.startable) or version.holders & fleet.alive:
@@ -34,9 +53,7 @@ class Salvage:
                     in_vain.add((name, inventory.incarnation))
                 if (name, inventory.incarnation) not in in_vain:
                     untried |= host.bit & heard
-        for host in (fleet.hosts[i] for i in members(warmer.able_to_rescue(version, untried))):
-            victims = warmer.values.evictable(host, now, forced=True)
-            index.begin_fetch(host, version, Purpose.OPERATOR, now).victims = tuple(victims)
+        self.begin(version, untried, now)
         return bool(untried)
 
 
