@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.restored_deployments import restored_deployments
 from weightline.policy.sites import membership
+from weightline.policy.sites.quorum import scopes_of
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change, Deletion
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine
@@ -48,7 +49,8 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
     enrolments, forgotten = _enrolments(state, facts, lost_keys)
     yield from (each for each in enrolments if each != state.enrolments.get(each.name))
     yield from membership.changes_for(state.sites, facts.sites)
-    yield from filter(None, map(state.news_in, with_revocations(facts.standing, state.tokens)))
+    standing = with_revocations(facts.standing, state.tokens, scopes_of(state.sites) + scopes_of(facts.sites))
+    yield from filter(None, map(state.news_in, standing))
     # A lost write may have used one up.
     yield from (Deletion(Invitation, name) for name in state.invitations)
     for start in state.starts.values():

@@ -1,7 +1,7 @@
 """What all the sites of a fleet record of each version: that its name is taken, and that it is retired."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from hashlib import sha256
 
 from msgspec import msgpack
@@ -91,8 +91,13 @@ Fact = Taken | Retention | Team | NamedToken
 """What trusted sites tell each other beside rulings. It too may be heard twice and in any order."""
 
 
-def with_revocations(facts: Sequence[Fact], known: Mapping[str, NamedToken]) -> Sequence[Fact]:
-    """Adds that each token, known or among them, is revoked if it was made unaware of a revocation."""
+def with_revocations(
+    facts: Sequence[Fact], known: Mapping[str, NamedToken], scopes: Collection[str]
+) -> Sequence[Fact]:
+    """Adds that each token, known or among them, is revoked if it was made unaware of a revocation.
+
+    A token of 0.7.0 has no scope, and counts as one of `scopes`. With none of those, any is its own.
+    """
     if not (heard := {f.name: f.merged(known.get(f.name)) for f in facts if isinstance(f, NamedToken)}):
         return facts
     tokens = list({**known, **heard}.values())
@@ -102,7 +107,8 @@ def with_revocations(facts: Sequence[Fact], known: Mapping[str, NamedToken]) -> 
         revocations[revocation.principal].append(revocation)
     for token in tokens:
         timed_at[token.principal] = max(timed_at[token.principal], token.revoked_by_clock_at)
-        revoked_at[token.principal] = max(revoked_at[token.principal], token.revoked_at)
+        if not scopes or any(each.scope in scopes for each in token.revocations):
+            revoked_at[token.principal] = max(revoked_at[token.principal], token.revoked_at)
     for token in (token for token in tokens if not token.revoked):
         # Where 0.7.0 has made either the token or the revocation, only their times are on record.
         at = max(timed_at[token.principal], revoked_at[token.principal] if token.scope is None else 0.0)

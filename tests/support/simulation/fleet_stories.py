@@ -22,7 +22,7 @@ from weightline.origin.passes import holder_of, suspension_key
 from weightline.records import commands
 from weightline.records.reasons import WeightlineError
 from weightline.records.site_views import JoinBody
-from weightline.records.teams import TeamBody, TokenBody, hash_of
+from weightline.records.teams import NamedToken, TeamBody, TokenBody, hash_of
 from weightline.records.views import VersionBody, VersionView
 
 Story = Callable[[SharedNames], Awaitable[None]]
@@ -316,3 +316,19 @@ async def no_site_gives_other_bytes_to_a_name_that_a_restored_one_remembers(worl
     assert "m:1" not in a.state.taken
     assert await _cause_of(world.save(b, "m:1", b"other")) == "version_conflict"
     await world.save(b, "m:1", b"first")
+
+
+@story
+async def a_joiners_revocation_spares_a_token_from_before_the_upgrade(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    await a.submit(commands.MakeToken(NamedToken(hash_of("ci"), "ci", "admin"), None))
+    backup = await a.back_up()
+    await (b := SimulatedSite("b", world.fleet)).open()
+    await asyncio.sleep(10)
+    await b.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("own")), None))
+    await b.call(lambda api: tokens.revoke_token(api, "ci", None))
+    await world.fleet.join(b, await world.fleet.invite("a", "b"))
+    await asyncio.sleep(10)
+    await _lose_everything(a, backup)
+    for site in (a, b):
+        assert [site.state.tokens[hash_of(each)].revoked for each in ("own", "ci")] == [True, False]

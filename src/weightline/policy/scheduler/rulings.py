@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler import retention, versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites.places import may_hold
+from weightline.policy.sites.quorum import scopes_of
 from weightline.records.catalog import Deletion
 from weightline.records.commands import GiveConsent, HearRulings, PurgeVersion, RetireVersion
 from weightline.records.reasons import WeightlineError
@@ -49,7 +50,7 @@ class Rulings:
             versions.rule(cache, ruling)
             if ruling.name in self._unmet:
                 self._obey(ruling.name)
-        for fact in with_revocations(command.facts, cache.state.tokens):
+        for fact in with_revocations(command.facts, cache.state.tokens, scopes_of(cache.state.sites)):
             self._record(fact)
         if command.motion in cache.state.consents:
             cache.write(Deletion(Consent, command.motion))

@@ -19,6 +19,11 @@ def seat_of(site: Site) -> str:
     return f"{site.fleet}/{site.name}/{site.tenure}"
 
 
+def scopes_of(sites: Mapping[str, Site]) -> tuple[str, ...]:
+    """Those in which this site revokes tokens: its fleet's, and its own as a guest or once it is removed."""
+    return (own.fleet, seat_of(own)) if (own := own_site(sites)) else ()
+
+
 def bench_of(sites: Mapping[str, Site]) -> Bench:
     """The times only give an order on which all sites agree, and need not be right."""
     trusted = (site for site in sites.values() if not (site.guest or site.removed))
