@@ -330,3 +330,21 @@ def test_a_namesake_whose_machine_reports_late_does_not_pass_for_the_deleted_one
     fleet.restore(backup, with_facts)
     fleet.run(20)
     assert len(before) == 2 and fleet.servers() == before
+
+
+@either_facts
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_version_that_is_set_before_its_machine_reports_confirms_no_other_field(with_facts, machines):
+    fleet = serving(1, machines=machines)
+    fleet.change(preemptible=True)
+    backup = fleet.back_up()
+    fleet.change(version="a:2", gpus=2, params={"size": "1"}, preemptible=False)
+    before, spec = fleet.servers(), fleet.chat.spec
+    fleet.cut = {name for name, agent in fleet.agents.items() if agent.servers}
+    fleet.restore(backup, with_facts)
+    fleet.run(18)
+    fleet.change(version="a:2", replicas=1)
+    fleet.cut = set()
+    fleet.run(30)
+    assert [start.spec for start in fleet.catalog.starts.values()] == [spec] == [fleet.chat.spec]
+    assert fleet.servers() == before

@@ -89,6 +89,12 @@ def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish
             limits=asked.limits,
             updated_at=cache.now,
         )
+        is_partial = known.canary or known.halted or wish.canary or wish.halted
+        if asked.spec.ranked_as(wish.spec) == wish.spec and not is_partial:
+            # The writes meant the wish's release, and had only the backup for its other fields.
+            meant = replace(base.desired, spec=wish.spec.ranked_as(known.spec), reload=asked.reload)
+            base = ranking.ranked_as(desired.updated(cache, base, meant), asked.spec, cache.now)
+            ranking.rank_replicas(cache, base)
     else:
         spec = wish.spec if asked.spec == wish.spec else starts.resolve(asked.spec).ranked_as(wish.spec)
         base = ranking.ranked_as(
