@@ -166,7 +166,7 @@ def test_a_repair_keeps_whichever_private_file_is_right_if_the_origin_has_none(a
         copies.append(serve(cluster, f"m:{tag}", source))
     right = (source / "tokenizer").read_bytes()
     (saved,) = (
-        p for p in cluster.layout.disk("origin").rglob("*") if p.is_file() and p.read_bytes() == right
+        p for p in cluster.layout.disk("origin").rglob("v1,[!c]*") if p.is_file() and p.read_bytes() == right
     )
     saved.unlink()
     (copies[rotten == "the repaired file"] / "tokenizer").write_bytes(bytes(len(right)))

@@ -24,7 +24,8 @@ HARMS = {
 
 
 def stored(cluster, content: bytes) -> Path:
-    objects = (cluster.layout.disk("origin") / "objects").iterdir()
+    """The lists under catalogs/ are left out, since they come and go."""
+    objects = (cluster.layout.disk("origin") / "objects").glob("v1,[!c]*")
     (found,) = (path for path in objects if path.read_bytes() == content)
     return found
 
@@ -107,7 +108,7 @@ def test_a_last_copy_is_not_evicted_although_nobody_has_seen_the_damage(up, tmp_
             (start,) = run_replicas(cluster, name)
             client.stop(start.id)
             eventually(lambda: client.get_start(start.id).state == "stopped")  # noqa: B023
-        age((cluster.layout.disk("origin") / "objects").iterdir())
+        age((cluster.layout.disk("origin") / "objects").glob("v1,[!c]*"))
         HARMS[harm](stored(cluster, weights["lost:1"]))
         run_replicas(cluster, "new:1")
         assert {copy.version for copy in client.copies()} == {"lost:1", "new:1"}

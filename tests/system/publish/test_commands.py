@@ -18,7 +18,8 @@ SIZES = {"model.safetensors": 10_000_000, "sub/config.json": 50, "other.bin": 2_
 
 
 def stored(cluster) -> list[str]:
-    return sorted(path.name for path in (cluster.layout.disk("origin") / "objects").iterdir())
+    """The lists under catalogs/ are left out, since they come and go."""
+    return sorted(path.name for path in (cluster.layout.disk("origin") / "objects").glob("v1,[!c]*"))
 
 
 def test_a_name_takes_its_own_bytes_again_and_no_others(cluster, tmp_path):
