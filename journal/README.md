@@ -39,6 +39,9 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [deployment-state-machine](deployment-state-machine.md) | Counts, rolls and rollbacks | Its halts and claims, and every bug about trials, by rolls-without-verdicts |
 | [placement-and-warming](placement-and-warming.md) | The first planner | By warm-copies, except its last three sections |
 | [reserve](reserve.md) | Keeping machines idle for bursts | By warm-copies |
+| [deployments-identity-and-wishes](deployments-identity-and-wishes.md) | A deployment's identity, and copying it from its machines after a restore | |
+| [sparing-a-replica](sparing-a-replica.md) | Keeping the base model up beside an adapter that ends servers | |
+| [stale-evidence](stale-evidence.md) | How long evidence of other copies counts | |
 
 ## Transfers
 
@@ -83,6 +86,9 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [read-only-copies](read-only-copies.md) | Ways to stop a server from changing its copy | Its mounts, by server-namespaces |
 | [around-the-fetch](around-the-fetch.md) | The time that eviction, writing and launching add | |
 | [agent-threads](agent-threads.md) | An agent's threads and memory | Its reading of the origin, by origin-reader |
+| [giving-up-private-copies](giving-up-private-copies.md) | Freeing a server's private files without taking them from it | |
+| [who-is-shielded](who-is-shielded.md) | Which readers may start before the disk is read | |
+| [proving-what-vllm-loads](proving-what-vllm-loads.md) | Checking a reload or an adapter inside vLLM | |
 
 ## Kubernetes
 
@@ -93,6 +99,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [steering-pods](steering-pods.md) | Scheduling gates and nominations | |
 | [kubernetes-credentials](kubernetes-credentials.md) | The gate's own token, and how nodes enrol without one | |
 | [controllers-in-pods](controllers-in-pods.md) | Running the controllers as a StatefulSet | |
+| [one-read-for-each-container](one-read-for-each-container.md) | Which read of the disk a container may rely on | |
 
 ## The catalog and the controllers
 
@@ -114,6 +121,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [trust](trust.md) | Certificates, tokens and enrolment | |
 | [machine-identity](machine-identity.md) | Clones, and ends that stay final | |
 | [name-look-ups](name-look-ups.md) | Slow name servers | |
+| [bounded-steps](bounded-steps.md) | Keeping one step from unseating every leader | |
+| [revocations-that-last](revocations-that-last.md) | Revocations that rest on no clock, and outlast a restore | |
 
 ## The API, clients and publishing
 
@@ -133,6 +142,9 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [replaced-checks](replaced-checks.md) | Reproductions that expect an earlier design, and the tests in their place | |
 | [proxies](proxies.md) | Which requests go through a proxy, and one path for a bucket's requests | |
 | [origin-damage](origin-damage.md) | Files that the origin has lost | |
+| [proof-before-a-purge](proof-before-a-purge.md) | What must be shown before files go for good | |
+| [witnesses-of-a-name](witnesses-of-a-name.md) | A name that the catalog and the origin have both lost | |
+| [passes-without-a-record](passes-without-a-record.md) | Ending the pass of a token that nobody knows | |
 
 ## Testing
 
@@ -157,8 +169,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | Entry | Bug |
 |---|---|
 | [accept_loss_of_all_disks_forgets_retirements](bugs/accept_loss_of_all_disks_forgets_retirements.md) | Accepting the loss of every disk forgot retirements and revocations |
+| [adapter_leaks_into_base_requests](bugs/adapter_leaks_into_base_requests.md) | An adapter of the embeddings changed the base model's answers |
 | [address_change_strands_a_deployment](bugs/address_change_strands_a_deployment.md) | A machine that lost its address kept getting replicas |
+| [adopted_deployment_takes_its_canary](bugs/adopted_deployment_takes_its_canary.md) | A deployment that the backup lacked took its canary's release |
 | [adopted_pod_passes_for_sound_on_the_old_disk](bugs/adopted_pod_passes_for_sound_on_the_old_disk.md) | After a disk swap, a Pod on the old disk was adopted as sound |
+| [adopted_server_answers_from_rot](bugs/adopted_server_answers_from_rot.md) | An adopted server answered from rot |
 | [adoption_takes_back_a_deleted_pods_gpus](bugs/adoption_takes_back_a_deleted_pods_gpus.md) | A force-deleted Pod's start counted its GPUs again once it was adopted |
 | [agent_cut_off_in_a_rotation_stays_locked_out](bugs/agent_cut_off_in_a_rotation_stays_locked_out.md) | An agent that was cut off during a rotation stayed locked out |
 | [agent_kills_a_contained_agents_servers](bugs/agent_kills_a_contained_agents_servers.md) | An agent killed the servers of a contained agent whose store has the same path |
@@ -168,25 +183,38 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [alternating_proofs_never_end](bugs/alternating_proofs_never_end.md) | Two proofs that kept breaking off undid each other |
 | [archived_file_counts_as_present](bugs/archived_file_counts_as_present.md) | An archived or denied object counted as present |
 | [archived_source_is_called_changed](bugs/archived_source_is_called_changed.md) | An archived object in a source was said to have changed |
+| [attach_gets_the_old_model_dir](bugs/attach_gets_the_old_model_dir.md) | A hook that waited behind a reload got the old `model_dir` |
+| [attached_adapter_is_not_applied](bugs/attached_adapter_is_not_applied.md) | An adapter was `attached` and had no effect |
+| [attachment_comes_from_a_replaced_disk](bugs/attachment_comes_from_a_replaced_disk.md) | An attachment was verified on a new disk and mounted from the old |
+| [attachments_break_a_machines_orders](bugs/attachments_break_a_machines_orders.md) | Attachments within all limits left a machine without orders |
 | [audit_dooms_an_upload_under_way](bugs/audit_dooms_an_upload_under_way.md) | The audit took an upload that was under way for a lost copy |
 | [autoscaler_after_restore_kills_all_replicas](bugs/autoscaler_after_restore_kills_all_replicas.md) | A count that was set just after a restore killed every serving replica, with no drain |
+| [autoscaler_revives_a_deleted_deployment](bugs/autoscaler_revives_a_deleted_deployment.md) | After a restore, an autoscaler's count revived a deleted deployment |
+| [autoscaler_revives_an_old_release](bugs/autoscaler_revives_an_old_release.md) | After a restore, an autoscaler's count brought the backup's release back |
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
+| [bad_adapter_ends_every_replica](bugs/bad_adapter_ends_every_replica.md) | An adapter that did its harm late kept a whole deployment down |
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
 | [bad_release_becomes_the_last_good](bugs/bad_release_becomes_the_last_good.md) | A rollback could end on a release that was bad too |
 | [bad_release_loses_a_rolls_room](bugs/bad_release_loses_a_rolls_room.md) | A roll lost its room when its first new server failed |
 | [bad_release_returns_from_its_trial](bugs/bad_release_returns_from_its_trial.md) | A halted bad release came back after a moment of silence, a cordon or a count of 0 |
 | [bad_sector_at_origin_is_never_flagged](bugs/bad_sector_at_origin_is_never_flagged.md) | A bad sector at the own origin looked like an outage |
 | [boot_trim_deletes_cache_in_use](bugs/boot_trim_deletes_cache_in_use.md) | The trim at start-up deleted a cache in use |
+| [broken_deployment_starves_an_equal](bugs/broken_deployment_starves_an_equal.md) | A deployment that never started kept idle GPUs from an equal |
+| [broken_groups_hold_each_others_gpus](bugs/broken_groups_hold_each_others_gpus.md) | Two broken groups each kept the machine that the other's replacement needed |
 | [broken_machine_rolls_back_a_smaller_release](bugs/broken_machine_rolls_back_a_smaller_release.md) | One broken machine rolled back a release that needs fewer GPUs, with no trial |
 | [broken_machine_undoes_a_finished_roll](bugs/broken_machine_undoes_a_finished_roll.md) | A machine that broke after a roll got the good release rolled back |
 | [broken_off_proof_outlives_a_whole_one](bugs/broken_off_proof_outlives_a_whole_one.md) | A proof that had broken off counted for longer than a whole one |
 | [budget_broken_for_a_successor_that_cannot_start](bugs/budget_broken_for_a_successor_that_cannot_start.md) | Pods were deleted against their budget for a successor that could not start anyway |
 | [budget_broken_for_an_unrelated_pod](bugs/budget_broken_for_an_unrelated_pod.md) | The gate controller deleted Pods against their budget although nothing waited for a repair |
 | [budget_broken_while_a_successor_loads_elsewhere](bugs/budget_broken_while_a_successor_loads_elsewhere.md) | Budgets were broken without need or without use, and were not broken for Pods that had crashed |
+| [budget_keeps_pods_on_a_damaged_part](bugs/budget_keeps_pods_on_a_damaged_part.md) | Pods kept serving on a damaged part |
 | [budget_keeps_pods_on_rot_of_a_retired_version](bugs/budget_keeps_pods_on_rot_of_a_retired_version.md) | A budget kept Pods on wrong bytes if their version was retired |
 | [busy_disk_starves_verify](bugs/busy_disk_starves_verify.md) | Starts could hold up `verify` and a holder's vouching without end |
 | [cache_for_a_runtime_without_one](bugs/cache_for_a_runtime_without_one.md) | `--with cache=` was accepted where no server would see it |
+| [calls_without_a_body_ignore_one](bugs/calls_without_a_body_ignore_one.md) | Calls that take no body accepted any |
+| [canary_grows_into_a_reservation](bugs/canary_grows_into_a_reservation.md) | A deployment with a canary grew into another's reservation |
+| [canary_set_again_revives_the_backups_release](bugs/canary_set_again_revives_the_backups_release.md) | Setting a canary again revived the backup's release |
 | [catalog_leads](bugs/catalog_leads.md) | Four ways to hold up or mislead a controller |
 | [change_of_user_forgets_servers](bugs/change_of_user_forgets_servers.md) | An agent under another user forgot its servers |
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
@@ -195,6 +223,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [closed_subfolder_counts_as_damage](bugs/closed_subfolder_counts_as_damage.md) | A sound copy with a closed subfolder was called damaged |
 | [cloud_debian_gets_old_etcd](bugs/cloud_debian_gets_old_etcd.md) | Debian with a list of mirrors got etcd 3.4 |
 | [comment_in_origin_token_file](bugs/comment_in_origin_token_file.md) | Each word of a comment in `origin-read.token` was a token |
+| [compaction_unlocks_a_warm_start](bugs/compaction_unlocks_a_warm_start.md) | A warm start could read rot on a host that lets compaction move locked pages |
 | [compressed_npz_is_fetched_over_and_over](bugs/compressed_npz_is_fetched_over_and_over.md) | A compressed `.npz` was fetched over and over, and kept in memory |
 | [conda_python_loses_etcd_keepalive](bugs/conda_python_loses_etcd_keepalive.md) | On conda's Python the keepalive thread died |
 | [console-1](bugs/console-1.md) | The console drew a machine with failing servers as idle |
@@ -214,11 +243,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [controllers_cannot_be_scaled_to_zero](bugs/controllers_cannot_be_scaled_to_zero.md) | Scaling the controllers to zero left some of them running |
 | [copies_from_before_a_takeover_undo_revocations](bugs/copies_from_before_a_takeover_undo_revocations.md) | Folder copies from before a takeover undid revocations |
 | [crash_at_launch_fails_placed_start](bugs/crash_at_launch_fails_placed_start.md) | Two steps that should have been one |
+| [crashed_replica_is_held_back_for_good](bugs/crashed_replica_is_held_back_for_good.md) | A crashed replica's GPUs were reserved for a replica that could not fit |
+| [crashes_undo_a_rollback](bugs/crashes_undo_a_rollback.md) | Four crashes undid a `rollback` |
 | [crossed_bursts_wait_on_each_other](bugs/crossed_bursts_wait_on_each_other.md) | Two bursts that shared a file waited on each other |
 | [ctrl_c_is_lost](bugs/ctrl_c_is_lost.md) | `weightline bench` could ignore a Ctrl-C |
 | [cut_off_controller_hides_alerts](bugs/cut_off_controller_hides_alerts.md) | A cut-off controller's metrics hid true alerts and raised false ones |
 | [cut_weights_pass_by_their_first_bytes](bugs/cut_weights_pass_by_their_first_bytes.md) | Damaged weights passed because of their first bytes |
 | [cut_weights_under_another_name](bugs/cut_weights_under_another_name.md) | Cut weights were saved under a name with no known suffix |
+| [daemon_and_pin_read_rot](bugs/daemon_and_pin_read_rot.md) | A daemon's server and the user of a `pin` start read rot |
 | [damage_between_pin_and_launch](bugs/damage_between_pin_and_launch.md) | A write that kept its time stamp reached a server |
 | [damage_between_two_mounts](bugs/damage_between_two_mounts.md) | Damage between a Pod's two mounts kept the Pod and the repair waiting for each other |
 | [damage_found_by_a_peer_is_forgotten](bugs/damage_found_by_a_peer_is_forgotten.md) | A read that was under way cleared a peer's complaint |
@@ -233,15 +265,24 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [declared_dead_machine_is_awaited_again](bugs/declared_dead_machine_is_awaited_again.md) | A machine that was declared dead after a takeover is awaited again |
 | [deep_cache_folder_kills_the_agent](bugs/deep_cache_folder_kills_the_agent.md) | Deep folders in a cache crashed the agent |
 | [deep_version_stalls_every_controller](bugs/deep_version_stalls_every_controller.md) | Versions with very deep paths froze every controller |
+| [delete_ignores_the_other_options](bugs/delete_ignores_the_other_options.md) | `scale --delete` ignored its other options |
+| [deleted_copy_in_memory_stays_listed](bugs/deleted_copy_in_memory_stays_listed.md) | A copy in memory that was deleted under a Pod was not noticed |
 | [deleted_copy_keeps_its_pod](bugs/deleted_copy_keeps_its_pod.md) | A Pod whose copy was deleted stayed ready on an empty folder |
 | [deleted_deployment_returns_after_restore](bugs/deleted_deployment_returns_after_restore.md) | A deployment that was deleted after a restore came back |
+| [deleted_deployments_lost_server_gets_a_short_drain](bugs/deleted_deployments_lost_server_gets_a_short_drain.md) | After a long cut, a deleted deployment's server drained for only 5 s |
+| [deleted_deployments_server_is_adopted](bugs/deleted_deployments_server_is_adopted.md) | A deleted deployment's server got the traffic of a new one of that name |
 | [deleted_file_reads_as_empty_to_a_root_server](bugs/deleted_file_reads_as_empty_to_a_root_server.md) | A root server read a deleted file in a frozen folder as empty |
 | [deleted_node_keeps_its_key](bugs/deleted_node_keeps_its_key.md) | A deleted Node whose agent still ran kept its key |
 | [deleted_pod_stays_terminating](bugs/deleted_pod_stays_terminating.md) | A waiting Pod stayed `Terminating` after the kubelet had restarted |
 | [deleted_pods_gpus_count_as_taken](bugs/deleted_pods_gpus_count_as_taken.md) | A gated Pod was told that no node had room, although Kubernetes had freed the GPUs |
+| [deletion_during_recovery_is_not_remembered](bugs/deletion_during_recovery_is_not_remembered.md) | A deletion during a recovery was not remembered |
 | [demoted_token_keeps_its_stream](bugs/demoted_token_keeps_its_stream.md) | A demoted token kept its stream, and the gate's token relabelled plain machines |
+| [deployment_serves_two_contents_of_one_name](bugs/deployment_serves_two_contents_of_one_name.md) | One deployment served two contents under one name |
 | [deployments_pass_the_queue_limit](bugs/deployments_pass_the_queue_limit.md) | Deployments queued more starts than the limit |
 | [describe_hides_why_a_pod_is_gated](bugs/describe_hides_why_a_pod_is_gated.md) | `kubectl describe` showed no reason for a gated Pod, and a false one after a reboot |
+| [detach_is_undone_by_a_late_machine](bugs/detach_is_undone_by_a_late_machine.md) | After a restore, a late machine undid a detach |
+| [direct_container_joins_an_older_check](bugs/direct_container_joins_an_older_check.md) | A container joined a check that had already passed the rot |
+| [direct_container_starts_on_an_earlier_check](bugs/direct_container_starts_on_an_earlier_check.md) | A container started on the check of the one before it |
 | [disk_mounted_above_the_store_is_not_hidden](bugs/disk_mounted_above_the_store_is_not_hidden.md) | A disk that was mounted above the store was not hidden |
 | [distcp_cut_between_archives](bugs/distcp_cut_between_archives.md) | A distributed checkpoint that was cut between two tensors was saved |
 | [distributed_checkpoint_is_refused](bugs/distributed_checkpoint_is_refused.md) | A sound distributed checkpoint was refused |
@@ -249,12 +290,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
 | [download_into_an_empty_subfolder_is_unseen](bugs/download_into_an_empty_subfolder_is_unseen.md) | A stopped download into a subfolder was not seen before its first file had arrived |
 | [drain_ends_a_commit_early](bugs/drain_ends_a_commit_early.md) | A drain could end one commit early |
+| [drain_never_ends_beside_a_holder_in_memory](bugs/drain_never_ends_beside_a_holder_in_memory.md) | A drain never ended beside holders in memory |
 | [drain_omits_a_default_pin](bugs/drain_omits_a_default_pin.md) | `drain` did not name a replica whose runtime was `pin` by default |
 | [drain_passes_an_unlistable_store](bugs/drain_passes_an_unlistable_store.md) | `drain --wait` and `forget` passed a machine that could not list its store |
 | [drain_stacks_replicas](bugs/drain_stacks_replicas.md) | Replacements were stacked on one machine |
 | [drain_stops_pin_replica](bugs/drain_stops_pin_replica.md) | A drain stopped a deployment's pin |
 | [drain_wait_leaves_last_copy](bugs/drain_wait_leaves_last_copy.md) | `drain --wait` and `forget` let the only copies go |
+| [drained_group_loses_its_spare_machine](bugs/drained_group_loses_its_spare_machine.md) | A drain stopped a group without reserving the machine that it was to move to |
+| [draining_group_loses_its_spare_machine](bugs/draining_group_loses_its_spare_machine.md) | A broken group lost its spare machine during its drain |
 | [drill_forget_kills_production_machine](bugs/drill_forget_kills_production_machine.md) | A `forget` in a standby's drill killed that machine's servers in production |
+| [drill_gives_out_lasting_origin_tokens](bugs/drill_gives_out_lasting_origin_tokens.md) | A drill gave out a token for production's origin that nothing ended |
 | [drill_makes_production_take_its_keys_for_lost](bugs/drill_makes_production_take_its_keys_for_lost.md) | After a drill, production took its own backup for a lost cluster's |
 | [drilled_standby_forgets_later_revocations](bugs/drilled_standby_forgets_later_revocations.md) | A drilled standby missed what production had done since |
 | [drilled_standby_locks_out_the_fleet](bugs/drilled_standby_locks_out_the_fleet.md) | A standby that had had a drill locked every machine out at the real takeover |
@@ -263,7 +308,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [dropped_large_packets_stall_fetches](bugs/dropped_large_packets_stall_fetches.md) | Dropped large packets stalled fetches |
 | [early_eviction_drops_a_shared_file](bugs/early_eviction_drops_a_shared_file.md) | An early eviction dropped a file that the newcomer shared |
 | [early_server_loses_its_folder_on_xfs](bugs/early_server_loses_its_folder_on_xfs.md) | An early server lost its folder when XFS shut down |
+| [early_server_meets_an_unread_shared_file](bugs/early_server_meets_an_unread_shared_file.md) | An early server could meet rot beneath a file that it shared with an older version |
+| [early_servers_weights_are_emptied](bugs/early_servers_weights_are_emptied.md) | An early server's weights were emptied |
 | [early_takeover_omits_later_machines](bugs/early_takeover_omits_later_machines.md) | A new cluster that had yet to open took a backup without the origin |
+| [edited_runtime_unguards_a_direct_reader](bugs/edited_runtime_unguards_a_direct_reader.md) | After an edit of `direct_io`, an older server read an unchecked disk |
 | [emptied_allowance_stays_in_force](bugs/emptied_allowance_stays_in_force.md) | A withdrawn allowance stayed in force |
 | [emptied_store_keeps_pods_on_no_files](bugs/emptied_store_keeps_pods_on_no_files.md) | A budget kept Pods on an empty folder if the store was emptied under a running agent |
 | [enclave_devices_are_hidden_as_disks](bugs/enclave_devices_are_hidden_as_disks.md) | `/dev/sgx_enclave` was hidden as a disk |
@@ -271,23 +319,36 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [endpoints_404_after_restore](bugs/endpoints_404_after_restore.md) | A deployment made since the backup gave 404 |
 | [enrolment_holds_memory_without_a_token](bugs/enrolment_holds_memory_without_a_token.md) | Unfinished enrolments exhausted a controller's memory |
 | [every_controller_reads_a_drained_copy](bugs/every_controller_reads_a_drained_copy.md) | Every controller read a drained machine's copies at the origin |
+| [evicted_base_leaves_nothing_for_a_reboot](bugs/evicted_base_leaves_nothing_for_a_reboot.md) | A version in memory was never written once its base had gone |
+| [exclude_of_one_path_drops_its_namesakes](bugs/exclude_of_one_path_drops_its_namesakes.md) | Excluding one file by its path left out its namesakes |
+| [failed_group_still_serves](bugs/failed_group_still_serves.md) | A group was `failed` while its rank 0 still answered |
 | [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
+| [failed_launch_gives_gpus_to_a_lower_priority](bugs/failed_launch_gives_gpus_to_a_lower_priority.md) | One failed launch gave a deployment's GPUs to a lower priority |
 | [failed_publish_breaks_saved_version](bugs/failed_publish_breaks_saved_version.md) | A failed `--in-place` publish made another version unreadable |
 | [failed_publish_takes_its_name](bugs/failed_publish_takes_its_name.md) | A failed publish left its name both taken and unknown |
+| [failing_group_hoards_idle_gpus](bugs/failing_group_hoards_idle_gpus.md) | A group that never started kept idle GPUs from a higher priority |
+| [fatal_adapter_ends_two_servers_at_once](bugs/fatal_adapter_ends_two_servers_at_once.md) | An adapter that crashed a server in its hook went to the next with no pause |
 | [fetch_never_tries_a_reachable_holder](bugs/fetch_never_tries_a_reachable_holder.md) | A fetch never tried the one holder that it could reach |
 | [fewer_replicas_close_the_catalog_at_the_next_update](bugs/fewer_replicas_close_the_catalog_at_the_next_update.md) | The chart took fewer controllers, and the next update closed the catalog |
+| [files_are_emptied_under_a_wrapped_server](bugs/files_are_emptied_under_a_wrapped_server.md) | A keeper emptied the weights of a server whose wrapper had private mounts |
 | [finished_hub_download_is_refused](bugs/finished_hub_download_is_refused.md) | A small model from a repository of several sizes was refused as unfinished |
 | [first_enrolment_as_root](bugs/first_enrolment_as_root.md) | A first run as root left an agent that its unit could not start |
 | [flood_expires_keys](bugs/flood_expires_keys.md) | A flood made keys expire within their day |
 | [flood_poses_as_many_programs](bugs/flood_poses_as_many_programs.md) | A flood with a new `User-Agent` for each call crowded out other programs |
 | [folder_name_that_is_not_text_kills_the_agent](bugs/folder_name_that_is_not_text_kills_the_agent.md) | A folder whose name is not UTF-8 killed the agent |
+| [forced_purge_deletes_an_absent_sites_file](bugs/forced_purge_deletes_an_absent_sites_file.md) | A forced purge deleted a file that an absent site's version shared |
 | [foreign_blobs_folder_deleted](bugs/foreign_blobs_folder_deleted.md) | Another program's `blobs/` was deleted |
 | [forget_after_restore_trusts_the_backup](bugs/forget_after_restore_trusts_the_backup.md) | After a restore, `forget` trusted the backup's list of a machine's copies |
 | [forget_and_eviction_rely_on_each_other](bugs/forget_and_eviction_rely_on_each_other.md) | `forget` and an eviction relied on each other's copy |
+| [forget_gives_up_a_last_delta](bugs/forget_gives_up_a_last_delta.md) | `forget` passed a machine whose base and delta were all that was left |
 | [forget_just_after_restore_revokes_nothing](bugs/forget_just_after_restore_revokes_nothing.md) | `forget` just after a restore revoked nothing |
 | [forget_misses_a_copy_that_arrives_late](bugs/forget_misses_a_copy_that_arrives_late.md) | `forget` took a copy that had arrived during its check |
 | [forget_overlooks_a_damaged_last_copy](bugs/forget_overlooks_a_damaged_last_copy.md) | `forget` and eviction overlooked what remained of a damaged copy |
+| [forget_skips_a_copy_in_write_back](bugs/forget_skips_a_copy_in_write_back.md) | `forget` gave up a last copy that was being written back |
+| [forget_skips_a_fetch_that_finished_unheard](bugs/forget_skips_a_fetch_that_finished_unheard.md) | `forget` gave up a copy that a cut-off machine could not report |
+| [forget_skips_a_machine_that_timed_out](bugs/forget_skips_a_machine_that_timed_out.md) | `forget` gave up the last copy on a machine that had timed out |
 | [forget_trusts_a_word_from_before_an_uncordon](bugs/forget_trusts_a_word_from_before_an_uncordon.md) | `forget` relied on a holder's word from before an `uncordon` |
+| [forget_trusts_an_unread_custodian](bugs/forget_trusts_an_unread_custodian.md) | `forget` gave up the only sound copy on one unread custodian's word |
 | [forgets_drain_lands_late](bugs/forgets_drain_lands_late.md) | The drain of a `forget` could land after its key was used up |
 | [forgotten_machine_is_awaited_after_a_second_takeover](bugs/forgotten_machine_is_awaited_after_a_second_takeover.md) | A forgotten machine was awaited after a second takeover |
 | [forgotten_machine_returns_in_new_cluster](bugs/forgotten_machine_returns_in_new_cluster.md) | A machine that a new cluster had forgotten came back at the next restore |
@@ -301,13 +362,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [full_disk_counts_as_empty](bugs/full_disk_counts_as_empty.md) | A full disk was taken for an empty one |
 | [gaps_in_folders_of_parts_and_links](bugs/gaps_in_folders_of_parts_and_links.md) | Parts in rsync's own folder, and deletions through a link, were overlooked |
 | [gate_deaf_after_api_server_power_cut](bugs/gate_deaf_after_api_server_power_cut.md) | The gate controllers were deaf for ten minutes after a power cut at the API server |
+| [gate_token_rules_other_sites](bugs/gate_token_rules_other_sites.md) | One site's gate token could change another site's Kubernetes settings |
 | [gate_write_lands_late](bugs/gate_write_lands_late.md) | A write that the gate controller had given up could undo a later one |
 | [gateway_404_flags_files_in_place](bugs/gateway_404_flags_files_in_place.md) | A gateway's 404 made an object in place count as lost |
 | [given_up_forget_lands_late](bugs/given_up_forget_lands_late.md) | A forget that had timed out still landed, and a slow clock refused another |
 | [given_up_stop_lands_late](bugs/given_up_stop_lands_late.md) | A stop that was given up still stopped its server |
 | [gpu_renamed_is_given_twice](bugs/gpu_renamed_is_given_twice.md) | One GPU went to two servers under two names |
+| [guest_restore_lets_retain_purge](bugs/guest_restore_lets_retain_purge.md) | After a guest's restore, `retain` purged what its servers used |
+| [guest_restore_readmits_a_forgotten_machine](bugs/guest_restore_readmits_a_forgotten_machine.md) | A guest's restore let a forgotten machine in again |
+| [halt_goes_back_two_releases](bugs/halt_goes_back_two_releases.md) | A halt went back two releases if the deployment was short of its count |
 | [halt_keeps_a_passing_reason](bugs/halt_keeps_a_passing_reason.md) | A leader of 0.5.0 could make a halt's passing trouble permanent |
+| [halted_canary_goes_to_all_replicas](bugs/halted_canary_goes_to_all_replicas.md) | A halted canary got every replica once its retired good release had stopped |
 | [hard_link_fails_a_publish](bugs/hard_link_fails_a_publish.md) | A new hard link failed a publish as a change |
+| [healed_group_is_killed_with_no_drain](bugs/healed_group_is_killed_with_no_drain.md) | A group that was cut off whole was killed as the cut healed |
 | [hedging_test_raced_the_clock](bugs/hedging_test_raced_the_clock.md) | A test of repeated requests failed now and then |
 | [held_back_machine_robs_a_roll](bugs/held_back_machine_robs_a_roll.md) | The room that a roll freed went to another deployment |
 | [hidden_file_shows_once_replaced](bugs/hidden_file_shows_once_replaced.md) | A hidden file showed once it was replaced |
@@ -315,10 +382,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [holder_vouches_on_an_old_read](bugs/holder_vouches_on_an_old_read.md) | A holder vouched on a read that was hours old |
 | [hub_small_files_are_unchecked](bugs/hub_small_files_are_unchecked.md) | A gateway's page was saved as `config.json`, and a folder marker emptied a file |
 | [hubs_tokenizer_refuses_own_weights](bugs/hubs_tokenizer_refuses_own_weights.md) | A checkpoint that took its tokenizer from the hub was refused |
+| [huge_number_in_a_pod_crashes_the_scheduler](bugs/huge_number_in_a_pod_crashes_the_scheduler.md) | A number beyond 64 bits made the scheduler fail on one leader after another |
 | [hung_disk_keeps_catalog_closed](bugs/hung_disk_keeps_catalog_closed.md) | A hung disk kept the catalog closed, and nothing named it |
 | [hung_server_offered_when_agent_returns](bugs/hung_server_offered_when_agent_returns.md) | A hung server was offered when its agent returned |
 | [import_dir_with_a_relative_stalls_start](bugs/import_dir_with_a_relative_stalls_start.md) | An import hashed a relative's shards N times N times |
 | [in_place_clashes_with_option_aliases](bugs/in_place_clashes_with_option_aliases.md) | `--in-place` failed if the origin's options used an alias |
+| [include_of_one_hidden_file_takes_its_namesakes](bugs/include_of_one_hidden_file_takes_its_namesakes.md) | Including one hidden file by its path published its namesakes |
 | [incomplete_models_pass](bugs/incomplete_models_pass.md) | Three kinds of model that lacked weights were saved |
 | [interrupted_aoti_package_is_published](bugs/interrupted_aoti_package_is_published.md) | An interrupted package of AOTInductor's was saved as a version |
 | [interrupted_cloudpickle_save_is_published](bugs/interrupted_cloudpickle_save_is_published.md) | An interrupted `torch.save` through cloudpickle was saved as a version |
@@ -327,8 +396,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [interrupted_npz_of_many_arrays_is_published](bugs/interrupted_npz_of_many_arrays_is_published.md) | An `.npz` file that had lost its last write was saved as a version |
 | [interrupted_save_blocks_purge](bugs/interrupted_save_blocks_purge.md) | An interrupted publish kept `purge` from deleting files for ever |
 | [interrupted_save_is_published](bugs/interrupted_save_is_published.md) | A checkpoint whose save was interrupted was saved as a version |
+| [joiner_revokes_the_fleets_token](bugs/joiner_revokes_the_fleets_token.md) | A cluster that joined revoked the fleet's token of a name that it had once used |
+| [joiners_rule_purges_older_tags](bugs/joiners_rule_purges_older_tags.md) | A joiner's rule purged the fleet's tags, if their saver had left |
 | [keep_short_beside_cordons_is_silent](bugs/keep_short_beside_cordons_is_silent.md) | `warm --keep` stayed short beside cordons, with no notice |
 | [keepalive_under_seccomp](bugs/keepalive_under_seccomp.md) | The chart's seccomp profile kept a controller from shortening etcd's keepalive |
+| [kept_attachment_loses_its_files](bugs/kept_attachment_loses_its_files.md) | A detached copy that was still in use lost its other files |
+| [kept_release_is_lost_at_a_reboot](bugs/kept_release_is_lost_at_a_reboot.md) | A version in memory was listed as kept and synced while no disk had it |
 | [keras_shard_missing_is_published](bugs/keras_shard_missing_is_published.md) | Keras' sharded weights were saved with a shard missing |
 | [key_gets_410_within_minutes](bugs/key_gets_410_within_minutes.md) | Another client's refused starts made a key expire |
 | [keys_keep_whole_deployments](bugs/keys_keep_whole_deployments.md) | The key of each deployment write kept the whole deployment |
@@ -339,9 +412,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [large_manifests_break_all_links](bugs/large_manifests_break_all_links.md) | Legal requests made a message of over 64 MiB |
 | [last_copy_evicted_beside_a_down_holder](bugs/last_copy_evicted_beside_a_down_holder.md) | The real last copy was evicted unasked |
 | [last_copy_evicted_during_its_repair](bugs/last_copy_evicted_during_its_repair.md) | A last copy lost its protection once it was no longer listed |
+| [last_copy_goes_for_a_deleted_one](bugs/last_copy_goes_for_a_deleted_one.md) | The only copy went for a custodian whose copy was gone |
+| [last_copy_goes_on_a_slow_look](bugs/last_copy_goes_on_a_slow_look.md) | A far site evicted a last copy 18 s after the origin's loss |
+| [last_copy_goes_on_an_old_read](bugs/last_copy_goes_on_an_old_read.md) | A last copy was evicted on an old read of the origin |
+| [last_copy_in_memory_is_dropped](bugs/last_copy_in_memory_is_dropped.md) | The last copy of a version in memory was dropped after the origin's loss |
 | [last_copy_is_never_rescued](bugs/last_copy_is_never_rescued.md) | Rescues and kept copies found no room among shared files |
 | [last_copy_without_a_record_is_never_used](bugs/last_copy_without_a_record_is_never_used.md) | A last copy whose record had rotted was kept, but never used |
+| [last_delta_is_evicted_after_a_known_loss](bugs/last_delta_is_evicted_after_a_known_loss.md) | The delta that was all that was left of a version was evicted |
+| [last_sound_copy_goes_unread](bugs/last_sound_copy_goes_unread.md) | The last sound copy went on the word of one rotten custodian |
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
+| [late_member_is_listed_without_the_adapter](bugs/late_member_is_listed_without_the_adapter.md) | A group was listed with an adapter that a late member never got |
 | [later_machines_empty_the_endpoints](bugs/later_machines_empty_the_endpoints.md) | In a new cluster, `endpoints` said 404 for a deployment on machines that enrolled after the backup |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
 | [lead_goes_to_a_paused_etcd](bugs/lead_goes_to_a_paused_etcd.md) | etcd's lead was offered to a paused member again and again |
@@ -356,19 +436,29 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [lone_replica_not_replaced_in_a_roll](bugs/lone_replica_not_replaced_in_a_roll.md) | A replica that was lost in a roll was not replaced |
 | [long_pickle_slows_a_publish](bugs/long_pickle_slows_a_publish.md) | A checkpoint with a long pickle took 19 s to publish |
 | [long_trial_holds_up_a_higher_count](bugs/long_trial_holds_up_a_higher_count.md) | A long trial held up a higher count |
+| [loss_known_in_another_site_keeps_nothing](bugs/loss_known_in_another_site_keeps_nothing.md) | A loss that one site had found protected no copy in another |
 | [lost_controller_disks_cannot_be_started](bugs/lost_controller_disks_cannot_be_started.md) | The manual's recovery from lost disks did not fit its own layout |
+| [lost_publishers_pass_cannot_be_revoked](bugs/lost_publishers_pass_cannot_be_revoked.md) | The pass of a token that a restore had lost could not be revoked |
 | [lost_revocation_of_a_reused_name](bugs/lost_revocation_of_a_reused_name.md) | A lost revocation was not repeated once the name had its next key |
 | [machine_enrolled_since_backup_cannot_be_revoked](bugs/machine_enrolled_since_backup_cannot_be_revoked.md) | After a restore, a machine that had enrolled since the backup could not be revoked |
 | [machine_that_was_off_never_finds_moved_controllers](bugs/machine_that_was_off_never_finds_moved_controllers.md) | A machine that was off while every controller moved never found them |
 | [machines_silent_after_restore](bugs/machines_silent_after_restore.md) | After a restore one controller called well machines silent |
 | [manual_overwrites_the_origins_settings](bugs/manual_overwrites_the_origins_settings.md) | The manual's move to a new cluster overwrote the origin's settings |
+| [many_attachments_cut_a_machine_off](bugs/many_attachments_cut_a_machine_off.md) | Attachments within all limits ended a controller's proxy again and again |
 | [many_fetches_read_the_origin_twice](bugs/many_fetches_read_the_origin_twice.md) | Many fetches at once read the origin twice |
+| [many_parts_freeze_every_leader](bugs/many_parts_freeze_every_leader.md) | A version with many parts and many common files froze every controller |
+| [many_rules_unseat_every_leader](bugs/many_rules_unseat_every_leader.md) | Many rules of `retain` kept the lead moving |
 | [many_small_victims_are_never_all_confirmed](bugs/many_small_victims_are_never_all_confirmed.md) | A start that needed many small victims waited for ever |
 | [max_unavailable_empties_one_machine](bugs/max_unavailable_empties_one_machine.md) | A roll that may dip still emptied one machine first |
+| [member_loses_its_copy_during_the_hook](bugs/member_loses_its_copy_during_the_hook.md) | A member that does not listen lost its copy while rank 0 was in its hook |
+| [mended_origin_refuses_a_takeover](bugs/mended_origin_refuses_a_takeover.md) | A takeover was refused after the origin's lost disk had been mended |
 | [mistyped_with_is_ignored](bugs/mistyped_with_is_ignored.md) | A mistyped `--with` name rolled a deployment and changed nothing |
 | [modelcar_layers_saved_as_tar](bugs/modelcar_layers_saved_as_tar.md) | Images were not read as a container runtime reads them |
 | [moved_directory_leaves_servers_behind](bugs/moved_directory_leaves_servers_behind.md) | An agent whose directory was moved disowned its servers |
+| [name_gets_two_contents](bugs/name_gets_two_contents.md) | A saved name got other bytes after the origin was restored |
 | [name_server_down_without_namespaces](bugs/name_server_down_without_namespaces.md) | Without namespaces, a dead name server kept the catalog closed |
+| [nameless_guest_takes_an_admitted_name](bugs/nameless_guest_takes_an_admitted_name.md) | A nameless guest took a name that a version admits |
+| [namesake_cuts_a_deleted_deployments_drain](bugs/namesake_cuts_a_deleted_deployments_drain.md) | A namesake cut a deleted deployment's drain short |
 | [neighbours_end_gives_away_kept_room](bugs/neighbours_end_gives_away_kept_room.md) | A roll gives up its kept room when another server on that machine ends |
 | [new_checks_refuse_sound_models](bugs/new_checks_refuse_sound_models.md) | New checks refused sound models, and one crashed |
 | [new_cluster_calls_a_saved_version_retired](bugs/new_cluster_calls_a_saved_version_retired.md) | Before its restore, a new cluster called a serving version retired |
@@ -382,10 +472,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [new_cluster_locks_out_machines](bugs/new_cluster_locks_out_machines.md) | A restore into a new cluster locked out every machine |
 | [new_cluster_omits_later_machines](bugs/new_cluster_omits_later_machines.md) | A new cluster said nothing of machines that had enrolled since the backup |
 | [new_cluster_overlooks_a_machine_without_record](bugs/new_cluster_overlooks_a_machine_without_record.md) | A new cluster overlooked a machine that was dead or unregistered at the backup |
+| [new_deployment_gets_the_deleted_ones_adapters](bugs/new_deployment_gets_the_deleted_ones_adapters.md) | A deployment that was made again loaded the deleted one's adapters |
+| [new_deployment_waits_for_the_deleted_ones_drain](bugs/new_deployment_waits_for_the_deleted_ones_drain.md) | A new deployment started nothing while a deleted one of its name drained |
 | [new_exceptions_pass_incomplete_models](bugs/new_exceptions_pass_incomplete_models.md) | New exceptions let models through that lacked weights |
 | [new_leader_fails_a_moving_start](bugs/new_leader_fails_a_moving_start.md) | A new leader failed a start that was making progress |
 | [new_leader_stops_a_loading_replacement](bugs/new_leader_stops_a_loading_replacement.md) | A new leader stopped the loading replacement of a silent replica |
+| [new_pod_reads_older_rot](bugs/new_pod_reads_older_rot.md) | A new Pod read older rot in any copy over 256 MiB |
 | [new_store_path_locks_nodes_out](bugs/new_store_path_locks_nodes_out.md) | A node was locked out after a new store path, a reinstall or the loss of its key |
+| [new_teams_version_is_open_after_a_cut](bugs/new_teams_version_is_open_after_a_cut.md) | A team reached the version of a team that was made during a cut |
+| [new_version_is_saved_on_a_rotten_file](bugs/new_version_is_saved_on_a_rotten_file.md) | A new version was saved on a file that had already rotted at the origin |
 | [node_cannot_enrol_again](bugs/node_cannot_enrol_again.md) | A node with an emptied configuration, or an expired certificate and a revoked key, never came back |
 | [node_has_anothers_pod_evicted](bugs/node_has_anothers_pod_evicted.md) | One node could have a Pod on another node evicted |
 | [node_that_was_off_never_finds_moved_controllers](bugs/node_that_was_off_never_finds_moved_controllers.md) | A Kubernetes node that was off while the controllers moved never found them |
@@ -397,6 +492,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [old_leader_lifts_a_shown_halt](bugs/old_leader_lifts_a_shown_halt.md) | During an upgrade, a leader of 0.5.0 lifted a halt that was on trial |
 | [old_release_cannot_finish_a_staged_commit](bugs/old_release_cannot_finish_a_staged_commit.md) | Beside 0.3.0, nobody leads if the only upgraded controller dies inside a large commit |
 | [old_secret_is_read_as_its_mount_is_detached](bugs/old_secret_is_read_as_its_mount_is_detached.md) | A server read the old secret as its mount was taken away |
+| [old_tags_keep_the_catalog_closed](bugs/old_tags_keep_the_catalog_closed.md) | The time to open the catalog grew with the square of its tags |
 | [one_bad_machine_rolls_back_a_good_release](bugs/one_bad_machine_rolls_back_a_good_release.md) | One broken machine got a good release rolled back |
 | [one_broken_gpu_rolls_back_a_good_release](bugs/one_broken_gpu_rolls_back_a_good_release.md) | One broken GPU, or two broken machines, got a good release rolled back |
 | [one_caller_takes_the_whole_reply_budget](bugs/one_caller_takes_the_whole_reply_budget.md) | One caller's slow lists took the whole budget for replies |
@@ -405,6 +501,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [one_eviction_reads_many_copies_at_the_origin](bugs/one_eviction_reads_many_copies_at_the_origin.md) | One eviction read many versions at the origin |
 | [one_flipped_bit_shuts_out_the_only_holder](bugs/one_flipped_bit_shuts_out_the_only_holder.md) | One flipped bit shut out the only holder of what the origin had lost |
 | [one_odd_pod_stops_every_gate](bugs/one_odd_pod_stops_every_gate.md) | One tenant's odd Pod stopped every gate |
+| [one_old_disk_overwrites_a_grown_cluster](bugs/one_old_disk_overwrites_a_grown_cluster.md) | One controller's old disk overwrote the majority's catalog |
 | [one_outage_fails_a_start_whose_proof_advances](bugs/one_outage_fails_a_start_whose_proof_advances.md) | One short outage failed a start whose proof was advancing |
 | [one_pod_request_wedges_the_leader](bugs/one_pod_request_wedges_the_leader.md) | A commit that could never succeed was retried for ever |
 | [one_rotten_disk_spreads](bugs/one_rotten_disk_spreads.md) | One flipped bit was copied to every controller |
@@ -428,81 +525,134 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [paused_agent_dies_of_late_news](bugs/paused_agent_dies_of_late_news.md) | An agent that was paused while it confirmed an eviction crashed |
 | [paused_agent_evicts_on_an_old_word](bugs/paused_agent_evicts_on_an_old_word.md) | A paused agent evicted on an old word |
 | [pieces_are_not_added_up](bugs/pieces_are_not_added_up.md) | Sets of files that no loader could use were saved |
+| [pin_is_dropped_under_an_outside_server](bugs/pin_is_dropped_under_an_outside_server.md) | A `pin` start lost its files when the agent was killed with its other processes |
 | [pip_upgrade_fails_starts](bugs/pip_upgrade_fails_starts.md) | Starts failed between `pip install` and an old agent's restart |
 | [placed_start_has_no_reason](bugs/placed_start_has_no_reason.md) | A placed start showed no reason for over 10 s |
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
 | [private_folder_in_a_copy_stops_all_starts](bugs/private_folder_in_a_copy_stops_all_starts.md) | A private folder inside one copy stopped every start on the machine |
+| [publish_among_many_deployments_stops_all_writes](bugs/publish_among_many_deployments_stops_all_writes.md) | With many deployments, one publish stopped all writes |
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
+| [publisher_deletes_another_teams_files](bugs/publisher_deletes_another_teams_files.md) | A publisher's pass could delete the bytes of saved versions |
+| [publisher_fails_another_teams_start](bugs/publisher_fails_another_teams_start.md) | A publisher could shadow another team's file with wrong bytes |
+| [publishers_odd_object_blocks_another_teams_version](bugs/publishers_odd_object_blocks_another_teams_version.md) | An oddly named upload left another team's version unable to start |
+| [publishers_odd_object_breaks_every_purge](bugs/publishers_odd_object_breaks_every_purge.md) | An oddly named upload made every purge fail |
+| [purge_after_a_restore_deletes_a_serving_version](bugs/purge_after_a_restore_deletes_a_serving_version.md) | After a restore, `purge` deleted a version that an unheard machine served |
+| [purge_after_a_restore_takes_a_serving_version](bugs/purge_after_a_restore_takes_a_serving_version.md) | After a restore, a purge took a version that was serving |
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
 | [purge_with_wrong_clock_deletes_new_version](bugs/purge_with_wrong_clock_deletes_new_version.md) | A controller's wrong clock purged a file that had just been saved |
 | [purged_copy_blocks_a_start_in_an_outage](bugs/purged_copy_blocks_a_start_in_an_outage.md) | A purged version's copy blocked a start after a restart in an outage |
 | [purged_copy_stays_without_a_controller](bugs/purged_copy_stays_without_a_controller.md) | Without an upgraded controller, a purged version's copy was called the last of a lost one |
 | [queued_start_ignores_new_spec](bugs/queued_start_ignores_new_spec.md) | A queued start was placed on a machine that no longer suited it |
+| [quorum_note_outlasts_its_member](bugs/quorum_note_outlasts_its_member.md) | A note of the quorum could be written after its member had stopped |
 | [ramp_reads_the_origin_again](bugs/ramp_reads_the_origin_again.md) | A ramp of Pods took more than one copy from the origin |
 | [read_of_the_disk_clears_a_peers_complaint](bugs/read_of_the_disk_clears_a_peers_complaint.md) | A scrub or `verify` cleared a peer's complaint |
 | [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
+| [reboot_deletes_pods_on_a_version_in_memory](bugs/reboot_deletes_pods_on_a_version_in_memory.md) | A reboot got Pods on a version in memory deleted as damaged |
 | [reboot_with_a_new_address_is_refused](bugs/reboot_with_a_new_address_is_refused.md) | A machine that rebooted with a new address, store or order of cards was refused |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
+| [refused_adapter_stops_the_server](bugs/refused_adapter_stops_the_server.md) | An adapter that vLLM refused got the healthy server stopped |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
 | [refused_restore_marks_the_cluster_lost](bugs/refused_restore_marks_the_cluster_lost.md) | A refused restore told the origin that the backup's cluster was lost |
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
+| [rejoined_site_retires_for_others](bugs/rejoined_site_retires_for_others.md) | What a removed site retired for itself was retired elsewhere once it had joined again |
+| [rejoined_site_spreads_its_purge](bugs/rejoined_site_spreads_its_purge.md) | A site that joined again made another import live versions as purged |
 | [rejoining_after_a_flood_is_slow](bugs/rejoining_after_a_flood_is_slow.md) | After many refused starts, a controller took most of a minute to rejoin |
+| [relaunched_prestart_answers_without_weights](bugs/relaunched_prestart_answers_without_weights.md) | A relaunched prestarted replica answered with no weights |
 | [released_keep_fails_a_start](bugs/released_keep_fails_a_start.md) | A start failed for a kept copy that had just been released |
+| [reload_fails_where_the_store_is_in_view](bugs/reload_fails_where_the_store_is_in_view.md) | A reload stopped an early server whose store lay in an exposed folder |
+| [reload_keeps_the_old_dense_layer](bugs/reload_keeps_the_old_dense_layer.md) | A reloaded embedder kept its old Dense layer |
+| [reload_of_experts_answers_wrongly](bugs/reload_of_experts_answers_wrongly.md) | A reloaded mixture of experts answered with scrambled weights |
+| [removed_site_keeps_the_admin_token](bugs/removed_site_keeps_the_admin_token.md) | A removed site's own token was still admin of the site that removed it |
+| [renamed_joiner_loses_its_tags](bugs/renamed_joiner_loses_its_tags.md) | A cluster that joined under a new name lost its tags to the fleet's rule |
+| [renamed_joiners_rule_purges_the_fleet](bugs/renamed_joiners_rule_purges_the_fleet.md) | The rule of a cluster that joined under a new name purged the fleet's tags |
+| [repair_believes_the_page_cache](bugs/repair_believes_the_page_cache.md) | A repair mended nothing while another program mapped the file |
 | [repair_drops_its_file_for_a_missing_link](bugs/repair_drops_its_file_for_a_missing_link.md) | A repair dropped its own file for a link that was not there |
 | [repair_fails_on_damaged_name_record](bugs/repair_fails_on_damaged_name_record.md) | A repair failed on the name's damaged record |
 | [repair_ignores_a_sound_twin](bugs/repair_ignores_a_sound_twin.md) | A repair ignored a sound file with the same bytes on its own disk |
 | [repair_on_a_full_disk_loses_a_last_file](bugs/repair_on_a_full_disk_loses_a_last_file.md) | A repair on a full disk lost the last bytes of a file |
 | [repaired_version_still_blocks_eviction](bugs/repaired_version_still_blocks_eviction.md) | Starts were refused for 30 s for a loss that had been repaired |
 | [repeated_revocation_hits_the_next_key](bugs/repeated_revocation_hits_the_next_key.md) | Repeating a lost revocation could revoke the machine's next key |
+| [repeated_rollback_goes_forward](bugs/repeated_rollback_goes_forward.md) | A repeated `rollback` returned to the bad release |
 | [repeated_stop_hits_newer_starts](bugs/repeated_stop_hits_newer_starts.md) | A repeated stop hit newer starts after the clock was set back |
 | [replace_of_unknown_controller_succeeds](bugs/replace_of_unknown_controller_succeeds.md) | `catalog replace` with a mistyped name reported success |
 | [replaced_agent_returns_after_a_restore](bugs/replaced_agent_returns_after_a_restore.md) | After a restore, a host that had been replaced took its name back |
+| [replaced_controller_forgets_deletions](bugs/replaced_controller_forgets_deletions.md) | A guest's new controllers revived a deleted deployment at a restore |
+| [replaced_folder_stays_open](bugs/replaced_folder_stays_open.md) | A server could read a replaced credentials folder for good |
+| [replaced_store_stays_open](bugs/replaced_store_stays_open.md) | After the store was replaced, a server could change other pinned copies |
 | [replacement_forgets_settings](bugs/replacement_forgets_settings.md) | A new controller got the settings of `init` |
+| [rescue_waits_behind_a_plain_warm](bugs/rescue_waits_behind_a_plain_warm.md) | A rescue waited behind a plain `warm`, and missed a deadline |
 | [resident_copy_on_rotten_disk](bugs/resident_copy_on_rotten_disk.md) | Rot beneath sound pages reached a server |
 | [restart_during_a_stop_falsifies_the_reason](bugs/restart_during_a_stop_falsifies_the_reason.md) | A restart during a stop falsified the reason |
 | [restart_keeps_a_pod_whose_files_are_gone](bugs/restart_keeps_a_pod_whose_files_are_gone.md) | After an agent's restart, a budget kept a Pod whose files had been deleted |
+| [restarted_container_reads_older_rot](bugs/restarted_container_reads_older_rot.md) | A restarted container read rot that was older than its restart |
 | [restarted_peer_serves_a_forgotten_machine](bugs/restarted_peer_serves_a_forgotten_machine.md) | A restarted agent served a forgotten machine |
 | [restore_at_a_full_controller_closes_the_catalog](bugs/restore_at_a_full_controller_closes_the_catalog.md) | A restore at a controller with a full disk closed the catalog for a minute |
 | [restore_beside_full_controllers_closes_the_catalog](bugs/restore_beside_full_controllers_closes_the_catalog.md) | A restore closed an open catalog when the other controllers had no room |
+| [restore_calls_a_serving_deployment_unknown](bugs/restore_calls_a_serving_deployment_unknown.md) | After a restore, a newer deployment's `endpoints` gave 404, and then half its replicas |
 | [restore_clears_origin_changed](bugs/restore_clears_origin_changed.md) | After a restore, a version that was known to be damaged showed as saved |
+| [restore_deletes_a_last_copy_in_memory](bugs/restore_deletes_a_last_copy_in_memory.md) | A restore deleted the kept last copy of a version in memory |
 | [restore_does_not_await_newer_machines](bugs/restore_does_not_await_newer_machines.md) | A restored deployment did not wait for machines that had enrolled since the backup |
+| [restore_drops_a_revived_machines_replicas](bugs/restore_drops_a_revived_machines_replicas.md) | After a restore, `endpoints` was empty if the replicas' machine was dead in the backup |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
 | [restore_hides_the_cause_of_a_loss](bugs/restore_hides_the_cause_of_a_loss.md) | The fault suite missed an operator's word when a restore followed |
 | [restore_in_upgrade_shuts_out_old_controllers](bugs/restore_in_upgrade_shuts_out_old_controllers.md) | A restore during an upgrade shut out the older controllers |
 | [restore_lists_dead_endpoints](bugs/restore_lists_dead_endpoints.md) | Just after a restore, `endpoints` listed the backup's replicas, or none |
+| [restore_narrows_attachments](bugs/restore_narrows_attachments.md) | A restore unloaded an adapter that had been given to all replicas |
+| [restore_preempts_for_a_count_of_the_past](bugs/restore_preempts_for_a_count_of_the_past.md) | A restore preempted servers for the backup's count |
 | [restore_retires_what_another_cluster_retired](bugs/restore_retires_what_another_cluster_retired.md) | A restore into a new cluster retired what an earlier cluster had retired |
 | [restore_starts_the_backups_release](bugs/restore_starts_the_backups_release.md) | A restore started the backup's release above the count |
 | [restore_still_drops_a_keep](bugs/restore_still_drops_a_keep.md) | A restore still dropped `warm --keep` in two cases |
 | [restore_stops_servers_of_old_drain](bugs/restore_stops_servers_of_old_drain.md) | A restore brought back an old drain |
+| [restore_swaps_one_replicas_adapter](bugs/restore_swaps_one_replicas_adapter.md) | A restore replaced one replica's adapter with another's |
 | [restore_trusts_a_rotten_name_record](bugs/restore_trusts_a_rotten_name_record.md) | A restore believed a rotten record of a name |
 | [restore_unguards_last_copies](bugs/restore_unguards_last_copies.md) | A restored catalog let unknown copies go |
 | [restore_with_one_replica_out_loses_fleet](bugs/restore_with_one_replica_out_loses_fleet.md) | A restore with one controller out lost every server |
+| [restored_canary_goes_to_all_replicas](bugs/restored_canary_goes_to_all_replicas.md) | After `accept-loss`, a canary of one got all the replicas |
+| [restored_canary_replaces_no_loss](bugs/restored_canary_replaces_no_loss.md) | After a restore, a deployment with a canary replaced no replica |
 | [restored_origin_forgets_damage](bugs/restored_origin_forgets_damage.md) | Known damage was cleared without proof |
+| [restored_origin_never_relearns_revocations](bugs/restored_origin_never_relearns_revocations.md) | An origin that was put back from its backup never learnt the revocations again |
 | [restored_trial_starts_an_old_release](bugs/restored_trial_starts_an_old_release.md) | A restored trial started a release from two rolls ago, which got traffic |
 | [resumed_stream_skips_events](bugs/resumed_stream_skips_events.md) | A stream that resumed inside a large commit missed events |
+| [retain_purges_a_running_pods_version](bugs/retain_purges_a_running_pods_version.md) | `retain` purged the version that a Pod served, once its agent was away |
+| [retain_purges_a_waiting_pods_version](bugs/retain_purges_a_waiting_pods_version.md) | `retain` purged the version of a Pod that waited for a node |
+| [retain_purges_after_a_restore_by_a_slow_clock](bugs/retain_purges_after_a_restore_by_a_slow_clock.md) | After a restore by a slow clock, `retain` purged what a lost deployment needed |
+| [retain_purges_after_a_restore_without_the_origin](bugs/retain_purges_after_a_restore_without_the_origin.md) | After a restore without the origin, `retain` purged what a lost deployment needed |
+| [retire_after_a_restore_takes_the_serving_release](bugs/retire_after_a_restore_takes_the_serving_release.md) | After a restore, `retire` took the release that a deployment served |
+| [retirement_during_a_restore_is_undone](bugs/retirement_during_a_restore_is_undone.md) | A version that was retired while a restore was planned started again |
 | [returning_controller_revives_dead_endpoint](bugs/returning_controller_revives_dead_endpoint.md) | A controller that woke revived a dead machine |
 | [returning_holder_is_never_used](bugs/returning_holder_is_never_used.md) | A holder that came back was never used |
+| [revocation_is_lost_with_the_disk](bugs/revocation_is_lost_with_the_disk.md) | A token that was revoked while the origin was away worked again after a restore |
 | [revoked_source_stays_connected](bugs/revoked_source_stays_connected.md) | A machine went on reading from a peer that had been forgotten |
 | [rival_takes_a_rolls_room](bugs/rival_takes_a_rolls_room.md) | A waiting deployment could still take a roll's room |
 | [roll_leaves_all_replicas_on_one_machine](bugs/roll_leaves_all_replicas_on_one_machine.md) | A roll left all serving replicas on one machine |
+| [roll_of_many_groups_stalls_the_leader](bugs/roll_of_many_groups_stalls_the_leader.md) | One roll of many groups stopped all writes |
 | [roll_relies_on_a_hung_server](bugs/roll_relies_on_a_hung_server.md) | A roll relied on a server that hung as soon as it was ready |
 | [roll_stops_replicas_for_room_that_it_never_gets](bugs/roll_stops_replicas_for_room_that_it_never_gets.md) | A roll kept stopping healthy replicas for room that others then took |
 | [roll_trades_a_sound_gpu_for_a_broken_machine](bugs/roll_trades_a_sound_gpu_for_a_broken_machine.md) | A roll gave up a sound GPU for room on a broken machine |
+| [rollback_reaches_another_teams_version](bugs/rollback_reaches_another_teams_version.md) | A team's `rollback` started another team's version |
+| [rollback_skips_the_release_that_served](bugs/rollback_skips_the_release_that_served.md) | `rollback` went back two releases if the deployment was short of its count |
 | [roomless_pod_holds_its_gpus](bugs/roomless_pod_holds_its_gpus.md) | A Pod on a node with no disk room held its GPUs without limit |
+| [rot_in_a_large_catalog_repeats_a_start](bugs/rot_in_a_large_catalog_repeats_a_start.md) | In a large catalog, one flipped bit made a retry start its servers again |
 | [rot_in_lasting_retires_a_live_version](bugs/rot_in_lasting_retires_a_live_version.md) | A flipped bit in `lasting.json` retired a live version |
 | [rotating_a_secret_kills_its_servers](bugs/rotating_a_secret_kills_its_servers.md) | Replacing a hidden file killed running servers |
 | [rotation_leaves_the_origin_write_token](bugs/rotation_leaves_the_origin_write_token.md) | The documented rotation left out the origin's write token |
 | [rotten_applied_index_splits_the_catalog](bugs/rotten_applied_index_splits_the_catalog.md) | One flipped bit in etcd's count of applied entries split the catalog |
 | [rotten_key_names_another_record](bugs/rotten_key_names_another_record.md) | A damaged key became that of another record |
+| [rotten_record_loses_a_version_at_a_restore](bugs/rotten_record_loses_a_version_at_a_restore.md) | One flipped bit at the origin made a restore lose a saved version |
 | [rotten_revision_keeps_catalog_closed](bugs/rotten_revision_keeps_catalog_closed.md) | A damaged revision number kept the catalog closed |
+| [router_passes_cookies_between_callers](bugs/router_passes_cookies_between_callers.md) | The example router sent one caller's cookie with another's request |
+| [rule_purges_the_newest_tag](bugs/rule_purges_the_newest_tag.md) | A rule purged the newest tag when another site's clock was ahead |
+| [rule_retires_a_tag_in_use](bugs/rule_retires_a_tag_in_use.md) | A rule retired a tag that another site had just started |
+| [runbook_undoes_a_promotion](bugs/runbook_undoes_a_promotion.md) | The restore runbook's `scale` undid a promotion |
 | [runtimes_are_not_read_again](bugs/runtimes_are_not_read_again.md) | A failed read of the runtimes file was never repeated |
 | [sabotages_missed_and_staging_loop](bugs/sabotages_missed_and_staging_loop.md) | Three sabotages were missed, and a fault run crashed on a link in `staging` |
 | [safetensors_save_in_progress_is_saved](bugs/safetensors_save_in_progress_is_saved.md) | A checkpoint that was still being written was saved as a mix of two |
 | [salvage_gives_up_after_an_outage](bugs/salvage_gives_up_after_an_outage.md) | One outage ended the attempt to make a copy from its remains |
 | [save_ignores_unknown_fields](bugs/save_ignores_unknown_fields.md) | A mistyped field saved a version with the wrong GPU count |
 | [save_refused_as_late_is_saved](bugs/save_refused_as_late_is_saved.md) | A save that was refused as late took its name |
+| [saved_version_is_purged_by_an_old_fact](bugs/saved_version_is_purged_by_an_old_fact.md) | A purged name was saved again, and then purged with no request |
 | [scale_wait_hangs_on_failing_servers](bugs/scale_wait_hangs_on_failing_servers.md) | `scale --wait` and `drain --wait` could wait for ever |
 | [scaling_in_a_new_cluster_empties_the_endpoints](bugs/scaling_in_a_new_cluster_empties_the_endpoints.md) | In a new cluster, setting a count emptied a deployment's endpoints |
 | [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
@@ -514,10 +664,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
 | [server_reads_the_next_join_token](bugs/server_reads_the_next_join_token.md) | Running servers could read a join token in the agent's folder |
 | [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |
+| [servers_share_the_agents_caches](bugs/servers_share_the_agents_caches.md) | One server could leave code that later servers ran |
 | [settled_before_last_good](bugs/settled_before_last_good.md) | A wait returned before its release was the one to go back to |
 | [short_life_cuts_a_trial](bugs/short_life_cuts_a_trial.md) | A short life after long ones, or a change of leader, cut a trial short |
 | [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
+| [silent_member_ends_a_serving_group](bugs/silent_member_ends_a_serving_group.md) | A serving group was ended with no drain when one member's agent was away |
 | [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
+| [site_takeover_lets_retain_purge](bugs/site_takeover_lets_retain_purge.md) | A site's takeover let `retain` purge what it kept and served |
 | [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
 | [slow_bucket_holds_up_every_verify](bugs/slow_bucket_holds_up_every_verify.md) | A slow bucket held up `verify` of every other version |
 | [slow_check_never_meets_the_kubelet](bugs/slow_check_never_meets_the_kubelet.md) | A check of just over two minutes missed every call of the kubelet |
@@ -538,6 +691,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
 | [spent_body_key_gives_up_nothing](bugs/spent_body_key_gives_up_nothing.md) | A deployment's write whose own key is spent gives up no other call |
 | [split_ggufs_complete_each_other](bugs/split_ggufs_complete_each_other.md) | A part of one split GGUF stood in for that of another |
+| [spot_drain_saves_no_last_copy](bugs/spot_drain_saves_no_last_copy.md) | A spot machine's drain copied nothing while the origin was down |
 | [stale_part_refuses_a_snapshot](bugs/stale_part_refuses_a_snapshot.md) | A leftover part refused a sound download |
 | [stalled_leader_blames_the_fleet](bugs/stalled_leader_blames_the_fleet.md) | A controller that got no core for seconds called every machine silent |
 | [stalled_watch_frees_a_live_pods_gpus](bugs/stalled_watch_frees_a_live_pods_gpus.md) | A live Pod's start lost its GPUs while the gate controller could not follow Pods |
@@ -553,6 +707,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
 | [starved_controller_offers_dead_servers](bugs/starved_controller_offers_dead_servers.md) | A starved controller offered a dead machine's servers |
 | [stateful_set_hides_a_budgets_circle](bugs/stateful_set_hides_a_budgets_circle.md) | A StatefulSet's missing Pod kept its other Pods on a damaged copy |
+| [step_2_makes_a_deployment_preemptible_again](bugs/step_2_makes_a_deployment_preemptible_again.md) | Setting a deployment again made it preemptible again |
+| [step_2_revives_the_backups_halt](bugs/step_2_revives_the_backups_halt.md) | Setting the version again revived the backup's halt |
 | [stop_after_delete_cuts_drain](bugs/stop_after_delete_cuts_drain.md) | A stop after `scale --delete` cut the drain short |
 | [stopped_from_pretrained_is_saved](bugs/stopped_from_pretrained_is_saved.md) | A snapshot whose `from_pretrained` was stopped in its weights was saved as a version |
 | [stopped_pod_has_no_reason](bugs/stopped_pod_has_no_reason.md) | A Pod's start stayed `stopping` with no reason |
@@ -568,13 +724,17 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [successor_cannot_be_replaced](bugs/successor_cannot_be_replaced.md) | A mistyped or dead successor could not be corrected |
 | [swapped_folder_shows_until_covered](bugs/swapped_folder_shows_until_covered.md) | A folder that took a hidden name showed until it was covered |
 | [taint_lifted_on_the_old_hosts_word](bugs/taint_lifted_on_the_old_hosts_word.md) | A new host's taint was removed because the old host's agent answered |
+| [takeover_locks_other_sites_out](bugs/takeover_locks_other_sites_out.md) | The takeover runbook locked the other sites out of Weightline's own origin |
+| [takeover_purges_the_old_clusters_files](bugs/takeover_purges_the_old_clusters_files.md) | A cluster that had taken over purged the files of the old one, which was back at work |
 | [test_bucket_loses_its_port](bugs/test_bucket_loses_its_port.md) | The tests' S3 server lost one of its ports |
 | [test_counts_a_hedge_as_a_restart](bugs/test_counts_a_hedge_as_a_restart.md) | A test took a repeated request for a fetch that began again |
 | [test_starts_on_a_restarting_agent](bugs/test_starts_on_a_restarting_agent.md) | A test started a server while its only agent was registering |
+| [theft_steps_leave_named_tokens](bugs/theft_steps_leave_named_tokens.md) | The steps after a theft left a named admin token working |
 | [threads_publishing_in_place_crash](bugs/threads_publishing_in_place_crash.md) | Threads that shared a client crashed, and so did `wait` after `forget` |
 | [three_broken_machines_roll_back](bugs/three_broken_machines_roll_back.md) | Broken machines still got a good release rolled back |
 | [timed_out_scale_undoes_later_one](bugs/timed_out_scale_undoes_later_one.md) | A call that had timed out undid a later, acknowledged one |
 | [token_is_logged_with_a_bad_header](bugs/token_is_logged_with_a_bad_header.md) | A token with a Windows line end was logged |
+| [token_of_a_fast_clock_outlasts_its_revocation](bugs/token_of_a_fast_clock_outlasts_its_revocation.md) | A token that was made under a fast clock outlasted its revocation |
 | [token_under_a_wrong_key_keeps_its_role](bugs/token_under_a_wrong_key_keeps_its_role.md) | A token that was moved to a key such as `old-admin` kept its role |
 | [tracker_raises_after_outage](bugs/tracker_raises_after_outage.md) | `tracker.wait` raised the error of an outage that had ended |
 | [trial_hides_no_room](bugs/trial_hides_no_room.md) | A trial said nothing of a lack of room, and lost freed GPUs to later starts |
@@ -583,6 +743,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [trial_replica_is_stopped_for_ever](bugs/trial_replica_is_stopped_for_ever.md) | A trial's replica counted as one that serves |
 | [trial_sets_a_healthy_machine_aside](bugs/trial_sets_a_healthy_machine_aside.md) | A trial could set a healthy machine aside |
 | [trickle_near_the_end_holds_a_fetch](bugs/trickle_near_the_end_holds_a_fetch.md) | A peer that trickled just before the end held a fetch for two minutes |
+| [truncated_listing_is_saved](bugs/truncated_listing_is_saved.md) | Only the first page of a source bucket was saved |
 | [turned_link_kills_the_server](bugs/turned_link_kills_the_server.md) | A hidden link that was deleted and made again could get a root server killed |
 | [two_budgets_keep_a_pod_that_cannot_start](bugs/two_budgets_keep_a_pod_that_cannot_start.md) | Two budgets kept a Pod that could never start |
 | [two_hosts_swap_a_nodes_key](bugs/two_hosts_swap_a_nodes_key.md) | Two hosts under one Node's name took its key from each other for ever |
@@ -605,21 +766,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unread_replies_hold_memory](bugs/unread_replies_hold_memory.md) | Callers that did not read a long list filled a controller's memory |
 | [unreadable_note_fails_a_publish](bugs/unreadable_note_fails_a_publish.md) | A hidden note that could not be read failed the publish, whatever the options |
 | [unrenamable_copy_is_deleted_unconfirmed](bugs/unrenamable_copy_is_deleted_unconfirmed.md) | A damaged copy whose folder could not be renamed was deleted |
+| [unrepeated_report_after_a_silence](bugs/unrepeated_report_after_a_silence.md) | A controller that started during a machine's silence never got its report |
 | [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
 | [unused_with_is_refused](bugs/unused_with_is_refused.md) | A `--with` that 0.5.0 took was refused |
 | [update_guard_reads_a_frozen_budget_after_a_reinstall](bugs/update_guard_reads_a_frozen_budget_after_a_reinstall.md) | After a reinstall or a rollback, the guard of updates judged by a frozen budget |
 | [upgrade_hands_out_refused_origin_token](bugs/upgrade_hands_out_refused_origin_token.md) | In an upgrade an agent got a token that the old origin refuses |
 | [upgrade_moves_etcd_too_early](bugs/upgrade_moves_etcd_too_early.md) | In an upgrade one controller moved to etcd 3.5 alone |
 | [upgrade_takes_a_second_controller](bugs/upgrade_takes_a_second_controller.md) | `helm upgrade` took a second controller while one was down |
+| [upgraded_purge_deletes_a_neighbours_version](bugs/upgraded_purge_deletes_a_neighbours_version.md) | After an upgrade, a purge deleted a neighbour's version |
 | [url_source_mixes_checkpoints](bugs/url_source_mixes_checkpoints.md) | A source that changed during a publish was saved as a mix |
 | [used_bytes_pass_the_cap_in_pods_fault_run](bugs/used_bytes_pass_the_cap_in_pods_fault_run.md) | A machine reported more used bytes than its cap |
+| [valid_token_gets_401_after_a_restart](bugs/valid_token_gets_401_after_a_restart.md) | A restarting controller answered 401 to a valid token |
 | [verify_calls_a_slow_disk_hung](bugs/verify_calls_a_slow_disk_hung.md) | `verify` took a slow disk for one that hangs |
 | [verify_hangs_after_an_agents_restart](bugs/verify_hangs_after_an_agents_restart.md) | `verify` hung if its agent came back to the same controller |
 | [verify_holds_up_a_warm_start](bugs/verify_holds_up_a_warm_start.md) | A warm start waited for the whole of a `verify` of its copy |
 | [verify_misses_rot_under_mapping_server](bugs/verify_misses_rot_under_mapping_server.md) | `verify` called a copy sound without reading its disk |
 | [verify_never_ends_on_a_hung_disk](bugs/verify_never_ends_on_a_hung_disk.md) | One machine's hung disk kept `verify` from ending |
 | [verify_omits_a_bucket_that_failed](bugs/verify_omits_a_bucket_that_failed.md) | `verify` did not mention a bucket that failed, if it found damage elsewhere |
-| [unrepeated_report_after_a_silence](bugs/unrepeated_report_after_a_silence.md) | A controller that started during a machine's silence never got its report |
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
 | [wait_fails_on_a_past_crash_loop](bugs/wait_fails_on_a_past_crash_loop.md) | `scale --wait` failed with a crash loop that was over |
@@ -629,4 +792,5 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [walled_receiver_fails_a_whole_burst](bugs/walled_receiver_fails_a_whole_burst.md) | One receiver behind a firewall failed the starts of a whole burst |
 | [well_origin_is_called_unavailable](bugs/well_origin_is_called_unavailable.md) | A start was told `origin_unavailable` during a long look at a well origin |
 | [withdrawn_join_token_works_again](bugs/withdrawn_join_token_works_again.md) | A withdrawn token came back after a slip, or outlived a failed read |
+| [withdrawn_rule_returns_and_purges](bugs/withdrawn_rule_returns_and_purges.md) | A withdrawn rule came back and purged |
 | [wrapped_server_reads_a_rotated_secret](bugs/wrapped_server_reads_a_rotated_secret.md) | A server under a wrapper with its own mounts read a rotated secret |
