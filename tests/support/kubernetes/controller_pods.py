@@ -1,16 +1,12 @@
 """Setting up and watching the controllers that the chart runs as Pods."""
 
-import os
 import subprocess
 from pathlib import Path
 
-import pytest
 from lightkube.resources.core_v1 import PersistentVolume, Pod
 
 from tests.support.kubernetes.installed_chart import DISK, Installation
 from tests.support.kubernetes.kubelet import NODE, NODE_ADDRESS
-
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 
 CONTROLLERS = 3
 STATEFUL_SET = "statefulset/weightline-controller"

@@ -8,12 +8,6 @@ from pathlib import Path
 import pytest
 
 from tests.support.clusters.local import eventually, sha256_of_files, write_model
-from tests.support.kubernetes.installed_chart import CHART, DISK, Installation, empty_cluster, report
-from weightline.etcd.supervisor.binary import install_once
-from weightline.kubernetes.controller import unpack
-from weightline.records.reasons import WeightlineError
-
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 from tests.support.kubernetes.controller_pods import (
     CONTROLLERS,
     COREFILE,
@@ -25,6 +19,12 @@ from tests.support.kubernetes.controller_pods import (
     upload_setup,
     volume_of,
 )
+from tests.support.kubernetes.installed_chart import CHART, DISK, Installation, empty_cluster, report
+from weightline.etcd.supervisor.binary import install_once
+from weightline.kubernetes.controller import unpack
+from weightline.records.reasons import WeightlineError
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
 
 VERSION = "model:1"
 

@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from tests.support.policy.attaching import AttachingFleet
 from weightline.policy.agent.restarts import DOWN
 from weightline.policy.scheduler.attachments.trials import TRIAL_S
+from weightline.records import commands
 from weightline.records.loads import Step
+from weightline.records.machines import Duty
 from weightline.records.reports import Holding, Phase
 from weightline.records.starts import Start
 
@@ -95,3 +97,18 @@ def test_the_servers_that_it_ends_do_not_count_against_their_release() -> None:
     fleet.run(30)
     deployment = fleet.catalog.deployments["chat"]
     assert len(fleet.ended) == 3 and not (deployment.rounds or deployment.crashes or deployment.failures)
+
+
+def test_after_one_crash_a_sound_server_still_hands_its_adapter_to_the_last_replica():
+    fleet = AttachingFleet(2)
+    fleet.scale("m:1", 2, max_unavailable=1)
+    fleet.run(5)
+    fleet.attach("sql", "a:1", 1)
+    fleet.run(40)
+    crash(fleet, *fleet.routed("sql"))
+    fleet.run(40)
+    (holder,) = fleet.routed("sql")
+    fleet.submit(commands.SetDuty((fleet.catalog.starts[holder].machine,), Duty.CORDONED))
+    fleet.submit(commands.StopStarts((holder,)))
+    fleet.run(20)
+    assert len(fleet.routed("sql")) == 1

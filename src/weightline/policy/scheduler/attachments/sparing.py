@@ -3,6 +3,8 @@
 No trial can show that an adapter is harmless, since the request that it crashes on may come at any time.
 """
 
+from collections.abc import Container
+
 from weightline.policy.scheduler.attachments.trials import CRASHES
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.attachments import Attachment, Stage
@@ -16,7 +18,8 @@ _UNTOUCHED = (Stage.STAGING, Stage.FAILED)
 class Sparing:
     """It lasts for one pass over one attachment."""
 
-    def __init__(self, cache: SchedulerCache, wish: Attachment) -> None:
+    def __init__(self, cache: SchedulerCache, wish: Attachment, leaving: Container[str]) -> None:
+        """`leaving` are the replicas whose stop waits for others to load what they have."""
         self._cache, self._state = cache, cache.state
         deployment = None if wish.target.is_start else self._state.deployments.get(wish.target.name)
         size = deployment.replicas if deployment else 1
@@ -30,9 +33,11 @@ class Sparing:
         self.awaits_verdict = any(self._trouble_of(id) is Code.SERVER_EXITED for id in running)
         """A server that had it is down, and its agent is about to report its end."""
         self._is_suspect = size > 1 and wish.is_suspect(cache.now)
+        sound = (self._state.starts[id] for id in self.exposed - self.failing)
+        is_handed_over = any(each.name in leaving or each.state is State.STOPPING for each in sound)
         # One that is meant for only some replicas must not end them all by moving from each to the next.
         self._may_move_harm = (wish.replicas or size) < size and (
-            cache.now < wish.watched_until or bool(self.failing)
+            (cache.now < wish.watched_until and not is_handed_over) or bool(self.failing)
         )
 
     def spares(self, replica: Start) -> bool:

@@ -51,7 +51,7 @@ class Spreading:
         """Attached, with the version that the name had before."""
         self._failed: dict[str, Binding] = {}
         self._paused_s = 0.0
-        self._sparing = Sparing(cache, wish)
+        self._sparing = Sparing(cache, wish, moves.replicas)
         self.has_spared = False
 
     def advance(self, may_try: bool) -> bool:
