@@ -193,6 +193,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [autoscaler_revives_an_old_release](bugs/autoscaler_revives_an_old_release.md) | After a restore, an autoscaler's count brought the backup's release back |
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
+| [backups_declare_dead_lets_a_purge_through](bugs/backups_declare_dead_lets_a_purge_through.md) | A purge deleted a serving version on a `declare-dead` that only the backup remembered |
 | [bad_adapter_ends_every_replica](bugs/bad_adapter_ends_every_replica.md) | An adapter that did its harm late kept a whole deployment down |
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
 | [bad_release_becomes_the_last_good](bugs/bad_release_becomes_the_last_good.md) | A rollback could end on a release that was bad too |
@@ -211,7 +212,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [budget_keeps_pods_on_a_damaged_part](bugs/budget_keeps_pods_on_a_damaged_part.md) | Pods kept serving on a damaged part |
 | [budget_keeps_pods_on_rot_of_a_retired_version](bugs/budget_keeps_pods_on_rot_of_a_retired_version.md) | A budget kept Pods on wrong bytes if their version was retired |
 | [busy_disk_starves_verify](bugs/busy_disk_starves_verify.md) | Starts could hold up `verify` and a holder's vouching without end |
+| [cache_changes_its_owner](bugs/cache_changes_its_owner.md) | A server that gave up root could not write to its own cache |
 | [cache_for_a_runtime_without_one](bugs/cache_for_a_runtime_without_one.md) | `--with cache=` was accepted where no server would see it |
+| [cache_hides_a_mounted_disk](bugs/cache_hides_a_mounted_disk.md) | A server read the files beneath a disk that was mounted in a cache |
+| [cache_keeps_a_replaced_file](bugs/cache_keeps_a_replaced_file.md) | A server read a mix of old and new files from a cache |
 | [calls_without_a_body_ignore_one](bugs/calls_without_a_body_ignore_one.md) | Calls that take no body accepted any |
 | [canary_grows_into_a_reservation](bugs/canary_grows_into_a_reservation.md) | A deployment with a canary grew into another's reservation |
 | [canary_set_again_revives_the_backups_release](bugs/canary_set_again_revives_the_backups_release.md) | Setting a canary again revived the backup's release |
@@ -242,6 +246,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [controller_takes_the_origins_place](bugs/controller_takes_the_origins_place.md) | A new controller could be given the origin's address or name |
 | [controllers_cannot_be_scaled_to_zero](bugs/controllers_cannot_be_scaled_to_zero.md) | Scaling the controllers to zero left some of them running |
 | [copies_from_before_a_takeover_undo_revocations](bugs/copies_from_before_a_takeover_undo_revocations.md) | Folder copies from before a takeover undid revocations |
+| [count_keeps_only_the_rolled_back_release](bugs/count_keeps_only_the_rolled_back_release.md) | After a restore, a count kept only the release that had been rolled back |
 | [crash_at_launch_fails_placed_start](bugs/crash_at_launch_fails_placed_start.md) | Two steps that should have been one |
 | [crashed_replica_is_held_back_for_good](bugs/crashed_replica_is_held_back_for_good.md) | A crashed replica's GPUs were reserved for a replica that could not fit |
 | [crashes_undo_a_rollback](bugs/crashes_undo_a_rollback.md) | Four crashes undid a `rollback` |
@@ -289,6 +294,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [docker_mount_stays_writable](bugs/docker_mount_stays_writable.md) | A container's mount of a copy stayed writable |
 | [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
 | [download_into_an_empty_subfolder_is_unseen](bugs/download_into_an_empty_subfolder_is_unseen.md) | A stopped download into a subfolder was not seen before its first file had arrived |
+| [drain_after_one_crash_drops_an_adapter](bugs/drain_after_one_crash_drops_an_adapter.md) | After one crash, a drain left a sound adapter on no replica |
 | [drain_ends_a_commit_early](bugs/drain_ends_a_commit_early.md) | A drain could end one commit early |
 | [drain_never_ends_beside_a_holder_in_memory](bugs/drain_never_ends_beside_a_holder_in_memory.md) | A drain never ended beside holders in memory |
 | [drain_omits_a_default_pin](bugs/drain_omits_a_default_pin.md) | `drain` did not name a replica whose runtime was `pin` by default |
@@ -321,6 +327,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [every_controller_reads_a_drained_copy](bugs/every_controller_reads_a_drained_copy.md) | Every controller read a drained machine's copies at the origin |
 | [evicted_base_leaves_nothing_for_a_reboot](bugs/evicted_base_leaves_nothing_for_a_reboot.md) | A version in memory was never written once its base had gone |
 | [exclude_of_one_path_drops_its_namesakes](bugs/exclude_of_one_path_drops_its_namesakes.md) | Excluding one file by its path left out its namesakes |
+| [exposed_folder_drops_writes](bugs/exposed_folder_drops_writes.md) | What a server wrote in an exposed `HOME` vanished |
 | [failed_group_still_serves](bugs/failed_group_still_serves.md) | A group was `failed` while its rank 0 still answered |
 | [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
 | [failed_launch_gives_gpus_to_a_lower_priority](bugs/failed_launch_gives_gpus_to_a_lower_priority.md) | One failed launch gave a deployment's GPUs to a lower priority |
@@ -343,6 +350,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forget_gives_up_a_last_delta](bugs/forget_gives_up_a_last_delta.md) | `forget` passed a machine whose base and delta were all that was left |
 | [forget_just_after_restore_revokes_nothing](bugs/forget_just_after_restore_revokes_nothing.md) | `forget` just after a restore revoked nothing |
 | [forget_misses_a_copy_that_arrives_late](bugs/forget_misses_a_copy_that_arrives_late.md) | `forget` took a copy that had arrived during its check |
+| [forget_only_looks_for_a_last_delta](bugs/forget_only_looks_for_a_last_delta.md) | `forget` gave up a base and a delta with no read of the origin |
 | [forget_overlooks_a_damaged_last_copy](bugs/forget_overlooks_a_damaged_last_copy.md) | `forget` and eviction overlooked what remained of a damaged copy |
 | [forget_skips_a_copy_in_write_back](bugs/forget_skips_a_copy_in_write_back.md) | `forget` gave up a last copy that was being written back |
 | [forget_skips_a_fetch_that_finished_unheard](bugs/forget_skips_a_fetch_that_finished_unheard.md) | `forget` gave up a copy that a cut-off machine could not report |
@@ -354,6 +362,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forgotten_machine_returns_in_new_cluster](bugs/forgotten_machine_returns_in_new_cluster.md) | A machine that a new cluster had forgotten came back at the next restore |
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |
+| [former_guest_revokes_the_fleets_token](bugs/former_guest_revokes_the_fleets_token.md) | A guest that became a trusted site revoked the fleet's token |
 | [founder_counts_its_damaged_copy](bugs/founder_counts_its_damaged_copy.md) | A founder replaced the count of keys before it had checked its copy |
 | [founder_outgrows_its_memory_request](bugs/founder_outgrows_its_memory_request.md) | A controller that founded a large catalog used more memory than the chart requested |
 | [founding_after_a_flood_takes_minutes](bugs/founding_after_a_flood_takes_minutes.md) | After a flood, founding the catalog anew took minutes |
@@ -370,6 +379,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [gpu_renamed_is_given_twice](bugs/gpu_renamed_is_given_twice.md) | One GPU went to two servers under two names |
 | [guest_restore_lets_retain_purge](bugs/guest_restore_lets_retain_purge.md) | After a guest's restore, `retain` purged what its servers used |
 | [guest_restore_readmits_a_forgotten_machine](bugs/guest_restore_readmits_a_forgotten_machine.md) | A guest's restore let a forgotten machine in again |
+| [guest_upgraded_first_cannot_forget](bugs/guest_upgraded_first_cannot_forget.md) | A guest that was upgraded first failed every `forget` |
 | [halt_goes_back_two_releases](bugs/halt_goes_back_two_releases.md) | A halt went back two releases if the deployment was short of its count |
 | [halt_keeps_a_passing_reason](bugs/halt_keeps_a_passing_reason.md) | A leader of 0.5.0 could make a halt's passing trouble permanent |
 | [halted_canary_goes_to_all_replicas](bugs/halted_canary_goes_to_all_replicas.md) | A halted canary got every replica once its retired good release had stopped |
@@ -396,6 +406,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [interrupted_npz_of_many_arrays_is_published](bugs/interrupted_npz_of_many_arrays_is_published.md) | An `.npz` file that had lost its last write was saved as a version |
 | [interrupted_save_blocks_purge](bugs/interrupted_save_blocks_purge.md) | An interrupted publish kept `purge` from deleting files for ever |
 | [interrupted_save_is_published](bugs/interrupted_save_is_published.md) | A checkpoint whose save was interrupted was saved as a version |
+| [joiner_revokes_an_upgraded_fleets_token](bugs/joiner_revokes_an_upgraded_fleets_token.md) | A cluster that joined revoked a token from before the fleet's upgrade |
 | [joiner_revokes_the_fleets_token](bugs/joiner_revokes_the_fleets_token.md) | A cluster that joined revoked the fleet's token of a name that it had once used |
 | [joiners_rule_purges_older_tags](bugs/joiners_rule_purges_older_tags.md) | A joiner's rule purged the fleet's tags, if their saver had left |
 | [keep_short_beside_cordons_is_silent](bugs/keep_short_beside_cordons_is_silent.md) | `warm --keep` stayed short beside cordons, with no notice |
@@ -422,6 +433,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [last_sound_copy_goes_unread](bugs/last_sound_copy_goes_unread.md) | The last sound copy went on the word of one rotten custodian |
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
 | [late_member_is_listed_without_the_adapter](bugs/late_member_is_listed_without_the_adapter.md) | A group was listed with an adapter that a late member never got |
+| [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
 | [later_machines_empty_the_endpoints](bugs/later_machines_empty_the_endpoints.md) | In a new cluster, `endpoints` said 404 for a deployment on machines that enrolled after the backup |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
 | [lead_goes_to_a_paused_etcd](bugs/lead_goes_to_a_paused_etcd.md) | etcd's lead was offered to a paused member again and again |
@@ -432,6 +444,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [library_half_loaded](bugs/library_half_loaded.md) | Two threads' first use of a bucket could fail |
 | [link_into_the_models_folder_saves_old_weights](bugs/link_into_the_models_folder_saves_old_weights.md) | An image's earlier weights were saved if a layer replaced them through a link |
 | [links_to_a_shared_file_starve_its_check](bugs/links_to_a_shared_file_starve_its_check.md) | Arriving versions voided a start's read |
+| [live_deployment_lies_under_a_tombstone](bugs/live_deployment_lies_under_a_tombstone.md) | A live deployment kept its deleted namesake's id, and a later restore stopped its servers |
 | [loading_old_replica_blocks_its_fix](bugs/loading_old_replica_blocks_its_fix.md) | An old replica that hung while loading kept out the release that should mend it |
 | [lone_replica_not_replaced_in_a_roll](bugs/lone_replica_not_replaced_in_a_roll.md) | A replica that was lost in a roll was not replaced |
 | [long_pickle_slows_a_publish](bugs/long_pickle_slows_a_publish.md) | A checkpoint with a long pickle took 19 s to publish |
@@ -457,6 +470,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [moved_directory_leaves_servers_behind](bugs/moved_directory_leaves_servers_behind.md) | An agent whose directory was moved disowned its servers |
 | [name_gets_two_contents](bugs/name_gets_two_contents.md) | A saved name got other bytes after the origin was restored |
 | [name_server_down_without_namespaces](bugs/name_server_down_without_namespaces.md) | Without namespaces, a dead name server kept the catalog closed |
+| [named_output_turns_read_only](bugs/named_output_turns_read_only.md) | A runtime started only once, since its output turned read-only |
 | [nameless_guest_takes_an_admitted_name](bugs/nameless_guest_takes_an_admitted_name.md) | A nameless guest took a name that a version admits |
 | [namesake_cuts_a_deleted_deployments_drain](bugs/namesake_cuts_a_deleted_deployments_drain.md) | A namesake cut a deleted deployment's drain short |
 | [neighbours_end_gives_away_kept_room](bugs/neighbours_end_gives_away_kept_room.md) | A roll gives up its kept room when another server on that machine ends |
@@ -514,6 +528,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [origin_rot_then_last_copy_evicted](bugs/origin_rot_then_last_copy_evicted.md) | Rot at the origin cost the last good copy |
 | [origin_serves_what_it_cannot_open](bugs/origin_serves_what_it_cannot_open.md) | The own origin confirmed an object that it could no longer open |
 | [other_scheme_misses_the_origins_options](bugs/other_scheme_misses_the_origins_options.md) | A source in the origin's bucket got none of its options under another scheme |
+| [other_site_gives_a_served_name_other_bytes](bugs/other_site_gives_a_served_name_other_bytes.md) | Another site saved other bytes under a name that was being served |
 | [outage_counts_towards_a_circle](bugs/outage_counts_towards_a_circle.md) | The controllers' absence counted as time that a budget and a repair had waited for each other |
 | [outgoing_connection_takes_servers_port](bugs/outgoing_connection_takes_servers_port.md) | An outgoing connection took a server's port |
 | [own_hosts_file_gets_no_check](bugs/own_hosts_file_gets_no_check.md) | A container with its own /etc/hosts was never checked again |
@@ -605,6 +620,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_starts_the_backups_release](bugs/restore_starts_the_backups_release.md) | A restore started the backup's release above the count |
 | [restore_still_drops_a_keep](bugs/restore_still_drops_a_keep.md) | A restore still dropped `warm --keep` in two cases |
 | [restore_stops_servers_of_old_drain](bugs/restore_stops_servers_of_old_drain.md) | A restore brought back an old drain |
+| [restore_suspends_a_valid_pass](bugs/restore_suspends_a_valid_pass.md) | One site's restore failed a valid token's upload through another |
 | [restore_swaps_one_replicas_adapter](bugs/restore_swaps_one_replicas_adapter.md) | A restore replaced one replica's adapter with another's |
 | [restore_trusts_a_rotten_name_record](bugs/restore_trusts_a_rotten_name_record.md) | A restore believed a rotten record of a name |
 | [restore_unguards_last_copies](bugs/restore_unguards_last_copies.md) | A restored catalog let unknown copies go |
@@ -624,6 +640,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [returning_controller_revives_dead_endpoint](bugs/returning_controller_revives_dead_endpoint.md) | A controller that woke revived a dead machine |
 | [returning_holder_is_never_used](bugs/returning_holder_is_never_used.md) | A holder that came back was never used |
 | [revocation_is_lost_with_the_disk](bugs/revocation_is_lost_with_the_disk.md) | A token that was revoked while the origin was away worked again after a restore |
+| [revoke_all_of_none_is_forgotten](bugs/revoke_all_of_none_is_forgotten.md) | `tokens --revoke-all` recorded nothing in a site with no token |
 | [revoked_source_stays_connected](bugs/revoked_source_stays_connected.md) | A machine went on reading from a peer that had been forgotten |
 | [rival_takes_a_rolls_room](bugs/rival_takes_a_rolls_room.md) | A waiting deployment could still take a roll's room |
 | [roll_leaves_all_replicas_on_one_machine](bugs/roll_leaves_all_replicas_on_one_machine.md) | A roll left all serving replicas on one machine |
@@ -664,7 +681,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
 | [server_reads_the_next_join_token](bugs/server_reads_the_next_join_token.md) | Running servers could read a join token in the agent's folder |
 | [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |
-| [servers_share_the_agents_caches](bugs/servers_share_the_agents_caches.md) | One server could leave code that later servers ran |
 | [settled_before_last_good](bugs/settled_before_last_good.md) | A wait returned before its release was the one to go back to |
 | [short_life_cuts_a_trial](bugs/short_life_cuts_a_trial.md) | A short life after long ones, or a change of leader, cut a trial short |
 | [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
@@ -682,6 +698,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_restart_fails_the_test_of_a_hung_server](bugs/slow_restart_fails_the_test_of_a_hung_server.md) | A slow restart failed the test of a hung server |
 | [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
+| [sound_copy_holds_up_a_rescue](bugs/sound_copy_holds_up_a_rescue.md) | A spot drain copied a sound version first, and lost the one that the origin had lost |
 | [sound_images_are_refused](bugs/sound_images_are_refused.md) | An image was refused if its model's files were links to another folder |
 | [sound_machine_idles_beside_a_killer](bugs/sound_machine_idles_beside_a_killer.md) | A deployment stayed on a machine that ended every server, while a sound one idled |
 | [sound_roll_closes_idle_machines](bugs/sound_roll_closes_idle_machines.md) | A sound roll closed machines with idle GPUs to everybody else |
@@ -691,6 +708,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
 | [spent_body_key_gives_up_nothing](bugs/spent_body_key_gives_up_nothing.md) | A deployment's write whose own key is spent gives up no other call |
 | [split_ggufs_complete_each_other](bugs/split_ggufs_complete_each_other.md) | A part of one split GGUF stood in for that of another |
+| [spot_drain_leaves_a_last_delta](bugs/spot_drain_leaves_a_last_delta.md) | A spot drain left behind a version that was there as a base and a delta |
 | [spot_drain_saves_no_last_copy](bugs/spot_drain_saves_no_last_copy.md) | A spot machine's drain copied nothing while the origin was down |
 | [stale_part_refuses_a_snapshot](bugs/stale_part_refuses_a_snapshot.md) | A leftover part refused a sound download |
 | [stalled_leader_blames_the_fleet](bugs/stalled_leader_blames_the_fleet.md) | A controller that got no core for seconds called every machine silent |
@@ -707,7 +725,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
 | [starved_controller_offers_dead_servers](bugs/starved_controller_offers_dead_servers.md) | A starved controller offered a dead machine's servers |
 | [stateful_set_hides_a_budgets_circle](bugs/stateful_set_hides_a_budgets_circle.md) | A StatefulSet's missing Pod kept its other Pods on a damaged copy |
+| [step_2_confirms_the_backups_other_fields](bugs/step_2_confirms_the_backups_other_fields.md) | The restore runbook's `scale` confirmed the backup's other fields, if the machine reported later |
 | [step_2_makes_a_deployment_preemptible_again](bugs/step_2_makes_a_deployment_preemptible_again.md) | Setting a deployment again made it preemptible again |
+| [step_2_promotes_a_live_canary](bugs/step_2_promotes_a_live_canary.md) | The restore runbook's `scale` promoted a canary while an earlier one drained |
 | [step_2_revives_the_backups_halt](bugs/step_2_revives_the_backups_halt.md) | Setting the version again revived the backup's halt |
 | [stop_after_delete_cuts_drain](bugs/stop_after_delete_cuts_drain.md) | A stop after `scale --delete` cut the drain short |
 | [stopped_from_pretrained_is_saved](bugs/stopped_from_pretrained_is_saved.md) | A snapshot whose `from_pretrained` was stopped in its weights was saved as a version |
@@ -770,9 +790,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
 | [unused_with_is_refused](bugs/unused_with_is_refused.md) | A `--with` that 0.5.0 took was refused |
 | [update_guard_reads_a_frozen_budget_after_a_reinstall](bugs/update_guard_reads_a_frozen_budget_after_a_reinstall.md) | After a reinstall or a rollback, the guard of updates judged by a frozen budget |
+| [upgrade_drops_a_revocation_of_a_cut](bugs/upgrade_drops_a_revocation_of_a_cut.md) | A revocation by 0.7.0 missed a rotated token after the upgrade |
 | [upgrade_hands_out_refused_origin_token](bugs/upgrade_hands_out_refused_origin_token.md) | In an upgrade an agent got a token that the old origin refuses |
 | [upgrade_moves_etcd_too_early](bugs/upgrade_moves_etcd_too_early.md) | In an upgrade one controller moved to etcd 3.5 alone |
 | [upgrade_takes_a_second_controller](bugs/upgrade_takes_a_second_controller.md) | `helm upgrade` took a second controller while one was down |
+| [upgraded_majority_cannot_save](bugs/upgraded_majority_cannot_save.md) | Two upgraded sites of three cannot publish while the third, of 0.7.0, is down |
 | [upgraded_purge_deletes_a_neighbours_version](bugs/upgraded_purge_deletes_a_neighbours_version.md) | After an upgrade, a purge deleted a neighbour's version |
 | [url_source_mixes_checkpoints](bugs/url_source_mixes_checkpoints.md) | A source that changed during a publish was saved as a mix |
 | [used_bytes_pass_the_cap_in_pods_fault_run](bugs/used_bytes_pass_the_cap_in_pods_fault_run.md) | A machine reported more used bytes than its cap |
