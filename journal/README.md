@@ -88,6 +88,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [agent-threads](agent-threads.md) | An agent's threads and memory | Its reading of the origin, by origin-reader |
 | [giving-up-private-copies](giving-up-private-copies.md) | Freeing a server's private files without taking them from it | |
 | [who-is-shielded](who-is-shielded.md) | Which readers may start before the disk is read | |
+| [caches-stay-shared](caches-stay-shared.md) | Why private caches for servers were taken back | |
 | [proving-what-vllm-loads](proving-what-vllm-loads.md) | Checking a reload or an adapter inside vLLM | |
 
 ## Kubernetes
@@ -197,6 +198,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [bad_adapter_ends_every_replica](bugs/bad_adapter_ends_every_replica.md) | An adapter that did its harm late kept a whole deployment down |
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
 | [bad_release_becomes_the_last_good](bugs/bad_release_becomes_the_last_good.md) | A rollback could end on a release that was bad too |
+| [bad_release_blames_a_sound_adapter](bugs/bad_release_blames_a_sound_adapter.md) | A crashing release was rolled out, since a sound adapter took the blame |
 | [bad_release_loses_a_rolls_room](bugs/bad_release_loses_a_rolls_room.md) | A roll lost its room when its first new server failed |
 | [bad_release_returns_from_its_trial](bugs/bad_release_returns_from_its_trial.md) | A halted bad release came back after a moment of silence, a cordon or a count of 0 |
 | [bad_sector_at_origin_is_never_flagged](bugs/bad_sector_at_origin_is_never_flagged.md) | A bad sector at the own origin looked like an outage |

@@ -112,3 +112,16 @@ def test_after_one_crash_a_sound_server_still_hands_its_adapter_to_the_last_repl
     fleet.submit(commands.StopStarts((holder,)))
     fleet.run(20)
     assert len(fleet.routed("sql")) == 1
+
+
+def test_a_release_that_crashes_on_a_trusted_adapter_halts():
+    fleet = AttachingFleet(3)
+    fleet.scale("m:1", 1)
+    fleet.run(5)
+    fleet.attach("sql", "a:1")
+    fleet.run(40)
+    served = fleet.routed("sql")
+    fleet.breaks = lambda start: start.spec.version == "m:2" and start.name in fleet.routed("sql")
+    fleet.scale("m:2", 1)
+    fleet.run(200)
+    assert fleet.catalog.deployments["chat"].halted and served.items() <= fleet.routed("sql").items()

@@ -166,7 +166,7 @@ class Bindings:
         names = (binding_name(start.replica_id, load.name, load.serial) for load in loads)
         in_hook = [each for each in map(self._state.bindings.get, names) if each and not each.has_failed]
         why = start.reason or Reason(Code.SERVER_EXITED, "it exited")
-        self.trials.server_ended(start.replica_id, why, in_hook)
+        self.trials.server_ended(start, why, in_hook)
 
     def _start_of(self, machine: str, server: str) -> Start | None:
         """The report from which a lost server is adopted has its earlier id."""

@@ -18,6 +18,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.attachments import Attachment, Binding, Stage, Target
 from weightline.records.loads import HOOK_FAILED, ended_while_loading
 from weightline.records.reasons import Code, Reason
+from weightline.records.starts import Start
 
 TRIAL_S = 30.0
 FIRST_WATCH_S, LONGEST_WATCH_S = 900.0, 86_400.0
@@ -81,10 +82,18 @@ class Trials:
             due, self._turned_away, self._may_admit_more = self._turned_away, {}, False
             yield from due
 
-    def server_ended(self, replica: str, why: Reason, in_hook: list[Binding]) -> None:
-        """Convicts a suspect that was tried alone, or else those `in_hook`, or else a sole new suspect."""
+    def server_ended(self, server: Start, why: Reason, in_hook: list[Binding]) -> None:
+        """Convicts a suspect that was tried alone, or else those `in_hook`, or else a sole new suspect.
+
+        A release that is being rolled out answers for its own servers, and costs no attachment its trust.
+        """
+        replica, deployment = server.replica_id, self._state.deployment_of(server)
+        is_new = deployment is not None and deployment.last_good not in (
+            None,
+            replace(server.spec, part=None),
+        )
         own = list(self._state.bindings_on[replica].values()) if why.code in CRASHES else []
-        if not (in_hook or any(map(self._is_suspect, own))):
+        if not (is_new or in_hook or any(map(self._is_suspect, own))):
             self._watch(replica, [each for each in own if self._may_be_loaded(each)])
         loaded = [each for each in own if each not in in_hook and self._is_suspect(each)]
         suspects = [*loaded, *filter(self._is_suspect, in_hook)] if loaded else []
@@ -94,7 +103,8 @@ class Trials:
         for binding in convicted:
             if binding in in_hook or self._is_news(binding):
                 self.convict(binding, ended_while_loading(replica, why) if binding in in_hook else after)
-                self._cache.ended_by_attachments.add(replica)
+                if not is_new:
+                    self._cache.ended_by_attachments.add(replica)
         for binding in filter(self._is_news, suspects):
             wish, count = self._state.attachments[binding.attachment], len(suspects)
             company = max(1, min(count, wish.company) // 2) if wish.company else count
