@@ -1,6 +1,7 @@
 """A fleet's version keeps its name and its files, whatever a removed site does or the origin forgets."""
 
 import os
+import time
 
 import pytest
 
@@ -9,6 +10,7 @@ from tests.support.clusters.sites import await_state, refusal_of, run_in
 from weightline.lab.bench.origin_disk import OriginDisk
 from weightline.origin import layout
 from weightline.records.reasons import Code
+from weightline.sites.quorum import RETRY_S
 
 SIZES = {"a.bin": 300_000}
 SITES = ("s0", "s1", "s2")
@@ -24,6 +26,8 @@ def at(lab):
     for one in SITES:
         for other in SITES:
             await_state(lab, one, other, "reachable")
+    # Sites that have just joined need each other's answers until they have caught up, which no call shows.
+    time.sleep(4 * RETRY_S)
     clients = {site: lab.client(site) for site in SITES}
     yield clients
     for client in clients.values():
