@@ -92,6 +92,7 @@ async def test_a_refusal_after_the_claim_leaves_the_outcome_unknown(monkeypatch)
     api.state.tags = {}
     api.core.names.is_taken_by_another = lambda _: False
     api.core.lost_names.had_other_bytes.return_value = False
+    api.core.witnesses.objection_to.return_value = None
     api.core.origin.confirm_hold.side_effect = WeightlineError(Code.CONFLICT, "a purge took the hold")
     with pytest.raises(WeightlineError, match="a purge took") as raised:
         await saving.save_new(api, "m:1", [], VersionBody(()), Terms(), None)
