@@ -21,13 +21,17 @@ def lab(up):
     return up(sites=len(SITES), machines=1, controllers=1)
 
 
+def await_catching_up(lab, sites):
+    """Sites that have just joined need each other's answers until they have caught up. No call shows it."""
+    for one in sites:
+        for other in sites:
+            await_state(lab, one, other, "reachable")
+    time.sleep(4 * RETRY_S)
+
+
 @pytest.fixture
 def at(lab):
-    for one in SITES:
-        for other in SITES:
-            await_state(lab, one, other, "reachable")
-    # Sites that have just joined need each other's answers until they have caught up, which no call shows.
-    time.sleep(4 * RETRY_S)
+    await_catching_up(lab, SITES)
     clients = {site: lab.client(site) for site in SITES}
     yield clients
     for client in clients.values():
@@ -104,7 +108,7 @@ def lose(lab, folder):
 def test_a_name_takes_no_other_bytes_in_a_site_that_never_met_its_saver_while_the_origin_forgot(up, tmp_path):
     lab = up(sites=2, machines=1, controllers=1)
     first, other = (write_model(tmp_path / str(seed), SIZES, seed) for seed in range(2))
-    await_state(lab, "s1", "s0", "reachable")
+    await_catching_up(lab, SITES[:2])
     with lab.client("s0") as here, lab.client("s1") as there:
         lab.fault("kill", "site:s1")
         here.publish("m:1", first, warm=0)
