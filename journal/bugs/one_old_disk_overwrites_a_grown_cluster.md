@@ -6,7 +6,7 @@
 
 **Cause.** A stopped replica always joined a leader, even one that had not known of it and so had not asked for its log.
 
-**Fix.** Each replica says which list of controllers its disk has. A leader or founder whose copy never added a controller that has the catalog sets that copy aside. Its process begins anew, and joins as an empty replica. A restore begins a later generation, and still wins. The first attempt recorded the list under which each era was founded. It passed its test and failed on real processes, where a lone controller resumes its era instead of founding one.
+**Fix.** Each replica says which list of controllers its disk has. A leader or founder whose copy never added a controller that has the catalog sets that copy aside. Its process begins anew, and joins as an empty replica. A restore begins a later generation, and still wins. The first attempt recorded the list under which each era was founded. It passed its test and failed on real processes, where a lone controller resumes its era instead of founding one. The second lost a race: the others told of their list before they had read their disks, and the leader adopted it. A replica now says that its disk is unread, and such a leader changes nothing meanwhile.
 
 **Test.** `tests/contract/catalog/test_old_memberships.py`.
 

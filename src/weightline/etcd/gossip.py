@@ -172,6 +172,8 @@ class ReplicaNews(Data, tag="replica"):
     """None until its disk has been measured."""
     stored_membership: int = 0
     """The version of the list of controllers in the copy on its disk."""
+    disk_unread: bool = False
+    """It has only just started, so it seems empty whatever its disk holds."""
 
     @property
     def gist(self) -> "ReplicaNews":

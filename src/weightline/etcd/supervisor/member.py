@@ -24,7 +24,7 @@ from weightline.etcd.supervisor.disk import QuorumNote, ReplicaDisk
 from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.etcd.supervisor.resumption import copies_agree, copies_differ, is_outvoted, latest_hashed
 from weightline.etcd.supervisor.roster import EtcdMember
-from weightline.etcd.supervisor.straying import StrayedError, has_strayed
+from weightline.etcd.supervisor.straying import StrayedError, has_strayed, may_have_strayed
 from weightline.etcd.supervisor.upkeep import drop_history
 from weightline.records.levels import LEAST_LEVEL
 
@@ -287,7 +287,7 @@ class MemberSupervisor:
         """Makes one change, if one is due. Call it right after `look`."""
         if self._rest_until:
             return False
-        if self.header and has_strayed(self.header, heard := self._rejoin.audible(monotonic())):
+        if self.header and may_have_strayed(self.header, heard := self._rejoin.audible(monotonic())):
             await self.etcd.flush(SLOW_CALL_S)
             if has_strayed(codec.decode_header(await self.etcd.get(codec.HEADER_KEY) or b""), heard):
                 raise StrayedError
@@ -400,7 +400,7 @@ class MemberSupervisor:
             serials=serials,
             cluster=header.cluster or new_cluster_id(),
         )
-        if settled == header or has_strayed(header, self._rejoin.audible(monotonic())):
+        if settled == header or may_have_strayed(header, self._rejoin.audible(monotonic())):
             return False
         stored = await self.etcd.get(codec.HEADER_KEY)
         if stored is None or codec.decode_header(stored) != header:

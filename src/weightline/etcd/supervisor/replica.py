@@ -106,6 +106,7 @@ class Replica:
             _bootstrap_marker(config).exists(),
             lambda: secrets.token_hex(8),
         )
+        self.rejoin.update(disk_unread=True)
         self._watch = DiskWatch(self.disk, self.rejoin)
         self._on_disk = self._watch.call
         self.member: MemberSupervisor | None = None
@@ -262,6 +263,7 @@ class Replica:
                 rejoin.update(
                     generation=label.generation, era=label.era, stored_membership=label.membership.version
                 )
+            rejoin.update(disk_unread=False)
             rejoin.promised = self.disk.promised
             rejoin.update(serial=revocation.serial_of(Credentials(self.config.etcd_credentials)))
             await asyncio.to_thread(listen_urls, self.config)

@@ -26,3 +26,9 @@ def has_strayed(header: Header, heard: Mapping[str, ReplicaNews]) -> bool:
         for name, news in heard.items()
         if name not in known and news.generation >= header.generation and news.era <= header.era
     )
+
+
+def may_have_strayed(header: Header, heard: Mapping[str, ReplicaNews]) -> bool:
+    """Also true while a controller that this copy never added has yet to read its disk."""
+    strangers = heard.keys() - {member.name for member in header.membership.everyone}
+    return has_strayed(header, heard) or any(heard[name].disk_unread for name in strangers)
