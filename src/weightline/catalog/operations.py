@@ -18,6 +18,7 @@ from weightline.etcd.reconciling import Keys, Restoration
 from weightline.etcd.supervisor import absence
 from weightline.etcd.supervisor.roster import peer_url
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.replicas import SEEMS_CUT_OFF
 
 MAX_CONTROLLERS = 7
 _OPENING_S = 600.0
@@ -54,6 +55,7 @@ async def restore(
     answered: Collection[str] | None = None,
     lasting: Lasting | None = None,
     lost_keys: Keys | None = None,
+    seen_stopped: bool = False,
 ) -> None:
     """Begins a new generation from `backup`. If a replica holds data, `discard` must be its generation.
 
@@ -65,7 +67,8 @@ async def restore(
     if why := await replica.obstacle_to_restoring(backup):
         raise cannot_restore(catalog, why)
     signs = await _knock(catalog, without)
-    _check_absent(catalog, without, signs, answered)
+    is_cut_off = not seen_stopped and await _seems_cut_off(catalog, signs)
+    _check_absent(catalog, without, signs, answered, is_cut_off)
     if lost_keys is None:
         _check_levels(catalog, info.format, f"the backup has format {info.format}")
     else:
@@ -117,10 +120,14 @@ def _check_room(catalog: Catalog, size: int | None = None) -> None:
 
 
 async def accept_loss(
-    catalog: Catalog, without: Collection[str], answered: Collection[str] | None = None
+    catalog: Catalog,
+    without: Collection[str],
+    answered: Collection[str] | None = None,
+    seen_stopped: bool = False,
 ) -> None:
     """Begins a new generation from the freshest disk at hand. `without` names the absent or the emptied."""
     signs = await _knock(catalog, without)
+    is_cut_off = not seen_stopped and await _seems_cut_off(catalog, signs)
     rejoin = catalog.replica.rejoin
     blockers = rejoin.waiting_for or rejoin.lost_disks
     if not blockers:
@@ -132,7 +139,7 @@ async def accept_loss(
             Code.CONFLICT,
             f"{rejoin.name} is waiting for {', '.join(blockers)}; to go on without, name exactly those",
         )
-    _check_absent(catalog, rejoin.waiting_for, signs, answered)
+    _check_absent(catalog, rejoin.waiting_for, signs, answered, is_cut_off)
     _check_room(catalog)
     await _await_opening(catalog, rejoin.order(rejoin.waiting_for, False, monotonic(), time()))
 
@@ -143,8 +150,20 @@ async def _knock(catalog: Catalog, names: Collection[str]) -> dict[str, absence.
     return await absence.knock(replica.config, members, replica.network)
 
 
+async def _seems_cut_off(catalog: Catalog, signs: dict[str, absence.Sign]) -> bool:
+    """Whether a majority of the controllers is silent, and so are the machines and the origin."""
+    replica, silent = catalog.replica, sum(sign is absence.Sign.NONE for sign in signs.values())
+    if 2 * silent <= len(replica.rejoin.own.membership.members) or not replica.hears_outside:
+        return False
+    return not await replica.hears_outside()
+
+
 def _check_absent(
-    catalog: Catalog, named: Collection[str], signs: dict[str, absence.Sign], answered: Collection[str] | None
+    catalog: Catalog,
+    named: Collection[str],
+    signs: dict[str, absence.Sign],
+    answered: Collection[str] | None,
+    is_cut_off: bool,
 ) -> None:
     """Refuses to go on without controllers that may still be at work.
 
@@ -161,6 +180,13 @@ def _check_absent(
         raise WeightlineError(Code.CONFLICT, f"{rejoin.name} hears {heard}; {fix}")
     of_absent = {name: signs.get(name, absence.Sign.NONE) for name in absent}
     absence.check_gone(rejoin.name, len(rejoin.own.membership.members), of_absent, answered)
+    if is_cut_off:
+        raise WeightlineError(
+            Code.CONFLICT,
+            f"{rejoin.name} hears no machine and cannot reach the origin either, so it seems to be cut off "
+            f"while {', '.join(absent)} may be at work; mend its network, or start a machine or the origin",
+            SEEMS_CUT_OFF,
+        )
 
 
 async def _await_opening(catalog: Catalog, override: Override) -> None:

@@ -2,7 +2,8 @@
 
 import os
 import shutil
-from collections.abc import Collection, Sequence
+import socket
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -10,7 +11,7 @@ from http.client import HTTPException
 from itertools import compress
 from pathlib import Path
 from tempfile import NamedTemporaryFile
-from urllib.parse import urlencode
+from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
@@ -93,12 +94,21 @@ class CatalogClient(Client):
         probe = {"probed": "true", "answered": ",".join(self._answering(without))}
         purpose = {name: "true" for name, given in (("drill", drill), ("take_over", take_over)) if given}
         query = urlencode({"discard": discard or "", "without": ",".join(without)} | probe | purpose)
-        return self._begin_generation(f"restore?{query}", path.read_bytes(), "application/octet-stream")
+
+        def send(stopped: bool) -> views.NewGeneration:
+            how = f"restore?{query}{'&stopped=true' * stopped}"
+            return self._begin_generation(how, path.read_bytes(), "application/octet-stream")
+
+        return self._go_on_without(without, send)
 
     def accept_loss(self, without: Sequence[str]) -> views.NewGeneration:
         """Goes on without the awaited controllers. Writes that only they held are lost."""
-        body = views.AcceptLossBody(tuple(without), True, self._answering(without))
-        return self._begin_generation("accept-loss", msgspec.json.encode(body), "application/json")
+
+        def send(stopped: bool) -> views.NewGeneration:
+            body = views.AcceptLossBody(tuple(without), True, self._answering(without), stopped)
+            return self._begin_generation("accept-loss", msgspec.json.encode(body), "application/json")
+
+        return self._go_on_without(without, send)
 
     def recover_versions(self, *, all: bool = False) -> views.NewGeneration:
         """`all` also saves the versions of other clusters on the same origin."""
@@ -128,6 +138,21 @@ class CatalogClient(Client):
         with ThreadPoolExecutor() as pool:
             return tuple(replica.name for replica in compress(named, pool.map(answers, named)))
 
+    def _go_on_without(
+        self, names: Collection[str], send: Callable[[bool], views.NewGeneration]
+    ) -> views.NewGeneration:
+        """A controller that hears nobody needs the client to have seen that the others are stopped."""
+        try:
+            return send(False)
+        except WeightlineError as error:
+            if error.reason.cause != views.SEEMS_CUT_OFF:
+                raise
+            if not all(
+                _refuses_connections(each.api) for each in self.catalog().replicas if each.name in names
+            ):
+                raise
+        return send(True)
+
     def _begin_generation(self, how: str, body: bytes, content_type: str) -> views.NewGeneration:
         """Goes to one controller only. A second would begin another, or advise discarding the first one's."""
         advice = "see with `weightline catalog status` whether a new generation has begun"
@@ -142,3 +167,12 @@ class CatalogClient(Client):
         )
         self.catalog()  # Finds a controller that answers.
         return msgspec.json.decode(self._controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)
+
+
+def _refuses_connections(url: str) -> bool:
+    place = urlsplit(url)
+    try:
+        socket.create_connection((place.hostname, place.port or 443), _PROBE_S).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False

@@ -180,6 +180,7 @@ class Core:
 
         clock.hears_fleet = lambda: self._sessions.few_are_late(self.telemetry.awaited)
         self.replica.on_news = mesh.pulse
+        self.replica.hears_outside = self._hears_outside
         catalog.on_ended = self._ended.extend
         catalog.on_change = self._catalog_changed
         mesh.on_message = self._receive
@@ -197,6 +198,7 @@ class Core:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.run_scheduling())
             tasks.create_task(self.recovery.run())
+            tasks.create_task(self.recovery.beacon.run())
             tasks.create_task(self.audit.run())
             tasks.create_task(keep_telling_neighbours(self))
             tasks.create_task(self.departures.see_off(lambda: self.leader() == self.config.name, self.now))
@@ -280,6 +282,9 @@ class Core:
         notices += self.sites.notices() + self._hearsay.notices()
         notices += self._hearing.notices() + self.telemetry.notices(self.monotonic())
         return notices + self._leadership.scheduler.notices(self.now())
+
+    async def _hears_outside(self) -> bool:
+        return self._sessions.are_calling or await self.recovery.beacon.look() or self._sessions.are_calling
 
     async def _listen(self) -> None:
         network = self._surroundings.network

@@ -12,7 +12,7 @@ from weightline.controller import api, console, readiness
 from weightline.controller.core import Core
 from weightline.controller.sessions import enrolment
 from weightline.controller.surroundings import Surroundings
-from weightline.etcd.supervisor.straying import StrayedError
+from weightline.etcd.supervisor.straying import OutgrownError
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.policy.scheduler.settings import Amendment
 
@@ -29,7 +29,7 @@ def run(config: ControllerConfig, amend: Amendment | None = None, network: Netwo
     gc.set_threshold(50_000, 20, 100)
     try:
         run_until_stopped(config.name, lambda: _serve(config, amend, network))
-    except StrayedError as error:
+    except OutgrownError as error:
         log.error("%s", error)
         os.execv(sys.executable, sys.orig_argv)
 

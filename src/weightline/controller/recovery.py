@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from weightline.catalog import operations
 from weightline.catalog.catalog import Catalog
 from weightline.common.config import ControllerConfig
+from weightline.controller.beacon import Beacon
 from weightline.controller.chores import Chore
 from weightline.controller.lasting_lists import LastingLists
 from weightline.controller.submitter import Submitter
@@ -76,10 +77,14 @@ class Recovery:
         self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = self._upload_problem = ""
         self._has_no_keeper = False
+        self._recalled = asyncio.Event()
+        self.beacon = Beacon(catalog, origin.bucket, self._id_at_origin)
+        catalog.replica.before_opening_alone = self._look_for_other_controllers
         origin.bucket.check_writable = lambda: self.refuse_in_drill("write to the origin")
 
     async def run(self) -> None:
         self._lasting = await asyncio.to_thread(lasting.recall, self._config)
+        self._recalled.set()
         self._tell_others()
         # The origin may have missed the last change before a restart.
         self._uploading.request()
@@ -185,6 +190,13 @@ class Recovery:
     def cluster(self) -> str:
         """The id that this controller last saw, even if the catalog is closed, or else the others' id."""
         return self._lasting.cluster or max(self._heard_ids(), key=lasting.is_drill, default="")
+
+    def _id_at_origin(self) -> str:
+        return "" if self._is_guest or is_guest(self._lasting.sites) or self.is_drill else self.cluster
+
+    async def _look_for_other_controllers(self) -> None:
+        await self._recalled.wait()
+        await self.beacon.look()
 
     def _heard_ids(self) -> list[str]:
         heard = self._catalog.replica.rejoin.audible(monotonic()).values()

@@ -32,6 +32,13 @@ class Membership(Data):
     """Every controller that has been, and the serial number of its etcd certificate, if that was known."""
     successors: dict[str, str] = {}
     """For those of `leaving` that still stand in for a successor with no vote, the name of that successor."""
+    generation: int = 0
+    """The latest whose catalog is known to have had this list, or 0."""
+
+    @property
+    def recency(self) -> tuple[int, int]:
+        """The configuration file's list stays the operator's to edit, so no copy of it outranks it."""
+        return self.version, self.generation if self.version else 0
 
     @property
     def everyone(self) -> tuple[MemberConfig, ...]:
@@ -172,8 +179,6 @@ class ReplicaNews(Data, tag="replica"):
     """None until its disk has been measured."""
     stored_membership: int = 0
     """The version of the list of controllers in the copy on its disk."""
-    disk_unread: bool = False
-    """It has only just started, so it seems empty whatever its disk holds."""
 
     @property
     def gist(self) -> "ReplicaNews":

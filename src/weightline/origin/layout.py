@@ -10,6 +10,7 @@
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
     spares/VERSION      a second copy of versions/VERSION, written once the name is settled
     catalogs/ID/...     that cluster's lists of what a restore must not undo
+    controllers/ID/...  that cluster's list of controllers, once it has changed or a restore has been made
     fleets/ID/...       the site that owns each name in that fleet, and a trace of each invitation
     fleets/ID/guests/   each guest's lists of what a restore must not undo
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
@@ -45,6 +46,7 @@ HOLDS = f"{FORMAT}/holds"
 VERSIONS = f"{FORMAT}/versions"
 SPARES = f"{FORMAT}/spares"
 CATALOGS = f"{FORMAT}/catalogs"
+CONTROLLERS = f"{FORMAT}/controllers"
 FLEETS = f"{FORMAT}/fleets"
 HINTS = f"{FORMAT}/hints"
 WITNESS = f"{FORMAT}/witness"

@@ -6,6 +6,8 @@ from msgspec import Meta
 
 from weightline.records.views import Body, Name, Names, View
 
+SEEMS_CUT_OFF = "seems_cut_off"
+
 
 class ReplicaView(View):
     name: str
@@ -49,6 +51,8 @@ class RestoreQuery(Body):
     """The caller has tried to reach each of `without` itself."""
     answered: str = ""
     """Those that answered it, separated by commas."""
+    stopped: bool = False
+    """The hosts of `without` refused the caller's connections, so nothing listens there."""
     drill: bool = False
     """Rehearse with another cluster's backup. From then on this cluster only reads the origin."""
     take_over: bool = False
@@ -66,6 +70,8 @@ class AcceptLossBody(Body):
     """The caller has tried to reach each of `without` itself."""
     answered: Names = ()
     """Those that answered it."""
+    stopped: bool = False
+    """The hosts of `without` refused the caller's connections, so nothing listens there."""
 
 
 class ReplacementBody(Body):

@@ -263,6 +263,10 @@ def test_a_controller_that_is_only_cut_off_is_not_made_to_go_on_alone(up: Up, tm
             c0.call("POST", "/v1/catalog/accept-loss", dict, {"without": ["c1", "c2"]})
         assert c0.catalog().generation == generation
 
+        cluster.fault("pause", "c1", "c2")
+        with pytest.raises(WeightlineError, match="seems to be cut off"):
+            c0.accept_loss(["c1", "c2"])
+
         # Now they are gone, and still c0 has only its caller's word for it.
         cluster.fault("kill", "c1", "c2")
         assert c0.accept_loss(["c1", "c2"]).generation > generation

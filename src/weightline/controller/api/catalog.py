@@ -108,7 +108,7 @@ async def restore_catalog(
             answered = query.answered.split(",") if query.probed or query.answered else None
             versions, facts, lost_keys = await plan_restore(api.core, received, query.drill, query.take_over)
             await operations.restore(
-                api.core.catalog, received, query.discard, without, answered, facts, lost_keys
+                api.core.catalog, received, query.discard, without, answered, facts, lost_keys, query.stopped
             )
             api.core.recovery.remember(facts)
         finally:
@@ -125,7 +125,7 @@ async def accept_loss(api: Api, body: views.AcceptLossBody) -> views.NewGenerati
 
     async def accept() -> views.NewGeneration:
         answered = body.answered if body.probed or body.answered else None
-        await operations.accept_loss(api.core.catalog, body.without, answered)
+        await operations.accept_loss(api.core.catalog, body.without, answered, body.stopped)
         return await _recover_versions(api, set(api.state.versions))
 
     return await asyncio.shield(accept())
@@ -136,6 +136,7 @@ async def replace_controller(api: Api, name: str, body: views.ReplacementBody) -
     """Give a controller's place to a new one. The old one votes until the new one has caught up."""
     await api.catch_up()
     await operations.replace_controller(api.core.catalog, name, _member(body))
+    await api.core.recovery.beacon.tell()
     return await get_catalog(api)
 
 
@@ -144,6 +145,7 @@ async def add_controller(api: Api, body: views.ReplacementBody) -> views.Catalog
     """Add a controller. It votes once it has started and caught up."""
     await api.catch_up()
     await operations.add_controller(api.core.catalog, _member(body))
+    await api.core.recovery.beacon.tell()
     return await get_catalog(api)
 
 
@@ -178,6 +180,7 @@ def _member(body: views.ReplacementBody) -> config.MemberConfig:
 async def _recover_versions(api: Api, before: Collection[str]) -> views.NewGeneration:
     """Waits for as long as only the catalog is in the way. The leader goes on trying after that."""
     give_up_at = monotonic() + _RECOVERY_S
+    await api.core.recovery.beacon.announce_generation()
     while api.core.catalog.recovering and monotonic() < give_up_at:
         try:
             await api.core.recovery.recover()

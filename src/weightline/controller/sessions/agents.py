@@ -74,6 +74,7 @@ MANIFEST_BYTES_A_BEAT = 4 * 1024 * 1024
 UNPAUSED_STARTS, PAUSE_S_A_START, LONGEST_PAUSE_S = 64, 0.000_2, 0.5
 CROWD = 50
 """From this many Hellos a second on, agents are told to put off their standby connections."""
+CALLING_S = 8.0
 INVITATION_S = 3.0
 """How long an agent has to move. One that has not by then cannot reach the other controller."""
 
@@ -167,6 +168,11 @@ class AgentSessions:
     @property
     def crowded(self) -> bool:
         return len(self._hellos_s) == CROWD and self._clock.awake_s - self._hellos_s[0] < 1.0
+
+    @property
+    def are_calling(self) -> bool:
+        """Whether some agent has lately asked to be served here, as one does that has no other controller."""
+        return bool(self._hellos_s) and self._clock.awake_s - self._hellos_s[-1] < CALLING_S
 
     def few_are_late(self, between_controllers: int) -> bool:
         since_s = self._clock.listening_s - LATE_AFTER_S

@@ -160,9 +160,11 @@ class ReplicaDisk:
             return
         self._write("label", label)
         self.label = label
-        if old and old.copy != label.copy and old.generation != label.generation:
-            # It may hold the only record of writes that the new generation lacks.
-            kept = self.folder / f"generation-{old.generation}"
+        was_alone = old is not None and len(old.membership.everyone) == 1
+        if old and old.copy != label.copy and (old.generation != label.generation or was_alone):
+            # It may hold the only record of writes that the new copy lacks.
+            era = f"-era-{old.era}" if old.generation == label.generation else ""
+            kept = self.folder / f"generation-{old.generation}{era}"
             if (self.folder / old.copy).exists() and not kept.exists():
                 (self.folder / old.copy).rename(kept)
         self.tidy()

@@ -24,7 +24,7 @@ from weightline.etcd.supervisor.disk import QuorumNote, ReplicaDisk
 from weightline.etcd.supervisor.rejoin import Rejoin
 from weightline.etcd.supervisor.resumption import copies_agree, copies_differ, is_outvoted, latest_hashed
 from weightline.etcd.supervisor.roster import EtcdMember
-from weightline.etcd.supervisor.straying import StrayedError, has_strayed, may_have_strayed
+from weightline.etcd.supervisor.straying import OutgrownError, StrayedError, has_strayed, is_outgrown
 from weightline.etcd.supervisor.upkeep import drop_history
 from weightline.records.levels import LEAST_LEVEL
 
@@ -267,7 +267,7 @@ class MemberSupervisor:
         if header != self.header:
             await self._on_disk(self._disk.adopt, self.copy, header)
             self.header = header
-            rejoin.learn(header.membership)
+            rejoin.learn(replace(header.membership, generation=header.generation))
             rejoin.update(
                 generation=header.generation, era=header.era, stored_membership=header.membership.version
             )
@@ -287,16 +287,28 @@ class MemberSupervisor:
         """Makes one change, if one is due. Call it right after `look`."""
         if self._rest_until:
             return False
-        if self.header and may_have_strayed(self.header, heard := self._rejoin.audible(monotonic())):
+        if self.header and self._fault_of(self.header, own := self._rejoin.own, heard := self._audible()):
             await self.etcd.flush(SLOW_CALL_S)
-            if has_strayed(codec.decode_header(await self.etcd.get(codec.HEADER_KEY) or b""), heard):
-                raise StrayedError
+            latest = codec.decode_header(await self.etcd.get(codec.HEADER_KEY) or b"")
+            if fault := self._fault_of(latest, own, heard):
+                raise fault
             return False
         vouched = self._vouched
         changed = await self._make_change()
         if self.opened and not changed and vouched is self._vouched:
             self._rest_until = monotonic() + _REST_S * self._rejoin.stretch
         return changed
+
+    def _audible(self) -> dict[str, ReplicaNews]:
+        return self._rejoin.audible(monotonic())
+
+    @staticmethod
+    def _fault_of(
+        header: codec.Header, own: ReplicaNews, heard: dict[str, ReplicaNews]
+    ) -> OutgrownError | None:
+        if has_strayed(header, heard):
+            return StrayedError()
+        return OutgrownError() if own.lead and is_outgrown(header, own.membership, heard) else None
 
     async def _make_change(self) -> bool:
         rejoin, header, cluster = self._rejoin, self.header, self.etcd.cluster
@@ -377,7 +389,7 @@ class MemberSupervisor:
         It drops controllers that have left, notes certificates and levels, and raises the number of voters
         needed once more of them are back.
         """
-        membership = max(self._rejoin.own.membership, header.membership, key=lambda m: m.version)
+        membership = max(header.membership, self._rejoin.own.membership, key=lambda m: m.version)
         voters = {seat.url for seat in self._rejoin.seats if not seat.learner}
         stand_ins = roster.standing_in(membership, self._rejoin.seats)
         successors = {old.name: membership.successors[old.name] for old in stand_ins}
@@ -400,7 +412,7 @@ class MemberSupervisor:
             serials=serials,
             cluster=header.cluster or new_cluster_id(),
         )
-        if settled == header or may_have_strayed(header, self._rejoin.audible(monotonic())):
+        if settled == header or self._fault_of(header, self._rejoin.own, self._audible()):
             return False
         stored = await self.etcd.get(codec.HEADER_KEY)
         if stored is None or codec.decode_header(stored) != header:

@@ -5,7 +5,7 @@ learner. Otherwise all stop, agree that they have, and compare their logs. Then 
 its members. Where that is not safe or fails, the freshest replica founds a cluster that the others join.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -96,6 +96,8 @@ class Rejoin:
         self.waiting_for: tuple[str, ...] = ()
         self.lost_disks: tuple[str, ...] = ()
         """Set when so many are empty that a write may be gone, and only an operator can go on."""
+        self.generation_elsewhere = 0
+        """The latest that the origin has told of. An absent controller may be running it."""
         self.stretch = 1.0
         """News lasts, and elections may take, this many times longer than usual."""
         self._new_run_id = new_run_id
@@ -124,8 +126,22 @@ class Rejoin:
             self.learn(news.membership)
 
     def learn(self, membership: Membership) -> None:
-        if membership.version > self.own.membership.version:
+        if membership.recency > self.own.membership.recency:
             self.update(membership=membership)
+
+    def hear_of(self, lists: Collection[Membership]) -> None:
+        """Takes the lists of controllers that leaders have left at the origin."""
+        self.generation_elsewhere = max((each.generation for each in lists), default=0)
+        for each in lists if self.own.generation else ():
+            is_listed = any(member.name == self.name for member in each.members)
+            if each.generation == self.own.generation or (
+                each.generation > self.own.generation and is_listed
+            ):
+                self.learn(each)
+
+    def is_left_behind(self, now: float) -> bool:
+        """Whether an absent controller has begun a later generation, which would replace any write here."""
+        return self.generation_elsewhere > self.known_generation(now) > 0 and bool(self.absent(now))
 
     def recent(self, now: float) -> dict[str, ReplicaNews]:
         """The news of the replicas that take part: this one, and those that are heard and not sidelined."""
@@ -165,7 +181,7 @@ class Rejoin:
         self.update(position=position, member=None, unusable=True, last_entries=last_entries)
 
     def order(self, absent: tuple[str, ...], restore: bool, now: float, wall_s: float) -> Override:
-        generation = _next_generation(self.known_generation(now), wall_s)
+        generation = _next_generation(max(self.known_generation(now), self.generation_elsewhere), wall_s)
         override = Override(generation, absent, self.name if restore else None)
         self.update(override=override)
         self._override_until, self._had_data = now + OVERRIDE_LASTS_S, False
@@ -191,6 +207,8 @@ class Rejoin:
             or any(self._is_listed(news) for news in leaders)
         ):
             self._listed_at = now
+        if self.generation_elsewhere and not self.absent(now):
+            self.generation_elsewhere = 0
         excused = override.absent if override else ()
         self.waiting_for = () if leaders else tuple(n for n in self.absent(now) if n not in excused)
         self.lost_disks = ()
@@ -221,7 +239,7 @@ class Rejoin:
     def _reason_to_stop(
         self, heard: dict[str, ReplicaNews], leaders: list[ReplicaNews], override: Override | None, now: float
     ) -> str | None:
-        if override:
+        if override or self.is_left_behind(now):
             return "an operator began a new generation"
         if leaders:
             # A deposed leader's news runs out first, so that it cannot stop a member that it never knew.

@@ -38,7 +38,7 @@ from weightline.etcd.supervisor.rejoin import (
 )
 from weightline.etcd.supervisor.room import lack_of_room
 from weightline.etcd.supervisor.slowness import LagWatch, slow_minority
-from weightline.etcd.supervisor.straying import StrayedError
+from weightline.etcd.supervisor.straying import OutgrownError, StrayedError
 from weightline.etcd.supervisor.surveyor import REVIEW_S, Surveyor
 from weightline.etcd.supervisor.upkeep import Limits, keep_up
 from weightline.net.network import HOST_NETWORK, Network
@@ -97,6 +97,10 @@ class Replica:
         """The last generation that this controller began from a backup."""
         self.on_news: Callable[[], None] = lambda: None
         """Called when `describe` has changed."""
+        self.before_opening_alone: Callable[[], Awaitable[object]] | None = None
+        """Gives witnesses a moment to say that the cluster has grown since this disk was written."""
+        self.hears_outside: Callable[[], Awaitable[bool]] | None = None
+        """Whether a machine or the origin is in touch with this controller."""
         self.lossy = False
         """Whether this host's link loses packets. The controller sets it."""
         self.disk = ReplicaDisk(Path(config.dir) / "catalog")
@@ -106,7 +110,6 @@ class Replica:
             _bootstrap_marker(config).exists(),
             lambda: secrets.token_hex(8),
         )
-        self.rejoin.update(disk_unread=True)
         self._watch = DiskWatch(self.disk, self.rejoin)
         self._on_disk = self._watch.call
         self.member: MemberSupervisor | None = None
@@ -217,6 +220,12 @@ class Replica:
                 f"start {successor}, and keep {self.config.name} while any other controller lists it"
             )
         if absent := self.waiting_for:
+            if self.rejoin.is_left_behind(monotonic()):
+                return (
+                    f"the catalog is waiting for {', '.join(absent)}, where a later generation has begun; "
+                    "mend the network or, only if that is gone for good, "
+                    f"run `weightline catalog accept-loss {' '.join(absent)}`"
+                )
             if self.rejoin.own.may_bootstrap and not self.rejoin.known_generation(monotonic()):
                 return (
                     f"a new catalog begins once every controller runs; it is waiting for {', '.join(absent)}"
@@ -263,11 +272,12 @@ class Replica:
                 rejoin.update(
                     generation=label.generation, era=label.era, stored_membership=label.membership.version
                 )
-            rejoin.update(disk_unread=False)
             rejoin.promised = self.disk.promised
             rejoin.update(serial=revocation.serial_of(Credentials(self.config.etcd_credentials)))
             await asyncio.to_thread(listen_urls, self.config)
             await self._programs.find(self.disk.written_by)
+            if label and len(self.members) == 1 and self.before_opening_alone:
+                await self.before_opening_alone()
             while True:
                 match action := self._step():
                     case Survey():
@@ -322,6 +332,9 @@ class Replica:
                 why, cause = str(error), _Cause.DAMAGE
             except StrayedError:
                 await self._on_disk(self.disk.set_aside)
+                raise
+            except OutgrownError:
+                await asyncio.wrap_future(remembered.remember(self.config, rejoin.own.membership))
                 raise
         log.warning("the catalog replica stopped: %s", why)
         if rejoin.own.phase == ReplicaPhase.FOUNDING:

@@ -3,19 +3,22 @@
 from collections.abc import Mapping
 
 from weightline.etcd.codec import Header
-from weightline.etcd.gossip import ReplicaNews
+from weightline.etcd.gossip import Membership, ReplicaNews
 from weightline.records.reasons import Code, WeightlineError
 
 
-class StrayedError(WeightlineError):
+class OutgrownError(WeightlineError):
     """The controller must begin anew, since all that it holds in memory came from the wrong copy."""
 
+    consequence = "it now waits for them"
+
     def __init__(self) -> None:
-        message = (
-            "this controller reopened the catalog from a disk that is older than its fellow controllers; "
-            "that copy is set aside in its folder, with any write that only it has taken"
-        )
-        super().__init__(Code.CATALOG_UNAVAILABLE, message)
+        message = "this controller reopened the catalog from a disk that is older than its fellow controllers"
+        super().__init__(Code.CATALOG_UNAVAILABLE, f"{message}; {self.consequence}")
+
+
+class StrayedError(OutgrownError):
+    consequence = "that copy is set aside in its folder, with any write that only it has taken"
 
 
 def has_strayed(header: Header, heard: Mapping[str, ReplicaNews]) -> bool:
@@ -28,7 +31,12 @@ def has_strayed(header: Header, heard: Mapping[str, ReplicaNews]) -> bool:
     )
 
 
-def may_have_strayed(header: Header, heard: Mapping[str, ReplicaNews]) -> bool:
-    """Also true while a controller that this copy never added has yet to read its disk."""
-    strangers = heard.keys() - {member.name for member in header.membership.everyone}
-    return has_strayed(header, heard) or any(heard[name].disk_unread for name in strangers)
+def is_outgrown(header: Header, known: Membership, heard: Mapping[str, ReplicaNews]) -> bool:
+    """Whether `known` has controllers that this copy never added, and that may have the catalog.
+
+    They have not if the copy was restored after they were added.
+    """
+    strangers = {each.name for each in known.everyone} - {each.name for each in header.membership.everyone}
+    generation = max([known.generation, *(heard[name].generation for name in strangers & heard.keys())])
+    is_restored = 0 < generation < header.generation
+    return known.version > header.membership.version and bool(strangers) and not is_restored

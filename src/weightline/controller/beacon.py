@@ -1,0 +1,106 @@
+"""What controllers that cannot hear each other learn from the origin: which catalog is the current one.
+
+A controller's own disk cannot say that the cluster has grown since, nor that a later generation has begun
+behind a cut. So the leader keeps its list of controllers, with its generation, at the origin.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from time import monotonic
+
+from msgspec.structs import replace
+
+from weightline.catalog.catalog import Catalog
+from weightline.common import checked_json
+from weightline.etcd.gossip import Membership
+from weightline.origin import layout
+from weightline.origin.bucket import Bucket
+
+LOOK_EVERY_S = 1.0
+PATIENCE_S = 2.0
+LATE_NEWS_S = 10.0
+"""A later generation has been lost if no controller tells of it so long after it was read."""
+
+log = logging.getLogger(__name__)
+
+
+class Beacon:
+    def __init__(self, catalog: Catalog, bucket: Bucket, cluster: Callable[[], str]) -> None:
+        """`cluster` gives the id, or nothing in a guest or a drill, which may not write to the origin."""
+        self._catalog, self._replica = catalog, catalog.replica
+        self._bucket = bucket
+        self._cluster = cluster
+        self._told: Membership | None = None
+        self._rivals: dict[str, float] = {}
+        """The keys of later generations, and when each was first read."""
+        self._writing = asyncio.Lock()
+
+    async def run(self) -> None:
+        rejoin, has_looked = self._replica.rejoin, False
+        while True:
+            if rejoin.absent(monotonic()) or not (has_looked or self._replica.members[1:]):
+                has_looked |= await self.look()
+            if (fence := self._catalog.fence) and fence.leader == rejoin.name:
+                await self.tell()
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def look(self) -> bool:
+        """Passes on to the replica what the origin says, and returns whether that answered in time."""
+        with _whatever_the_origin_does():
+            async with asyncio.timeout(PATIENCE_S):
+                if self._cluster():
+                    self._replica.rejoin.hear_of((await self._read()).values())
+                    return True
+        return False
+
+    async def tell(self) -> None:
+        """Tries for a moment to bring the origin's list up to date."""
+        catalog, rejoin = self._catalog, self._replica.rejoin
+        with _whatever_the_origin_does():
+            async with asyncio.timeout(PATIENCE_S), self._writing:
+                own = replace(rejoin.own.membership, generation=catalog.generation)
+                is_latest = catalog.loaded and rejoin.known_generation(monotonic()) == own.generation
+                if is_latest and (own != self._told or self._rivals) and self._cluster():
+                    await self._write(own)
+                    self._told = own
+
+    async def announce_generation(self) -> None:
+        """If a majority was left out, it has had the time to read of that when this returns."""
+        await self.tell()
+        if 2 * len(self._replica.rejoin.absent(monotonic())) > len(self._replica.members):
+            await asyncio.sleep(LOOK_EVERY_S + PATIENCE_S)
+
+    async def _write(self, own: Membership) -> None:
+        found = await self._read()
+        if own not in found.values() and (own.version or self._catalog.has_lost_writes):
+            await self._bucket.put(f"{self._folder}/{layout.new_id()}", checked_json.encode(own))
+        rejoin, now = self._replica.rejoin, monotonic()
+        self._rivals = {k: self._rivals.get(k, now) for k in found if found[k].generation > own.generation}
+        is_unanimous = not rejoin.absent(now) and rejoin.known_generation(now) == own.generation
+        for key, each in found.items():
+            is_lost = is_unanimous and now - self._rivals.get(key, now) > LATE_NEWS_S
+            if is_lost or (each.generation, each.version) < (own.generation, own.version):
+                await self._bucket.delete(key)
+
+    async def _read(self) -> dict[str, Membership]:
+        found = {}
+        for key in await self._bucket.sizes(self._folder):
+            try:
+                found[key] = checked_json.decode(await self._bucket.get(key), Membership)
+            except ValueError:
+                found[key] = Membership(0, ())
+        return found
+
+    @property
+    def _folder(self) -> str:
+        return f"{layout.CONTROLLERS}/{self._cluster()}"
+
+
+@contextmanager
+def _whatever_the_origin_does() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        log.debug("cannot compare the list of controllers with the origin's yet: %r", error)

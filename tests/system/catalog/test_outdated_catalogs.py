@@ -1,0 +1,63 @@
+"""Controllers whose catalog is not the current one learn that from the origin, and close it."""
+
+import shutil
+import signal
+
+from tests.support.clusters.local import eventually
+from tests.support.clusters.real import RealCluster, real_cluster
+from weightline.client import ClusterFile
+from weightline.client.catalog import CatalogClient
+from weightline.records.reasons import WeightlineError
+
+
+def client_of(cluster: RealCluster, name: str) -> CatalogClient:
+    file = ClusterFile.load(cluster.setup)
+    (url,) = (each for each in file.api if f"//{cluster.host(name)}:" in each)
+    return CatalogClient(url, file.token, ca_file=f"{cluster.setup}/ca.pem")
+
+
+def notices(client: CatalogClient) -> str:
+    try:
+        return " ".join(client.catalog().notices)
+    except WeightlineError:
+        return ""
+
+
+def test_a_controller_does_not_open_alone_on_a_folder_from_before_the_cluster_grew() -> None:
+    with real_cluster(controllers=1) as cluster:
+        home, snapshot = cluster.root / "c0", cluster.root / "snapshot"
+        eventually(lambda: any(home.glob("*/lasting.json")))
+        cluster.stop("c0")
+        shutil.copytree(home, snapshot, symlinks=True)
+        cluster.start("controller", "c0")
+        cluster.await_voters()
+        cluster.run("catalog", "add", cluster.host("c1"), "--dir", cluster.setup)
+        eventually(lambda: any((cluster.root / "origin").rglob("*,controllers,*")))
+        cluster.stop("c0")
+        shutil.rmtree(home)
+        snapshot.rename(home)
+        cluster.start("controller", "c0")
+        with client_of(cluster, "c0") as c0:
+            eventually(lambda: "waiting for c1" in notices(c0))
+            assert not c0.catalog().open
+
+
+def test_a_majority_that_was_left_out_behind_a_cut_closes_its_catalog() -> None:
+    with real_cluster() as cluster, client_of(cluster, "c0") as c0, client_of(cluster, "c1") as c1:
+        eventually(lambda: len([*cluster.root.glob("c?/*/lasting.json")]) == 3)
+        left_out = [
+            each for name in ("c1", "c2") for each in (cluster.processes[name], *cluster.children(name))
+        ]
+        for process in left_out:
+            process.send_signal(signal.SIGSTOP)
+        eventually(lambda: "accept-loss c1 c2" in notices(c0))
+        generation = c0.accept_loss(["c1", "c2"]).generation
+        cluster.stop("c0")
+        for process in left_out:
+            process.send_signal(signal.SIGCONT)
+        eventually(lambda: "where a later generation has begun" in notices(c1))
+        assert not c1.catalog().open
+
+        cluster.start("controller", "c0")
+        cluster.await_voters()
+        assert c1.catalog().generation == generation
