@@ -19,6 +19,7 @@ from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
 from weightline.common.files import write_secret
 from weightline.policy.sites import membership
+from weightline.records.anywhere import Dealings
 from weightline.records.base import Data
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
@@ -131,6 +132,8 @@ class Lasting(Data):
     teams: dict[str, Team] = {}
     revoked_tokens: dict[str, NamedToken] = {}
     """No valid one is kept, or whoever can write to the origin could give itself a token."""
+    seals: frozenset[tuple[str, bytes]] = frozenset()
+    """Pairs of a guest's name and a secret that seals its shares. No guest can read the origin."""
     has_noted_all: bool = False
     """The origin has a claim or a note for each of its versions. Release 0.6.0 left no notes."""
 
@@ -170,6 +173,7 @@ class Lasting(Data):
             predecessors=self.predecessors | newer.predecessors,
             has_noted_all=self.has_noted_all or newer.has_noted_all,
             claimants=self.claimants | newer.claimants,
+            seals=self.seals | newer.seals,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
             rulings=_joined(self.rulings, newer.rulings),
             retention=_joined(self.retention, newer.retention),
@@ -197,6 +201,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     retention: dict[str, Retention] = {}
     teams: dict[str, Team] = {}
     tokens: dict[str, NamedToken] = {}
+    seals: set[tuple[str, bytes]] = set()
     retired, purged = set[str](), set[str]()
     revoked, released = set[tuple[str, str]](), set[tuple[str, str]]()
     for record in records:
@@ -214,6 +219,8 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
             teams[record.name] = record
         elif type(record) is NamedToken and record.revoked:
             tokens[record.name] = record
+        elif type(record) is Dealings and record.secret:
+            seals.add((record.name, record.secret))
         elif type(record) is Enrolment:
             revoked.update((record.name, credential) for credential in record.revoked)
             if record.credential:
@@ -232,6 +239,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
         retention=retention,
         teams=teams,
         revoked_tokens=tokens,
+        seals=frozenset(seals),
     )
 
 

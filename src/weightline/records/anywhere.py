@@ -7,6 +7,7 @@ from weightline.records.starts import CopySource, Start, StartSpec, State
 SITE_UNREACHABLE = "site_unreachable"
 AWAITING_SITE = "awaiting_site"
 RECALLING_SHARES = "recalling_shares"
+MOST_UNSTOPPED = 20_000
 _OWN_ID_LENGTH = 21
 
 
@@ -28,6 +29,8 @@ class Tier(Data):
     pinned_in_s: float
     harm_s: float = 0.0
     """What each would add to later starts' waits, as by breaking up an idle machine or evicting a copy."""
+    preempts: bool = False
+    """They would take other starts' GPUs, so free ones in any site come first."""
 
 
 class Offer(Data):
@@ -48,6 +51,8 @@ class Offer(Data):
     round_trip_s: float = 0.0
     prestart_s: float = 0.0
     """The start-up that runs beside the fetch. `startup_s` begins when both have ended."""
+    is_pending: bool = False
+    """The site has yet to say, so no replica is refused or preempts. With no `reason`, it was not asked."""
 
 
 class Share(Data):
@@ -60,7 +65,7 @@ class Share(Data):
 
 
 class Split(Data, tag="split"):
-    """One request, divided among sites. It is on record until each has taken its share.
+    """One request, divided among sites. It is on record while any of its starts lives elsewhere.
 
     Every site that takes a share keeps all of this with it, for the day that the asker is restored.
     """
@@ -85,13 +90,15 @@ class RemoteStart(Data, tag="remote"):
     """Set until that site has taken it."""
     share: int = 0
     declined: bool = False
-    """That site has refused it, and another may yet be tried."""
+    """That site has refused it, and another may yet be tried. It may be this site that had no room."""
     told: State | None = None
     """Its state as that site last gave it."""
     told_at: tuple[int, int] = (0, 0)
     """The generation and revision of that site's catalog then."""
     taken_at: int = 0
     """The revision by which that site had booked it."""
+    taken_from: str = ""
+    """Its split, once that site has taken it."""
 
     @property
     def owes_stop(self) -> bool:
@@ -108,3 +115,5 @@ class Dealings(Data, tag="dealings"):
     """No share is taken from an earlier catalog of that site."""
     secret: bytes = b""
     """Seals the splits that a guest is given, since its word for one is not enough."""
+    unstopped: dict[str, bool] = {}
+    """Lost starts whose servers may run on there, and whose stops it is owed. False takes one off."""

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from zlib import crc32
 
 from msgspec import json
 from msgspec.structs import replace
@@ -45,9 +46,14 @@ _KEPT_CHARACTERS = 400
 _START_ID = re.compile("s-[0-9a-f]{19}")
 
 
-def start_id(created_at: float, epoch: int = 0, number: int = 0) -> str:
-    """Ids sort by time. The epoch keeps two schedulers' apart even if their clocks disagree."""
-    return f"s-{int(created_at * 1000):011x}{epoch % 0x1000:03x}{number % 0x100000:05x}"
+def start_id(created_at: float, epoch: int = 0, number: int = 0, site: str = "") -> str:
+    """Ids sort by time. The epoch keeps two schedulers' apart even if their clocks disagree.
+
+    Sites count epochs and starts alike, so each begins both counts where its name says.
+    """
+    first_epoch, first_number = divmod(crc32(site.encode()), 0x100000)
+    epoch, number = (first_epoch + epoch) % 0x1000, (first_number + number) % 0x100000
+    return f"s-{int(created_at * 1000):011x}{epoch:03x}{number:05x}"
 
 
 def is_start_id(text: str) -> bool:
@@ -284,6 +290,13 @@ class Start(Data, tag="start"):
     deployment_id: Stamp = ()
     disowned: bool = False
     """Its deployment has been deleted, so it is nothing to a later one of that name."""
+    given_back: bool = False
+    """It was refused to the site that was asked for it, which may have had it run elsewhere."""
+
+    @property
+    def is_hidden(self) -> bool:
+        """Whether clients of this site never see it."""
+        return self.member is not None or self.given_back
 
     @property
     def server_id(self) -> str:

@@ -68,6 +68,17 @@ def test_a_call_that_names_a_site_is_answered_there_under_its_key(lab, paris, tm
         assert http(method, path, {}).refusal == (400, "bad_request"), path
 
 
+def test_a_key_from_before_the_cluster_had_a_name_gives_the_same_starts(up) -> None:
+    publish(alone := up(controllers=1, machines=1), "chat:1", warm=0)
+    with Client.from_file(alone.layout.cluster_file, timeout_s=PATIENCE_S) as client:
+        [first] = client.start("chat:1", key="before", anywhere=True)
+        assert weightline("site", "set", "--name", "paris", cluster=alone).returncode == 0
+        assert [each.id for each in client.start("chat:1", key="before", anywhere=True)] == [first.id]
+        client.start("chat:1", key="after")
+        with pytest.raises(WeightlineError, match="different request"):
+            client.start("chat:1", key="after", anywhere=True)
+
+
 def test_a_caller_keeps_its_role_and_a_guest_forwards_nothing(lab, paris) -> None:
     reader = Http(
         lab,

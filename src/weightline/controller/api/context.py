@@ -11,6 +11,7 @@ from weightline.catalog.archive import with_files
 from weightline.controller.api import start_metrics
 from weightline.controller.api.across.asking import Asking
 from weightline.controller.api.across.own_site import OwnSite
+from weightline.controller.api.across.reading import RemoteReads
 from weightline.controller.api.attached import Attached
 from weightline.controller.api.eventlog import EventLog, Position
 from weightline.controller.api.index import Gap, Names, StartIndex, Term
@@ -59,6 +60,7 @@ class Api:
         self.own = OwnSite(core, self.render)
         self.read_records = self.own.read
         self.anywhere = Asking(self.own, SystemRandom())
+        self.remotes = RemoteReads(self.own)
         self.pacer = Pacer()
         self.shared = SharedResults()
         self.events = EventLog(self.render.start)
@@ -174,9 +176,7 @@ class Api:
 
     async def read_starts(self, ids: Sequence[str]) -> list[Start]:
         """Those that exist, in order. Clients know replicas, so a member's id names nothing."""
-        return await self.anywhere.with_progress(
-            [start for start in await self.read_records(ids) if not start.member]
-        )
+        return [start for start in await self.read_records(ids) if not start.is_hidden]
 
     async def recall_events(self, position: Position) -> None:
         """Extends the log back to a position from before this mirror was loaded, if etcd still has it."""
@@ -207,7 +207,7 @@ class Api:
         self.render.attached.update(transitions)
         self._tally.touch(machines_in(transitions, (Machine, Inventory)))
         starts = [new for _, new in transitions if type(new) is Start and not new.member]
-        starts += (start for start in ended if not start.member)
+        starts += (start for start in ended if not start.is_hidden)
         starts += [new.start for _, new in transitions if type(new) is RemoteStart]
         for start in starts:
             self.starts.put(start)
@@ -275,7 +275,7 @@ class Api:
 
     def _index_if_new(self, record: EndedStart) -> None:
         # If it is indexed already, the mirror is following it.
-        if record.name not in self.starts and not record.start.member:
+        if record.name not in self.starts and not record.start.is_hidden:
             self.starts.put(record.start)
 
     def _index_live(self, id: str) -> None:
@@ -285,7 +285,7 @@ class Api:
 
 def _starts_among(records: Sequence[Record]) -> list[Start]:
     starts = (record.start if isinstance(record, EndedStart | RemoteStart) else record for record in records)
-    return [start for start in starts if isinstance(start, Start) and not start.member]
+    return [start for start in starts if isinstance(start, Start) and not start.is_hidden]
 
 
 def check_could_exist(version: str) -> None:

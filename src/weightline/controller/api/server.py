@@ -315,7 +315,8 @@ class _Front:
                     if site == ALL_SITES:
                         return _json(await Merge(self._api, self._forwarder, route, request).page())
                     if not site and route.pattern.startswith(_ABOUT_A_SERVER):
-                        site = await self._api.anywhere.site_of(request.match_info["id"])
+                        is_needed = route.handler is not starts.explain_start
+                        site = await self._api.remotes.site_of(request.match_info["id"], is_needed)
                     if site:
                         call = await self._forwarder.call_of(route, request)
                         if route.lane in _UNTIMED:

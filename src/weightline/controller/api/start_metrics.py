@@ -9,7 +9,7 @@ from weightline.controller.api.histograms import Waits
 from weightline.controller.api.usage_metrics import UsageMetrics
 from weightline.policy.state import Transition
 from weightline.records.reasons import Code
-from weightline.records.starts import PREEMPTED, CopySource, Start
+from weightline.records.starts import PREEMPTED, CopySource, Start, State
 
 _PHASES = ("fetching", "verifying", "pinning", "starting")
 
@@ -57,7 +57,8 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start], usage: Usag
         elif type(new) is Start and new.reloaded and type(old) is Start and not new.member:
             RELOADS.inc(new.reloaded != old.reloaded)
     for start in ended:
-        if start.state in index.UNSERVED and start.reason and not (start.member or start.shown):
+        is_counted_elsewhere = start.shown and start.state is not State.REFUSED
+        if start.state in index.UNSERVED and start.reason and not (start.is_hidden or is_counted_elsewhere):
             UNSERVED.labels(start.state, start.reason.code).inc()
         elif start.reason and start.reason.cause == PREEMPTED and not start.member:
             PREEMPTIONS.inc()

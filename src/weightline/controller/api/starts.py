@@ -83,7 +83,8 @@ async def list_starts(api: Api, query: StartsQuery, viewer: Viewer = WHOLE_FLEET
     terms = [(name, value) for name, value in fields.items() if value is not None] + viewer.terms
     await api.catch_up()
     ids = await api.find_starts(states, terms, after, query.limit + 1, query.newest_first)
-    page = await page_of(api, await api.read_starts(ids[: query.limit]))
+    found = await api.remotes.up_to_date(await api.read_starts(ids[: query.limit]))
+    page = await page_of(api, (start for start in found if not start.site or start.state in states))
     cursor = cursor_after(ids[query.limit - 1]) if len(ids) > query.limit else None
     return with_notice(api, Page(page.items, cursor), **fields)
 
@@ -91,7 +92,7 @@ async def list_starts(api: Api, query: StartsQuery, viewer: Viewer = WHOLE_FLEET
 @routes("GET /v1/starts/{id}", "read", Lane.READ)
 async def get_start(api: Api, id: str) -> StartView:
     """Read a start."""
-    [start] = await known_starts(api, [id])
+    [start] = await api.remotes.up_to_date(await known_starts(api, [id]))
     return api.render.start(start)
 
 
@@ -99,7 +100,8 @@ async def get_start(api: Api, id: str) -> StartView:
 async def look_up_starts(api: Api, body: views.LookupBody, viewer: Viewer = WHOLE_FLEET) -> Page[StartView]:
     """Read many starts at once. Unknown ids are left out."""
     await api.catch_up()
-    return await page_of(api, filter(viewer.has, await api.read_starts(body.ids)))
+    found = list(filter(viewer.has, await api.read_starts(body.ids)))
+    return await page_of(api, await api.remotes.up_to_date(found))
 
 
 @routes("GET /v1/starts/{id}/explanation", "read", Lane.LIST)
@@ -107,7 +109,7 @@ async def explain_start(api: Api, id: str) -> views.Explanation:
     """Tell why a start went where it did, where its seconds went, and how other machines compare now."""
     [start] = await known_starts(api, [id])
     its_own = set(start.machines)
-    fleet = [name for name in api.state.machines if name not in its_own]
+    fleet = [name for name in api.state.machines if name not in its_own and not start.site]
     machines: defaultdict[str, list[str]] = defaultdict(list)
     for first in range(0, len(fleet), EXPLAIN_BATCH):
         batch = fleet[first : first + EXPLAIN_BATCH]
@@ -118,7 +120,7 @@ async def explain_start(api: Api, id: str) -> views.Explanation:
         views.RuledOut(why, len(names), tuple(sorted(names)[:EXPLAINED_MACHINES]))
         for why, names in sorted(machines.items(), key=lambda each: -len(each[1]))[:EXPLAINED_REASONS]
     ]
-    seconds = start.seconds(api.core.now())
+    seconds = {} if start.site else start.seconds(api.core.now())
     members = await api.read_records([each.name for each in start.new_members()]) if start.group else []
     decisions = tuple(f"rank {each.rank}: {why}" for each in members for why in each.decisions)
     decisions = (*(decisions or start.decisions), *_deadlines_of(api, start))

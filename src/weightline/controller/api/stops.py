@@ -66,6 +66,7 @@ async def stop_starts(
         _unfinished.add(task)
         task.add_done_callback(_forget)
         starts |= await asyncio.shield(task)
+    await api.remotes.pass_on_stops(starts.values())
     return await page_of(api, starts.values())
 
 

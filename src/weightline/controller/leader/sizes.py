@@ -22,6 +22,9 @@ def refusal_for_size(command: commands.Command, size: int, versions: Mapping[str
     """`size` is that of the encoded command."""
     if size > MAX_COMMIT_BYTES:
         return Reason(Code.TOO_LARGE, f"this takes {size:,} bytes; the limit is {MAX_COMMIT_BYTES:,}")
+    if isinstance(command, commands.TakeShare):
+        # Its key may be longer than that of the request, which was accepted.
+        size -= len(command.key)
     most = MAX_COMMIT_BYTES // (size + START_BYTES)
     if isinstance(command, commands.CreateStarts) and command.replicas > most:
         message = f"at most {most:,} replicas with these params and labels fit in one request"

@@ -28,11 +28,13 @@ from weightline.controller.leader.long_steps import LongSteps
 from weightline.controller.leader.sizes import refusal_for_size
 from weightline.controller.messages import Submit
 from weightline.policy.scheduler import Scheduler
+from weightline.policy.scheduler.anywhere import given_back
 from weightline.records.anywhere import RECALLING_SHARES
 from weightline.records.catalog import STILL_RECOVERING, Change, Fence
 from weightline.records.commands import (
     AllowVersions,
     Attach,
+    BuryStarts,
     ChangeDeployment,
     Command,
     CreateStarts,
@@ -292,9 +294,12 @@ class Term:
                 return Outcome(refusal=self._conflict_with(earlier))
         if submit.unless_used in used:
             return Outcome(refusal=self._conflict_with(used[submit.unless_used]))
-        if refusal := self._refusal_for_room(submit.command, len(encoded)):
-            return Outcome(refusal=refusal)
-        now = self._clock.now()
+        now, asked = self._clock.now(), submit.command
+        if refusal := self._refusal_for_room(asked, len(encoded)):
+            if not (isinstance(asked, TakeShare) and asked.generation == self._generation):
+                return Outcome(refusal=refusal)
+            # Until its refusal is on record, a share can neither go elsewhere nor be stopped.
+            asked = BuryStarts(given_back(asked.ids, asked.spec, refusal, now))
         if earlier:
             # The name is claimed by now, so it is too late to refuse. Saving twice changes nothing.
             return self._apply(submit, now)
@@ -304,7 +309,7 @@ class Term:
         call_keys = keys[keys.index(submit.key) :]
         times = {key: refusal_for_time(key.removeprefix(ONCE_KEY_PREFIX), now) for key in call_keys}
         late = next(filter(None, times.values()), None)
-        outcome = Outcome(refusal=late) if late else self._apply(submit, now)
+        outcome = Outcome(refusal=late) if late else self._apply(replace(submit, command=asked), now)
         refusal = outcome.refusal
         if refusal and refusal.code is Code.UNKNOWN_VERSION and self._catalog.recovering:
             return Outcome(refusal=STILL_RECOVERING)

@@ -16,11 +16,20 @@ from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.policy.scheduler.lifecycle import REMEMBERED_ENDS
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.startups import Startups
+from weightline.policy.sites.following import skipped_form, stage, where_it_was_stopped
 from weightline.policy.sites.membership import are_linked, own_site
-from weightline.policy.sites.splitting import first_of, held_to_quota, less_promised, shortage, split
+from weightline.policy.sites.splitting import (
+    first_of,
+    held_to_quota,
+    less_promised,
+    preempting_beyond,
+    shortage,
+    split,
+)
 from weightline.records import commands
 from weightline.records.anywhere import (
     AWAITING_SITE,
+    MOST_UNSTOPPED,
     RECALLING_SHARES,
     Dealings,
     Offer,
@@ -31,6 +40,7 @@ from weightline.records.anywhere import (
     asker_of,
 )
 from weightline.records.catalog import Deletion
+from weightline.records.levels import LEVEL
 from weightline.records.limits import MAX_QUEUED_STARTS
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
@@ -38,6 +48,10 @@ from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
 from weightline.records.views import StartView
 
 MOST_SITES_TRIED = 4
+AWAIT_OFFERS_S = 60.0
+"""From a request on, its replicas wait no longer for a site that has yet to make its offer."""
+_LOWEST_PRIORITY = -(2**31)
+_UNDECIDED = Reason(Code.STALLED, "a site has yet to say whether it has room", AWAITING_SITE)
 
 
 class Anywhere:
@@ -46,12 +60,14 @@ class Anywhere:
         cache: SchedulerCache,
         planner: Planner,
         starts: Starts,
-        create: Callable[[commands.CreateStarts], list[Start]],
+        admit: Callable[[commands.CreateStarts], tuple[StartSpec, list[Start], Reason | None]],
     ) -> None:
         self._cache, self._state = cache, cache.state
         self._planner = planner
         self._starts = starts
-        self._create = create
+        self._admit = admit
+        self._advanced: set[str] = set()
+        """Those with a new state in this commit. Another would hide it from the events."""
         self._startups = Startups(cache, planner)
         self._sites_changed = True
         cache.listen(Site, self._site_changed)
@@ -70,6 +86,9 @@ class Anywhere:
         tiers = cache.retirement(spec) or self._planner.outlook(spec, cache.now)
         if isinstance(tiers, Reason):
             return replace(offer, reason=tiers)
+        harmless = self._planner.outlook(replace(spec, priority=_LOWEST_PRIORITY), cache.now)
+        free = 0 if isinstance(harmless, Reason) else sum(tier.replicas for tier in harmless)
+        tiers = list(preempting_beyond(tiers, free))
         left, over_quota = self._starts.within_quota(spec, sum(tier.replicas for tier in tiers))
         if over_quota:
             tiers = list(first_of(tiers, left))
@@ -101,13 +120,8 @@ class Anywhere:
                 self._restore(command)
             case commands.BuryStarts():
                 self._bury(command.starts)
-            case commands.NoteDealings(new):
-                old = self._state.dealings.get(new.name, new)
-                ours, theirs = (
-                    max(old.recalled_in, new.recalled_in),
-                    max(old.their_generation, new.their_generation),
-                )
-                self._cache.write(Dealings(new.name, ours, theirs, old.secret or new.secret))
+            case commands.NoteDealings():
+                self._note_dealings(command.dealings)
         return None
 
     def stop(self, remote: RemoteStart) -> Start:
@@ -120,21 +134,22 @@ class Anywhere:
 
     def lead(self) -> None:
         self._sites_changed = True
+        self._advanced.clear()
 
     def step(self) -> None:
         """Gives up the starts of sites that have been removed, and all if this one has."""
+        self._advanced.clear()
         if not self._sites_changed:
             return
         self._sites_changed = False
         own = own_site(self._state.sites)
         for name, starts in list(self._state.remote_starts_at.items()):
-            if not (own and self._is_linked(own.name, name)):
+            if not (own and (name == own.name or self._is_linked(own.name, name))):
                 gone = own.name if own and own.removed else name
                 reason = Reason(Code.MACHINE_DEAD, f"the site {gone} was removed", "site_removed")
-                lost = list(starts.values())
-                for remote in lost:
+                for remote in list(starts.values()):
                     self._end(remote, State.LOST, reason)
-                self._close(*{remote.split: None for remote in lost})
+        self._close(*self._state.splits)
 
     def _is_linked(self, own: str, other: str) -> bool:
         sites = self._state.sites
@@ -142,6 +157,13 @@ class Anywhere:
 
     def _site_changed(self, old: Site | None, new: Site | None) -> None:
         self._sites_changed = True
+
+    def _note_dealings(self, new: Dealings) -> None:
+        old = self._state.dealings.get(new.name, new)
+        ours, theirs = max(old.recalled_in, new.recalled_in), max(old.their_generation, new.their_generation)
+        owed = [id for id, is_owed in (old.unstopped | new.unstopped).items() if is_owed]
+        unstopped = dict.fromkeys(owed[-MOST_UNSTOPPED:], True)
+        self._cache.write(Dealings(new.name, ours, theirs, old.secret or new.secret, unstopped))
 
     # The site that was asked
 
@@ -161,31 +183,48 @@ class Anywhere:
 
     def _assign(self, plan: Split, ids: tuple[str, ...], own: str, offers: Sequence[Offer]) -> list[Start]:
         """Gives out the ids in order. Those that are refused come last, as a key's record expects."""
-        given = self._state.remote_starts_at
-        offers = [
-            held_to_quota(
-                less_promised(offer, plan.spec, given.get(offer.site, {}).values()), plan.spec, self._state
-            )
-            if offer.site != own
-            else self.offer(own, plan.spec)
+        retired = self._cache.retirement(plan.spec)
+        if retired and retired.code is Code.VERSION_RETIRED:
+            # Another site may have yet to hear of that.
+            return [self._cache.end(self._new(plan, id), State.REFUSED, retired) for id in ids]
+        by_site = {
+            offer.site: self.offer(own, plan.spec) if offer.site == own else self._rest_of(offer, plan.spec)
             for offer in offers
             if offer.site == own or self._is_linked(own, offer.site)
-        ]
-        counts = Counter[str]()
-        for pick in split(offers, len(ids)):
-            counts[pick.offer.site] += pick.replicas
+        }
+        is_recent = abs(self._cache.now - plan.created_at) < AWAIT_OFFERS_S
+        waits = any(each.is_pending and (is_recent or not each.reason) for each in by_site.values())
+        waits &= self._cache.format >= LEVEL
+
+        def counts(replicas: int) -> Counter[str]:
+            counted = Counter[str]()
+            for pick in split(list(by_site.values()), replicas):
+                counted[pick.offer.site] += 0 if pick.preempts and waits else pick.replicas
+            return +counted
+
         made: list[Start] = []
-        for offer in sorted(offers, key=lambda offer: offer.site == own):
-            if part := ids[len(made) : len(made) + counts[offer.site]]:
-                plan = replace(plan, shares=(*plan.shares, Share(offer.site, part, offer.generation)))
-                if offer.site == own:
-                    made += self._create_with(part, plan.spec)
-                else:
-                    made += [self._send(plan, len(plan.shares) - 1, id) for id in part]
-        if counts.keys() - {own} or plan.name in self._state.splits:
+        if count := counts(len(ids))[own]:
+            made, lack = self._admit_as(ids[:count], plan.spec)
+            by_site[own] = replace(by_site[own], tiers=(), reason=lack or by_site[own].reason)
+        if made:
+            share = Share(own, ids[: len(made)], by_site[own].generation)
+            plan = replace(plan, shares=(*plan.shares, share))
+        at_home = len(made)
+        for site, count in counts(len(ids) - at_home).items():
+            share = Share(site, ids[len(made) : len(made) + count], by_site[site].generation)
+            plan = replace(plan, shares=(*plan.shares, share))
+            made += [self._send(plan, len(plan.shares) - 1, id) for id in share.ids]
+        for id in ids[len(made) :] if waits else ():
+            made.append(replace(self._new(plan, id), site=own, reason=_UNDECIDED))
+            self._cache.write(RemoteStart(id, made[-1], plan.name, declined=True))
+        if len(made) > at_home or plan.name in self._state.splits:
             self._cache.write(plan)
-        reason = shortage(offers) if len(made) < len(ids) else None
+        reason = shortage(list(by_site.values())) if len(made) < len(ids) else None
         return made + [self._cache.end(self._new(plan, id), State.REFUSED, reason) for id in ids[len(made) :]]
+
+    def _rest_of(self, offer: Offer, spec: StartSpec) -> Offer:
+        given = self._state.remote_starts_at.get(offer.site, {})
+        return held_to_quota(less_promised(offer, spec, given.values()), spec, self._state)
 
     def _new(self, plan: Split, id: str) -> Start:
         spec, version = plan.spec, self._state.versions.get(plan.spec.version)
@@ -224,7 +263,9 @@ class Anywhere:
             for remote in moved:
                 self._cache.write(Deletion(RemoteStart, remote.name))
             offers = [offer for offer in command.offers if offer.site not in sites]
-            offers.append(Offer(sites[-1], reason=moved[0].start.reason))
+            offers += [
+                Offer(site, reason=moved[0].start.reason) for site in sites if site == moved[0].start.site
+            ]
             ids = tuple(remote.name for remote in moved)
             self._assign(self._state.splits[plan.name], ids, command.site, offers)
         self._close(plan.name)
@@ -235,15 +276,24 @@ class Anywhere:
         for view in command.starts:
             remote = self._state.remote_starts.get(view.id)
             if remote and remote.start.site == command.site and at >= remote.told_at and not remote.declined:
-                answered[remote.split] = None
+                if remote.split or view.state in ENDED_STATES:
+                    answered[remote.split or remote.taken_from] = None
                 self._follow(remote, view, at, may_move=site is not None and not site.guest)
         self._close(*answered)
 
     def _follow(self, remote: RemoteStart, view: StartView, at: tuple[int, int], may_move: bool) -> None:
-        is_stopping = remote.start.state is State.STOPPING
+        """Takes the record one state further at most, so its caller tells it again until it is level."""
+        is_stopping, is_same_catalog = remote.start.state is State.STOPPING, remote.told_at[0] == at[0]
         if view.state is State.REFUSED and remote.split and may_move:
             self._write(replace(remote, declined=True), replace(remote.start, reason=view.reason))
             return
+        if is_same_catalog and stage(view.state) < stage(remote.told):
+            return
+        taken_at = remote.taken_at if is_same_catalog and not remote.split else at[1]
+        if is_stopping:
+            view = where_it_was_stopped(remote.start, view)
+        elif skipped := skipped_form(remote.start, view):
+            view, at = skipped, remote.told_at if is_same_catalog else (at[0], 0)
         start = replace(
             remote.start,
             state=State.STOPPING if is_stopping else view.state,
@@ -253,11 +303,15 @@ class Anywhere:
             running_at=remote.start.running_at or (self._cache.now if view.running_at else None),
             shown=msgpack.encode(view),
         )
+        if start.state is not remote.start.state:
+            if remote.name in self._advanced:
+                return
+            self._advanced.add(remote.name)
         if view.state in ENDED_STATES:
             self._end(replace(remote, start=start), view.state, view.reason)
         else:
-            taken_at = at[1] if remote.told_at[0] != at[0] or remote.split else remote.taken_at
-            self._write(replace(remote, split="", told=view.state, told_at=at, taken_at=taken_at), start)
+            taken = replace(remote, split="", taken_from=remote.split or remote.taken_from, taken_at=taken_at)
+            self._write(replace(taken, told=view.state, told_at=at), start)
 
     def _note_silence(self, command: commands.NoteSilence) -> None:
         starts = self._state.remote_starts_at.get(command.site, {})
@@ -297,13 +351,16 @@ class Anywhere:
     def _close(self, *names: str) -> None:
         live = self._state.remote_starts
         for plan in filter(None, map(self._state.splits.get, names)):
-            if not any(id in live and live[id].split for id in plan.ids):
+            if not any(id in live and (live[id].split or live[id].taken_from) for id in plan.ids):
                 self._cache.write(Deletion(Split, plan.name))
 
     # The site that runs a share
 
     def _take(self, command: commands.TakeShare) -> list[Start]:
         """Every id gets a record, whatever becomes of it, so no late copy of the share can begin it."""
+        if not command.ids:
+            # Only the key is recorded again.
+            return []
         cache, spec, stopped = self._cache, command.spec, set(command.stopped)
         dealings = self._state.dealings.get(asker_of(command.ids[0]), Dealings(""))
         if command.generation != cache.generation or command.askers_generation < dealings.their_generation:
@@ -316,7 +373,9 @@ class Anywhere:
             for id in command.ids
             if id in stopped
         ]
-        return made + self._create_with(wanted, spec)
+        admitted, lack = self._admit_as(wanted, spec) if wanted else ([], None)
+        refused = given_back(wanted[len(admitted) :], spec, lack, cache.now)
+        return made + admitted + [cache.end(each, each.state, each.reason) for each in refused]
 
     def _bury(self, starts: Sequence[Start]) -> None:
         known = self._state.starts, self._state.remote_starts, set(self._lately_ended)
@@ -324,18 +383,21 @@ class Anywhere:
             if not any(start.name in each for each in known):
                 self._cache.end(start, start.state, start.reason)
 
-    def _create_with(self, ids: tuple[str, ...], spec: StartSpec) -> list[Start]:
-        refusal = None
-        if ids:
-            self._starts.given_ids.extend(ids)
-            try:
-                return self._create(commands.CreateStarts("", spec, len(ids)))
-            except WeightlineError as error:
-                refusal = error.reason
-            finally:
-                self._starts.given_ids.clear()
-        cache = self._cache
-        return [cache.end(Start(id, spec, State.QUEUED, cache.now), State.REFUSED, refusal) for id in ids]
+    def _admit_as(self, ids: tuple[str, ...], spec: StartSpec) -> tuple[list[Start], Reason | None]:
+        """Books the first of these, and says why not all."""
+        self._starts.given_ids.extend(ids)
+        try:
+            return self._admit(commands.CreateStarts("", spec, len(ids)))[1:]
+        except WeightlineError as error:
+            return [], error.reason
+        finally:
+            self._starts.given_ids.clear()
+
+
+def given_back(ids: Sequence[str], spec: StartSpec, reason: Reason | None, now: float) -> tuple[Start, ...]:
+    """The records by which a site refuses replicas of its share for good."""
+    bare = StartSpec(spec.version, runtime=spec.runtime).ranked_as(spec)
+    return tuple(Start(id, bare, State.REFUSED, now, reason=reason, given_back=True) for id in ids)
 
 
 def _recalling(sites: Sequence[str]) -> Reason:

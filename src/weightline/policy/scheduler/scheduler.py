@@ -44,9 +44,9 @@ from weightline.records.catalog import CATALOG_FORMAT, Change, MirroredRecord
 from weightline.records.commands import Command, Outcome
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, Machine
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Reason, WeightlineError
 from weightline.records.reports import Presence, Report
-from weightline.records.starts import Start
+from weightline.records.starts import Start, StartSpec
 from weightline.records.teams import team_of
 
 SWEEP_S = 0.5
@@ -131,7 +131,7 @@ class Scheduler:
                 self._spares,
             )
         )
-        self.anywhere = Anywhere(cache, self.planner, self._starts, self._create)
+        self.anywhere = Anywhere(cache, self.planner, self._starts, self._admit)
         self._guide: Guiding | None = None
         self._cold = ColdVersions(cache, self.planner, self._spares, self._entrances, settings.planner)
         self._inventories: dict[str, Inventory] = {}
@@ -375,8 +375,15 @@ class Scheduler:
             machines.stop_awaiting(self._cache, name)
 
     def _create(self, command: commands.CreateStarts) -> list[Start]:
+        spec, starts, reason = self._admit(command)
+        if reason:
+            starts += [self._starts.refuse(spec, reason) for _ in range(command.replicas - len(starts))]
+        return starts
+
+    def _admit(self, command: commands.CreateStarts) -> tuple[StartSpec, list[Start], Reason | None]:
+        """Books as many as it can. Returns the spec with its defaults, those starts, and why not more."""
         if unadmitted := versions.unadmitted(self._cache, command.spec):
-            return [self._starts.refuse(command.spec, unadmitted) for _ in range(command.replicas)]
+            return command.spec, [], unadmitted
         spec = self._starts.resolve(command.spec)
         refuse_unused(self.state, spec)
         versions.refuse_under_consent(self._cache, spec)
@@ -385,9 +392,7 @@ class Scheduler:
         count, over_quota = self._starts.within_quota(spec, command.replicas)
         self.planner.requested(spec, count, self._cache.now)
         starts, no_room = self._starts.admit(spec, count)
-        if reason := no_room or over_quota:
-            starts += [self._starts.refuse(spec, reason) for _ in range(command.replicas - len(starts))]
-        return starts
+        return spec, starts, no_room or over_quota
 
     def _check_queue(self, more: int) -> None:
         if refusal := self._starts.load.refusal(more):

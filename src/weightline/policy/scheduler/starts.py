@@ -16,6 +16,7 @@ from weightline.records.levels import require_format
 from weightline.records.machines import Machine
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.sites import Site
 from weightline.records.starts import Owner, Start, StartSpec, State, start_id
 from weightline.records.teams import team_asking
 
@@ -33,6 +34,12 @@ class Starts:
         self._created = 0
         self.given_ids: deque[str] = deque()
         """For the next replicas that a caller asks for, if another command has chosen their ids."""
+        self._site = ""
+        cache.listen(Site, self._site_changed)
+
+    def _site_changed(self, old: Site | None, new: Site | None) -> None:
+        if new and new.own:
+            self._site = new.name
 
     def resolve(self, spec: StartSpec) -> StartSpec:
         if spec.runtime == POD_RUNTIME:
@@ -223,7 +230,8 @@ class Starts:
         self._created += 1
         cache = self._cache
         is_given = self.given_ids and deployment is None
-        name = self.given_ids.popleft() if is_given else start_id(cache.now, cache.epoch, self._created)
+        own_id = start_id(cache.now, cache.epoch, self._created, self._site)
+        name = self.given_ids.popleft() if is_given else own_id
         id = known.id if (known := cache.state.deployments.get(deployment or "")) else ()
         return Start(
             name, spec, State.QUEUED, cache.now, deployment=deployment, owner=owner, deployment_id=id

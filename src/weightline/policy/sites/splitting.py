@@ -25,6 +25,7 @@ SPARE_ROOM = 2
 """Each of the two kinds is asked until it has so many times the GPUs that are wanted."""
 _MOST_TIERS = 20_000
 _NAMED_SITES = 3
+_TRUE_EVERYWHERE = (Code.BAD_REQUEST, Code.VERSION_RETIRED, Code.VERSION_CONFLICT)
 
 
 class Pick(NamedTuple):
@@ -33,6 +34,7 @@ class Pick(NamedTuple):
     replicas: int
     ready_in_s: float
     harm_s: float
+    preempts: bool = False
 
 
 def eligible(sites: Iterable[Site], terms: Sequence[Terms], regions: Collection[str]) -> list[str]:
@@ -67,11 +69,23 @@ def is_sane(offer: Offer) -> bool:
     return is_brief and is_known and min(counts) >= 0 and all(0 <= each < math.inf for each in seconds)
 
 
+def free_tiers(offers: Iterable[Offer]) -> Iterator[Tier]:
+    return (tier for offer in offers for tier in offer.tiers if not tier.preempts)
+
+
+def preempting_beyond(tiers: Iterable[Tier], free: int) -> Iterator[Tier]:
+    """The same places, of which only the first so many are free."""
+    for tier in tiers:
+        if spared := min(free, tier.replicas):
+            yield replace(tier, replicas=spared)
+        if spared < tier.replicas:
+            yield replace(tier, replicas=tier.replicas - spared, preempts=True)
+        free -= spared
+
+
 def worth_waiting_s(offers: Sequence[Offer], replicas: int) -> float:
     """The most that further offers could take off the mean wait."""
-    soonest = sorted(
-        (tier.pinned_in_s + tier.harm_s, tier.replicas) for offer in offers for tier in offer.tiers
-    )
+    soonest = sorted((tier.pinned_in_s + tier.harm_s, tier.replicas) for tier in free_tiers(offers))
     total_s, left = 0.0, replicas
     for seconds, count in soonest:
         total_s, left = total_s + seconds * min(left, count), left - min(left, count)
@@ -93,9 +107,10 @@ def split(offers: Sequence[Offer], replicas: int) -> list[Pick]:
         for tier in offer.tiers:
             pinned_in_s = tier.pinned_in_s + connecting_s * (tier.source is CopySource.ORIGIN)
             ready_in_s = beside_s + max(pinned_in_s, prestart_s)
-            places.append(Pick(offer, tier.source, tier.replicas, ready_in_s, tier.harm_s))
+            places.append(Pick(offer, tier.source, tier.replicas, ready_in_s, tier.harm_s, tier.preempts))
     picks = []
-    for place in sorted(places, key=lambda each: (each.ready_in_s + each.harm_s, -each.offer.free_gpus)):
+    places.sort(key=lambda each: (each.preempts, each.ready_in_s + each.harm_s, -each.offer.free_gpus))
+    for place in places:
         if (count := min(replicas, place.replicas)) > 0:
             picks.append(place._replace(replicas=count))
             replicas -= count
@@ -107,7 +122,8 @@ def less_promised(offer: Offer, spec: StartSpec, given: Iterable[RemoteStart]) -
     unbooked = [
         each.start.spec
         for each in given
-        if not each.declined and (each.split or each.taken_at > offer.revision)
+        if not each.declined
+        and (each.split or (each.told_at[0], each.taken_at) > (offer.generation, offer.revision))
     ]
     if not (unbooked and offer.replica_gpus):
         return offer
@@ -116,6 +132,7 @@ def less_promised(offer: Offer, spec: StartSpec, given: Iterable[RemoteStart]) -
     )
     same, room, tiers = sum(each.version == spec.version for each in unbooked), offer.free_gpus - gpus, []
     for tier in offer.tiers:
+        room += tier.replicas * offer.replica_gpus * tier.preempts
         count = min(tier.replicas - same, room // offer.replica_gpus)
         same = max(0, same - tier.replicas)
         if count > 0:
@@ -160,6 +177,9 @@ def shortage(offers: Sequence[Offer]) -> Reason:
     answered = {site: why for site, why in telling.items() if why.cause != SITE_UNREACHABLE} or telling
     kinds = Counter((why.code, why.cause) for why in answered.values())
     code, cause = max(kinds, key=lambda kind: (kind[0] is Code.NO_CAPACITY, kinds[kind]))
+    if len(answered) < len(telling) and code not in (Code.NO_CAPACITY, *_TRUE_EVERYWHERE):
+        # A site that did not answer may have what the others lack.
+        code, cause = Code.NO_CAPACITY, SITE_UNREACHABLE
     named = sorted(telling, key=lambda site: (telling[site].code, telling[site].cause) != (code, cause))
     parts = [f"in {site}, " * bool(site) + telling[site].message for site in named[:_NAMED_SITES]]
     more = f" (nor can {len(named) - _NAMED_SITES} more sites run it)" * (len(named) > _NAMED_SITES)

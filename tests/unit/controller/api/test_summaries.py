@@ -37,6 +37,7 @@ def api_over(starts):
         starts=index,
         find_starts=find_starts,
         read_starts=read_starts,
+        remotes=SimpleNamespace(up_to_date=read_starts),
         render=SimpleNamespace(start=str),
         catch_up=lambda: asyncio.sleep(0),
         shared=SharedResults(),

@@ -1,6 +1,7 @@
 """How replicas are divided among sites, and when one may go to a second site."""
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.support.policy.scheduling import Fleet
@@ -34,11 +35,11 @@ def ask(home: Fleet, replicas: int, *offers: Offer) -> tuple[Start, ...]:
     return home.submit(commands.SplitStarts("key", SPEC, replicas, (), "home", 1, offers)).starts
 
 
-def tell(home: Fleet, site: str, start: Start, state: State, revision: int = 1) -> None:
+def tell(home: Fleet, site: str, start: Start, state: State, revision: int = 1, **more) -> None:
     view = StartView(
         start.name, "a:1", state, None, 0, (), None, None, FULL, *[None] * 3, False, 0, *[None] * 4
     )
-    home.submit(commands.HearOfStarts(site, 1, revision, (view,)))
+    home.submit(commands.HearOfStarts(site, 1, revision, (replace(view, **more),)))
 
 
 def test_the_soonest_places_win_and_a_site_gains_nothing_by_never_having_run_the_version():
@@ -85,6 +86,61 @@ def test_old_news_changes_nothing_and_a_stop_waits_for_the_site(home):
     home.scheduler.observe(Site("x", removed=True), home.now)
     home.commit()
     assert home.latest(start).reason.cause == "site_removed"
+
+
+def test_each_state_that_a_start_has_been_through_gets_a_commit(home):
+    [start], states = ask(home, 1, offer("x", (1, 0.0))), []
+    for _ in range(3):
+        tell(home, "x", start, State.STOPPED, 9, placed_at=1.0, running_at=2.0)
+        tell(home, "x", start, State.QUEUED, 2)
+        states.append(home.catalog.live_start(start.name).state)
+        assert not home.catalog.live_start(start.name).is_serving
+    tell(home, "x", start, State.STOPPED, 9, placed_at=1.0, running_at=2.0)
+    assert [*states, home.latest(start).state] == ["placed", "running", "stopping", "stopped"]
+
+
+def test_a_start_that_is_stopping_keeps_its_machine(home):
+    [start] = ask(home, 1, offer("x", (1, 0.0)))
+    tell(home, "x", start, State.QUEUED, 1, machine="m1", attempt=1, gpus=(0,))
+    home.submit(commands.StopStarts((start.name,)))
+    tell(home, "x", start, State.STOPPED, 2, machine="m2", attempt=2, gpus=(3,))
+    view = msgpack.decode(home.latest(start).shown, type=StartView)
+    assert (view.state, view.machine, view.attempt, view.gpus) == ("stopped", "m1", 1, (0,))
+
+
+def test_a_request_on_its_way_takes_only_its_own_part_of_what_can_be_preempted(home):
+    there = Fleet(1, 2)
+    there.upgrade_agents()
+    there.join("m0", "upgraded")
+    there.publish("a:1")
+    there.submit(commands.CreateStarts("batch", replace(SPEC, priority=-1, preemptible=True), 2))
+    there.run(2)
+    made = there.scheduler.anywhere.offer("x", SPEC)
+    assert [ask(home, 1, made)[0].state for _ in range(3)] == ["queued", "queued", "refused"]
+    assert ask(home, 1, replace(made, site="guest"), offer("y", (1, 60.0)))[0].site == "y"
+
+
+@pytest.mark.parametrize(
+    ("heard", "said"),
+    [(Code.MODEL_TOO_LARGE, Code.NO_CAPACITY), (Code.VERSION_RETIRED, Code.VERSION_RETIRED)],
+)
+def test_nothing_is_said_that_a_silent_site_could_make_untrue(home, heard, said):
+    silent = Offer("y", reason=Reason(Code.NO_CAPACITY, "it did not answer", "site_unreachable"))
+    assert ask(home, 1, Offer("x", reason=Reason(heard, "no")), silent)[0].reason.code is said
+
+
+def test_a_retired_version_goes_to_no_site_that_has_yet_to_hear_of_that(home):
+    home.submit(commands.RetireVersion("a:1", force=True, everywhere=True))
+    assert ask(home, 1, offer("x", (1, 0.0)))[0].reason.code is Code.VERSION_RETIRED
+
+
+def test_sites_that_count_alike_make_different_ids():
+    ids = set()
+    for name in "xyz":
+        (site := Fleet(1)).publish("a:1")
+        site.scheduler.observe(Site(name, own=True), site.now)
+        ids |= {start.name for start in site.submit(commands.CreateStarts("key", SPEC, 100)).starts}
+    assert len(ids) == 300
 
 
 def test_a_site_that_was_removed_after_its_offer_gets_nothing(home):

@@ -2,14 +2,9 @@
 
 import asyncio
 import logging
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Hashable, Sequence
-from contextlib import suppress
 from functools import partial
 from random import Random
-
-from msgspec import msgpack
-from msgspec.structs import replace
 
 from weightline.controller.api.across.courier import Courier, persist
 from weightline.controller.api.across.hosting import Hosting
@@ -17,16 +12,14 @@ from weightline.controller.api.across.offers import Offers
 from weightline.controller.api.across.own_site import OwnSite
 from weightline.controller.leader.history import START_KEY_PREFIX
 from weightline.policy.state import Transition
-from weightline.records.anywhere import RECALLING_SHARES, SITE_UNREACHABLE, Dealings, RemoteStart, asker_of
+from weightline.records.anywhere import RECALLING_SHARES, Dealings, RemoteStart
 from weightline.records.commands import CreateStarts, MoveStarts, SplitStarts
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
-from weightline.records.starts import Request, Start, State
-from weightline.sites import shares
+from weightline.records.starts import Request, Start
 
 AWAIT_ANSWERS_S = 1.5
 """So long a reply waits for the sites to take their shares, and a request for those of a restore's recall."""
-AWAIT_PROGRESS_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -42,7 +35,6 @@ class Asking:
         self._couriers: dict[str, Courier] = {}
         self._jobs: dict[Hashable, asyncio.Task[None]] = {}
         self._again: set[Hashable] = set()
-        self._changed = asyncio.Event()
         self._unsubscribe = core.subscribe(self._catalog_changed)
 
     def close(self) -> None:
@@ -54,20 +46,13 @@ class Asking:
             await self._core.barrier()
         return self._core.sites.me is not None
 
-    async def site_of(self, id: str) -> str | None:
-        """The other site that has taken this start, if any."""
-        if not asker_of(id):
-            return None
-        await self._core.barrier()
-        return next((start.site for start in await self._own.read([id]) if start.shown), None)
-
     async def start(
         self, asked: CreateStarts, regions: Collection[str], key: str | None = None, backlog: int = 0
     ) -> list[Start]:
         """Commits every replica for some site, and gives the sites a moment to take them."""
         began = self._core.monotonic()
         eligible = await self.offers.eligible(asked.spec, regions)
-        await self._until(lambda: not self._unrecalled(eligible), AWAIT_ANSWERS_S)
+        await self._own.until(lambda: not self._unrecalled(eligible), AWAIT_ANSWERS_S)
         generation, unrecalled = self._catalog.generation, self._unrecalled(eligible)
         offers = () if unrecalled else await self.offers.gather(asked.spec, asked.replicas, eligible)
         command = SplitStarts(
@@ -82,15 +67,8 @@ class Asking:
         )
         made, remotes = await self._submit(command, key, backlog), self._state.remote_starts
         untaken = [start.name for start in made if start.site]
-
-        def all_taken() -> bool:
-            while untaken and not (untaken[-1] in remotes and remotes[untaken[-1]].split):
-                untaken.pop()
-            return not untaken
-
-        await self._until(
-            all_taken, min(AWAIT_ANSWERS_S, began + 2 * AWAIT_ANSWERS_S - self._core.monotonic())
-        )
+        left_s = min(AWAIT_ANSWERS_S, began + 2 * AWAIT_ANSWERS_S - self._core.monotonic())
+        await self._own.until_none(untaken, lambda id: id in remotes and bool(remotes[id].split), left_s)
         latest = {start.name: start for start in await self._own.read([s.name for s in made if s.site])}
         return [latest.get(start.name, start) for start in made]
 
@@ -99,6 +77,10 @@ class Asking:
         try:
             return (await self._core.submit(command, key, backlog)).starts
         except WeightlineError as error:
+            is_conflict = error.reason.code is Code.KEY_CONFLICT and not command.regions
+            if is_conflict and await self._may_predate_name(command.key):
+                plain = CreateStarts(command.key, command.spec, command.replicas)
+                return (await self._core.submit(plain, key, backlog)).starts
             if error.reason.code is not Code.STARTS_EXPIRED or not self._catalog.has_lost_writes:
                 raise
             requests = await self._catalog.read(Request, [START_KEY_PREFIX + command.key])
@@ -110,36 +92,12 @@ class Asking:
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, RECALLING_SHARES)
         return await self._own.read(ids)
 
-    async def with_progress(self, starts: list[Start]) -> list[Start]:
-        """Progress is not committed, so it is asked of the sites whose starts are under way."""
-        waiting: defaultdict[str, dict[str, Start]] = defaultdict(dict)
-        for start in starts if self._state.remote_starts else ():
-            is_silent = start.reason and start.reason.cause == SITE_UNREACHABLE
-            if start.shown and start.state in (State.QUEUED, State.PLACED) and not is_silent:
-                waiting[start.site][start.name] = start
-        fresh: dict[str, Start] = {}
-
-        async def look(site: str, known: dict[str, Start]) -> None:
-            with suppress(WeightlineError):
-                news = await self._core.sites.ask(
-                    site, shares.LOOK, shares.Look(tuple(known)), AWAIT_PROGRESS_S
-                )
-                for view in news.starts:
-                    if (start := known.get(view.id)) and (view.state, view.machine) == (
-                        start.state,
-                        start.machine,
-                    ):
-                        fresh[view.id] = replace(start, reason=view.reason, shown=msgpack.encode(view))
-
-        if waiting:
-            await asyncio.gather(*(look(*each) for each in waiting.items()))
-        return [fresh.get(start.name, start) for start in starts] if fresh else starts
-
-    async def _until(self, condition: Callable[[], bool], timeout_s: float) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while not condition():
-                    await self._changed.wait()
+    async def _may_predate_name(self, key: str) -> bool:
+        """Until a cluster is a site, it takes `anywhere` for a plain request. A restore hides the order."""
+        catalog = self._catalog
+        if catalog.has_lost_writes:
+            return True
+        return self._own.name in await catalog.created_since(Site, START_KEY_PREFIX + key)
 
     def _unrecalled(self, sites: Collection[str]) -> tuple[str, ...]:
         dealings, generation = self._state.dealings, self._catalog.generation
@@ -149,8 +107,7 @@ class Asking:
     # The leader's work
 
     def _catalog_changed(self, transitions: list[Transition], ended: list[Start], revision: int) -> None:
-        self._changed.set()
-        self._changed.clear()
+        self._own.catalog_changed()
         if not (self._state.sites or self._term):
             return
         self._hosting.catalog_changed(transitions, ended)
@@ -166,24 +123,35 @@ class Asking:
                 self._see_to_start(record)
             elif type(record) is Site and not record.own:
                 self._see_to_site(record)
+            elif type(record) is Dealings:
+                self._see_to_lost(record.name)
 
     def _see_to_start(self, remote: RemoteStart) -> None:
-        courier = self._courier(site := remote.start.site)
-        self._run((site, "follow"), courier.follow)
         if remote.declined:
             self._run(("", remote.split), partial(self._move, remote.split))
-        elif remote.split:
+            return
+        courier = self._courier(site := remote.start.site)
+        self._run((site, "follow"), courier.follow)
+        if courier.owes_reminder(remote):
+            share = remote.taken_from, remote.share
+            self._run((site, "remind", share), partial(courier.remind, *share))
+        if remote.split:
             self._run(
                 (site, remote.split, remote.share), partial(courier.deliver, remote.split, remote.share)
             )
         elif remote.owes_stop:
             self._run((site, "stop"), courier.stop)
 
+    def _see_to_lost(self, site: str) -> None:
+        if self._state.dealings.get(site, Dealings(site)).unstopped:
+            self._run((site, "stop lost"), self._courier(site).stop_lost)
+
     def _see_to_site(self, site: Site) -> None:
         if site.removed:
             if job := self._jobs.pop((site.name, "recall"), None):
                 job.cancel()
             return
+        self._see_to_lost(site.name)
         if site.guest:
             self._run((site.name, "secret"), self._courier(site.name).make_secret)
         if self._unrecalled([site.name]) and (site.name, "recall") not in self._jobs:
@@ -207,9 +175,12 @@ class Asking:
                 return False
             tried = [share.site for share in plan.shares if declined[0].name in share.ids]
             untried = [site for site in eligible if site not in tried]
-            offers = await self.offers.gather(plan.spec, len(declined), untried)
+            if any(each.start.site == self._own.name for each in declined):
+                offers = await self.offers.gather_all(plan.spec, eligible)
+            else:
+                offers = await self.offers.gather(plan.spec, len(declined), untried)
             await self._core.submit(MoveStarts(name, self._own.name, generation, tuple(offers)))
-        return True
+        return not any(remotes.get(each.name) == each for each in declined)
 
     def _run(self, key: Hashable, step: Callable[[], Awaitable[bool]]) -> None:
         """Sees to it that the step begins after this call, and is repeated until it is done."""

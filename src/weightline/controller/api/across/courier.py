@@ -8,29 +8,28 @@ import hmac
 import logging
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from random import Random
 
 from msgspec import msgpack
 
+from weightline.controller.api.across.hearing import hear
 from weightline.controller.api.across.hosting import WATCH_S
 from weightline.controller.api.across.own_site import OwnSite
 from weightline.controller.leader.history import DAY_S
+from weightline.etcd.lasting import Lasting
 from weightline.records import commands
 from weightline.records.anywhere import AWAITING_SITE, SITE_UNREACHABLE, Dealings, RemoteStart, Split
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
-from weightline.records.views import StartView
 from weightline.sites import shares
-from weightline.sites.shares import MOST_STARTS, News
+from weightline.sites.shares import MOST_STARTS
 
 ANSWER_S = 5.0
 RETRY_S = 0.25
 WATCH_PAUSE_S = 0.005
 LAPSES_S = DAY_S / 2
 """The other site keeps a share's key for a day."""
-MAX_VIEW_BYTES = 1 << 20
-"""Enough for a server with all the attachments that it may have."""
-HEARD_BYTES_A_COMMIT = 1 << 20
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +51,9 @@ class Courier:
         self._starts = self._state.remote_starts_at[site]
         self._watch = shares.Watch(0, 0)
         self._is_silent = False
+        self._hear = partial(hear, own.core, site)
+        self._reminded: dict[tuple[str, int], int] = {}
+        """By split and share, the latest generation of that site's catalog that was given it again."""
 
     @property
     def _is_guest(self) -> bool:
@@ -63,14 +65,8 @@ class Courier:
         remotes = self._among(plan.shares[number].ids) if plan else []
         if plan is None or not any(each.split and not each.declined for each in remotes):
             return True
-        await self.make_secret()
-        take = shares.Take(
-            shares.Held(encoded := msgpack.encode(plan), self._seal(encoded)),
-            number,
-            self._catalog.generation,
-            tuple(each.name for each in remotes if each.start.state is State.STOPPING),
-            has_lapsed=abs(self._core.now() - plan.created_at) > LAPSES_S,
-        )
+        stopped = tuple(each.name for each in remotes if each.start.state is State.STOPPING)
+        take = await self._take_of(plan, number, stopped)
         try:
             news = await self._core.sites.ask(self._site, shares.TAKE, take, ANSWER_S)
         except WeightlineError as error:
@@ -84,6 +80,35 @@ class Courier:
             raise
         await self._hear(news)
         return not any(each.split and not each.declined for each in self._among(plan.shares[number].ids))
+
+    def owes_reminder(self, remote: RemoteStart) -> bool:
+        """Whether the site has been restored since it took the start's share, and may have lost the key."""
+        if (plan := self._state.splits.get(remote.taken_from)) is None:
+            return False
+        held_in = self._reminded.get((plan.name, remote.share), plan.shares[remote.share].generation)
+        return bool(plan.key) and held_in < remote.told_at[0]
+
+    async def remind(self, name: str, number: int) -> bool:
+        """Has the site keep the split again, for the day that this one is restored too."""
+        if plan := self._state.splits.get(name):
+            news = await self._core.sites.ask(self._site, shares.TAKE, await self._take_of(plan, number))
+            self._reminded[name, number] = news.generation
+        return True
+
+    async def _take_of(self, plan: Split, number: int, stopped: tuple[str, ...] = ()) -> shares.Take:
+        await self.make_secret()
+        held = shares.Held(encoded := msgpack.encode(plan), _seal(self._secret, encoded))
+        has_lapsed = abs(self._core.now() - plan.created_at) > LAPSES_S
+        return shares.Take(held, number, self._catalog.generation, stopped, has_lapsed)
+
+    async def stop_lost(self) -> bool:
+        """A site that has been removed is told when it joins again."""
+        while self._site in self._core.sites.others() and self._dealings.unstopped:
+            ids = tuple(self._dealings.unstopped)[:MOST_STARTS]
+            await self._core.sites.ask(self._site, shares.LOOK, shares.Look(ids, stop=True), ANSWER_S)
+            heard = Dealings(self._site, unstopped=dict.fromkeys(ids, False))
+            await self._core.submit(commands.NoteDealings(heard))
+        return True
 
     async def stop(self) -> bool:
         owed = [each for each in self._starts.values() if each.owes_stop and not each.split]
@@ -133,46 +158,48 @@ class Courier:
             is_whole &= taken.keys() <= {view.id for view in news.starts}
         return is_whole
 
-    async def _hear(self, news: News) -> None:
-        batches: list[list[StartView]] = [[]]
-        size = 0
-        for view in {view.id: view for view in news.starts if view.id in self._starts}.values():
-            known, shown = self._starts[view.id].start, msgpack.encode(view)
-            is_new = shown != known.shown or view.reason != known.reason
-            if is_new and view.state in tuple(State) and len(shown) <= MAX_VIEW_BYTES:
-                if (size := size + len(shown)) > HEARD_BYTES_A_COMMIT * len(batches):
-                    batches.append([])
-                batches[-1].append(view)
-        for batch in filter(None, batches):
-            await self._core.submit(
-                commands.HearOfStarts(self._site, news.generation, news.revision, tuple(batch))
-            )
-
     def _among(self, ids: Iterable[str]) -> list[RemoteStart]:
         return list(filter(None, map(self._starts.get, ids)))
 
+    @property
+    def _dealings(self) -> Dealings:
+        return self._state.dealings.get(self._site) or Dealings(self._site)
+
+    @property
+    def _secret(self) -> bytes:
+        return self._dealings.secret
+
     async def make_secret(self) -> bool:
-        if self._is_guest and not self._seal(b""):
+        if self._is_guest and not self._secret:
             await self._core.submit(
                 commands.NoteDealings(Dealings(self._site, secret=self._rng.randbytes(32)))
             )
+            await self._core.recovery.try_to_secure()
         return True
 
-    def _seal(self, split: bytes) -> bytes:
-        secret = self._state.dealings.get(self._site, Dealings("")).secret
-        return secret and hmac.digest(secret, split, "sha256")
+    async def _proved(self, all_held: Sequence[shares.Held]) -> list[shares.Held]:
+        """Those with a seal of this site's. The restore may have lost its secret, which is a lasting fact."""
+
+        def sealed(lists: Iterable[Lasting]) -> list[shares.Held]:
+            secrets = {secret for facts in lists for site, secret in facts.seals if site == self._site}
+            return [
+                held
+                for held in all_held
+                for seals in [(_seal(secret, held.split) for secret in {self._secret, *secrets})]
+                if held.seal and any(hmac.compare_digest(held.seal, seal) for seal in seals)
+            ]
+
+        recovery = self._core.recovery
+        if len(sound := sealed([recovery.facts])) == len(all_held):
+            return sound
+        return sealed([recovery.facts, *(await recovery.lists_at_origin(recovery.saver_ids())).values()])
 
     async def recall(self) -> bool:
         """After a restore, takes back every split of which the site has a share, with its key."""
         core, generation, after = self._core, self._catalog.generation, None
         while True:
             page = await core.sites.ask(self._site, shares.RECALL, shares.Recall(generation, after), ANSWER_S)
-            sound = [
-                held
-                for held in page.held
-                if not self._is_guest
-                or (held.seal and hmac.compare_digest(held.seal, self._seal(held.split)))
-            ]
+            sound = await self._proved(page.held) if self._is_guest else page.held
             if len(sound) < len(page.held):
                 log.warning("a guest handed back shares that it cannot prove", extra={"site": self._site})
             if sound and not await self._restore([msgpack.decode(held.split, type=Split) for held in sound]):
@@ -187,5 +214,9 @@ class Courier:
         ended = tuple(start.name for start in await own.read(list(versions)) if start.state in ENDED_STATES)
         await self._core.submit(commands.RestoreSplits(own.name, tuple(plans), ended))
         keys = [commands.SplitStarts(p.key, p.spec, len(p.ids), p.regions, recalled=p.ids) for p in plans]
-        await asyncio.gather(*map(own.submit_again, keys))
+        await asyncio.gather(*(own.submit_again(each) for each in keys if each.key))
         return await own.bury_lost(versions)
+
+
+def _seal(secret: bytes, split: bytes) -> bytes:
+    return secret and hmac.digest(secret, split, "sha256")

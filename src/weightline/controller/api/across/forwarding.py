@@ -37,6 +37,7 @@ _REPLY_HEADERS = ("ETag", "Retry-After", "Last-Event-ID", "Cache-Control")
 """A guest must not set cookies or serve pages under this site's name."""
 _ONLY_AT_HOME = ("/v1/catalog/restore", "/v1/catalog/accept-loss")
 """They end the term of the leader that would carry their replies."""
+_SHOWING_STARTS = {"GET": ("/v1/starts",), "POST": ("/v1/lookups",)}
 
 FORWARDED = Counter("weightline_forwarded_calls", "Calls sent on to another site.", ["site", "outcome"])
 
@@ -101,6 +102,9 @@ class Forwarder:
         return HttpCall(principal, request.method, target, headers, body, teams)
 
     async def pieces(self, site: str, call: HttpCall) -> AsyncGenerator[Piece, None]:
+        if call.target.startswith(_SHOWING_STARTS.get(call.method, ())):
+            await self._api.catch_up()
+            await self._api.remotes.require_stops_taken(site)
         pull = Pull(secrets.token_hex(12), 0, call)
         while True:
             piece = await self._pull(site, pull)

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from heapq import nsmallest
 from itertools import islice, takewhile
 from random import Random
 
@@ -12,20 +13,25 @@ from msgspec import msgpack
 from weightline.controller.api.across.own_site import OwnSite
 from weightline.controller.leader.history import START_KEY_PREFIX
 from weightline.policy.state import Transition
-from weightline.records.anywhere import Dealings, Offer, Split, asker_of
+from weightline.records.anywhere import SITE_UNREACHABLE, Dealings, Offer, Share, Split, asker_of
 from weightline.records.commands import NoteDealings, StopStarts, TakeShare
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.levels import LEVEL
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.starts import Request, Start, StartSpec, State
 from weightline.sites import shares
 from weightline.sites.shares import MOST_STARTS, News
 
+IMPORT_S = 0.5
+"""An offer waits so long for its versions, since the asker would soon take this site for unreachable."""
 WATCH_S = 2.0
 LINGER_S = 0.2
 """Lesser news waits so long for `running`, which would otherwise wait a round trip for the next question."""
 ABANDONED_S = 30.0
 RECALLED_AT_ONCE = 200
 RECALLED_BYTES = 2 << 20
+_LIVE = "~"
+"""Begins a recall's cursor once it has passed all keys, and goes through the live starts."""
 
 
 @dataclass
@@ -47,6 +53,7 @@ class Hosting:
         self._catalog = core.catalog
         self._sessions: dict[str, _Session] = {}
         self._loads = core.catalog.loads
+        self._offering: set[asyncio.Task[Offer]] = set()
         core.sites.serve(shares.OFFER, self._offer)
         core.sites.serve(shares.TAKE, self._take)
         core.sites.serve(shares.LOOK, self._look)
@@ -72,22 +79,37 @@ class Hosting:
                     session.settled.set()
 
     async def _offer(self, sender: Site, spec: StartSpec) -> Offer:
-        return await self._own.offer(spec)
+        own = self._own.name
+        if shortage := self._catalog.shortage:
+            return Offer(own, reason=Reason(Code.OVERLOADED, shortage, "catalog_full"))
+        self._offering.add(offering := asyncio.create_task(self._own.offer(spec)))
+        offering.add_done_callback(self._offering.discard)
+        await asyncio.wait([offering], timeout=IMPORT_S)
+        if offering.done():
+            return offering.result()
+        if all(name in self._catalog.state.versions for name in spec.versions):
+            return self._core.offer(own, spec)
+        reason = Reason(Code.NO_CAPACITY, "it has yet to import the version", SITE_UNREACHABLE)
+        return Offer(own, reason=reason, is_pending=True)
 
     async def _take(self, sender: Site, take: shares.Take) -> News:
         plan = msgpack.decode(take.held.split, type=Split)
         share = plan.shares[take.share]
         _check_ownership(sender, share.ids)
         await self._core.barrier()
-        if share.generation == self._catalog.generation and not await self._own.read(share.ids):
+        key, held = f"{_prefix(sender)}{plan.name}/{plan.generation}/{take.share}", msgpack.encode(take.held)
+        if share.generation != self._catalog.generation:
+            if self._catalog.format >= LEVEL and not self._catalog.shortage:
+                await self._own.submit_again(TakeShare(key, plan.spec, 0, held=held))
+        elif not await self._own.read(share.ids):
             stopped = share.ids if take.has_lapsed else take.stopped
             command = TakeShare(
-                f"{_prefix(sender)}{plan.name}/{plan.generation}/{take.share}",
+                key,
                 plan.spec,
                 len(share.ids),
                 ids=share.ids,
                 stopped=stopped,
-                held=msgpack.encode(take.held),
+                held=held,
                 generation=share.generation,
                 askers_generation=take.generation,
             )
@@ -138,13 +160,26 @@ class Hosting:
 
     async def _recall(self, sender: Site, recall: shares.Recall) -> shares.Recalled:
         await self._core.submit(NoteDealings(Dealings(sender.name, their_generation=recall.generation)))
+        if recall.after and recall.after.startswith(_LIVE):
+            return self._live_after(sender, recall.after.removeprefix(_LIVE))
         prefix = START_KEY_PREFIX + _prefix(sender)
         held, size, last = [], 0, None
         for request in await self._catalog.scan(Request, recall.after, RECALLED_AT_ONCE, prefix=prefix):
             if size < RECALLED_BYTES:
                 held += [msgpack.decode(request.held, type=shares.Held)] if request.held else []
                 size, last = size + len(request.held), request.name
-        return shares.Recalled(tuple(held), last)
+        return shares.Recalled(tuple(held), last) if last else self._live_after(sender, "")
+
+    def _live_after(self, asker: Site, after: str) -> shares.Recalled:
+        """A start can outlast its key, so each is also handed back as a split of its own that has none."""
+        starts = () if self._core.names.is_guest else self._catalog.state.starts.values()
+        later = (s for s in starts if s.name > after and not s.member and asker_of(s.name) == asker.name)
+        plans = [
+            Split(s.name, "", s.spec, (), (s.name,), s.created_at, 0, (Share(self._own.name, (s.name,), 0),))
+            for s in nsmallest(RECALLED_AT_ONCE, later, key=lambda start: start.name)
+        ]
+        held = tuple(shares.Held(msgpack.encode(plan)) for plan in plans)
+        return shares.Recalled(held, _LIVE + plans[-1].name if plans else None)
 
 
 def _prefix(asker: Site) -> str:

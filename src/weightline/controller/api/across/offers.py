@@ -6,7 +6,14 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from weightline.controller.api.across.own_site import OwnSite
-from weightline.policy.sites.splitting import eligible, held_to_quota, is_sane, shortlist, worth_waiting_s
+from weightline.policy.sites.splitting import (
+    eligible,
+    free_tiers,
+    held_to_quota,
+    is_sane,
+    shortlist,
+    worth_waiting_s,
+)
 from weightline.records.anywhere import SITE_UNREACHABLE, Offer
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.names import shown
@@ -45,6 +52,18 @@ class Offers:
         return eligible(sites, [state.versions[name].terms for name in spec.versions], regions)
 
     async def gather(self, spec: StartSpec, replicas: int, sites: Sequence[str]) -> list[Offer]:
+        """Enough offers for so many. Others may take those places, so it also notes if sites are left."""
+        offers = await self._gather_enough(spec, replicas, sites)
+        unasked = set(sites).difference(offer.site for offer in offers)
+        return [*offers, Offer(min(unasked), is_pending=True)] if unasked else offers
+
+    async def gather_all(self, spec: StartSpec, sites: Sequence[str]) -> list[Offer]:
+        own = self._own
+        return await asyncio.gather(
+            *(own.offer(spec) if s == own.name else self._ask(s, spec) for s in sites)
+        )
+
+    async def _gather_enough(self, spec: StartSpec, replicas: int, sites: Sequence[str]) -> list[Offer]:
         """Asks the likeliest sites, and the others only if those have too little room."""
         offers = [await self._own.offer(spec)] if self._own.name in sites else []
         others = [site for site in sites if site != self._own.name]
@@ -60,7 +79,7 @@ class Offers:
         gpus = replicas * (spec.gpus or version.gpus) * (spec.machines or version.terms.machines)
         first = shortlist(free_gpus, {site for site in others if self._sites.holds(site, spec.version)}, gpus)
         await self._ask_each(first, spec, replicas, offers)
-        if sum(tier.replicas for offer in offers for tier in offer.tiers) < replicas:
+        if sum(tier.replicas for tier in free_tiers(offers)) < replicas:
             await self._ask_each([site for site in others if site not in first], spec, replicas, offers)
         return offers
 
@@ -86,7 +105,7 @@ class Offers:
             offer = await self._sites.ask(site, OFFER, spec, OFFER_S)
         except WeightlineError as error:
             return Offer(site, reason=Reason(Code.NO_CAPACITY, str(error)[:300], SITE_UNREACHABLE))
-        if not is_sane(offer):
+        if not is_sane(offer) or (offer.is_pending and not offer.reason):
             return Offer(site, reason=Reason(Code.NO_CAPACITY, "its offer makes no sense", SITE_UNREACHABLE))
         offer = replace(offer, site=site, round_trip_s=self._sites.round_trip_s(site) or 0.0)
         return held_to_quota(offer, spec, self._core.catalog.state)

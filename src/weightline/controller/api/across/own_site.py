@@ -1,6 +1,8 @@
 """What both sides of `anywhere` need of their own site."""
 
-from collections.abc import Mapping, Sequence
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 
 from weightline.controller.api.render import Renderer
 from weightline.controller.core import Core
@@ -24,10 +26,33 @@ class OwnSite:
         self._catalog, self._state = core.catalog, core.catalog.state
         self._missed_at: dict[int, float] = {}
         """By generation: when a start was first found missing."""
+        self._changed = asyncio.Event()
 
     @property
     def name(self) -> str:
         return self.render.site or ""
+
+    def catalog_changed(self) -> None:
+        self._changed.set()
+        self._changed.clear()
+
+    async def until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
+        """Says whether the mirror came to meet the condition in that time."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    await self._changed.wait()
+        return condition()
+
+    async def until_none(self, ids: list[str], is_awaited: Callable[[str], bool], timeout_s: float) -> bool:
+        """It empties the list as it goes, so that no change of the mirror costs a look at them all."""
+
+        def none_is_left() -> bool:
+            while ids and not is_awaited(ids[-1]):
+                ids.pop()
+            return not ids
+
+        return await self.until(none_is_left, timeout_s)
 
     async def read(self, ids: Sequence[str]) -> list[Start]:
         """Those that exist, in order, once each.

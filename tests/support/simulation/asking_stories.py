@@ -1,0 +1,190 @@
+"""Short stories of simulated sites, one of which is asked for work that another does."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import msgpack
+
+from tests.support.simulation import fleet_stories
+from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything
+from tests.support.simulation.fleets import SimulatedSite
+from tests.support.simulation.names import SharedNames
+from weightline.controller.api import starts, stops, versions
+from weightline.records.starts import State
+from weightline.records.views import LookupBody, StartsBody, StartView, StopBody, VersionBody
+from weightline.sites import shares
+
+STORIES: dict[str, Story] = {}
+
+
+def story(told: Story) -> Story:
+    STORIES[told.__name__] = told
+    return told
+
+
+def tell(name: str) -> None:
+    fleet_stories.story(STORIES[name])
+    fleet_stories.tell(name)
+
+
+async def _sites(world: SharedNames, names: str, version: str = "m:1") -> list[SimulatedSite]:
+    """Each has one machine of two GPUs, and `g` is a guest."""
+    sites = [await world.fleet.add(name, guest=name == "g") for name in names]
+    await asyncio.sleep(5)
+    await _save(world, sites[0], version)
+    return sites
+
+
+async def _save(world: SharedNames, site: SimulatedSite, version: str) -> None:
+    body = VersionBody((world._upload("x", b"x"),), warm=0, allow_guest=("g",))
+    await site.call(lambda api: versions.save_version(api, version, body, None))
+
+
+async def _ask(site: SimulatedSite, replicas: int, *regions: str, **more: Any) -> list[str]:
+    body = StartsBody(**{"version": "m:1", "anywhere": True} | more, replicas=replicas, regions=regions)
+    page = await site.call(lambda api: starts.create_starts(api, body, None, 0))
+    return [view.id for view in page.items]
+
+
+async def _read(site: SimulatedSite, ids: Sequence[str]) -> list[StartView]:
+    return (await site.call(lambda api: starts.look_up_starts(api, LookupBody(tuple(ids))))).items
+
+
+async def _states(site: SimulatedSite, ids: Sequence[str], after_s: float = 15) -> list[State]:
+    await asyncio.sleep(after_s)
+    return [view.state for view in await _read(site, ids)]
+
+
+async def _stop(site: SimulatedSite, ids: Sequence[str]) -> list[StartView]:
+    return (await site.call(lambda api: stops.stop_starts(api, StopBody(tuple(ids)), None))).items
+
+
+def _delay(site: SimulatedSite, call: shares.Call[Any, Any], seconds: float, only: str = "") -> None:
+    """Holds up that call in the site, or those of its messages that have the field `only`."""
+    for controller in site.controllers:
+        handlers = controller.core.sites._calls._handlers
+
+        async def late(sender: object, message: object, answer: Any = handlers[call.name][1]) -> object:
+            await asyncio.sleep(seconds * (not only or only in msgpack.decode(msgpack.encode(message))))
+            return await answer(sender, message)
+
+        handlers[call.name] = call, late
+
+
+@story
+async def no_read_goes_back_on_what_the_other_site_has_shown(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    there, here = await _ask(a, 2, "b")
+    assert await _states(a, [there, here]) == ["running"] * 2
+    _delay(b, shares.WATCH, 2.5)
+    _delay(b, shares.LOOK, 1, only="stop")
+    await asyncio.sleep(5)
+    await _stop(a, [here])
+    assert await _states(b, [here], after_s=0) != ["running"]
+    while here in a.state.remote_starts:
+        await asyncio.sleep(0.01)
+    await _stop(b, [there])
+    assert await _states(a, [there], after_s=0) != ["running"]
+
+
+@story
+async def no_question_overtakes_a_stop_or_a_share(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    _delay(b, shares.TAKE, 4.5)
+    _delay(b, shares.LOOK, 4.5, only="stop")
+    [id] = await _ask(a, 1, "b")
+    assert await _cause_of(a.call(lambda api: api.remotes.site_of(id, True))) == "site_unreachable"
+    assert await _states(a, [id]) == ["running"]
+    assert await a.call(lambda api: api.remotes.site_of(id, True)) == "b"
+    await _stop(a, [id])
+    assert await _cause_of(a.call(lambda api: api.remotes.require_stops_taken("b"))) == "site_unreachable"
+    assert await _states(a, [id]) == ["stopped"]
+    await a.call(lambda api: api.remotes.require_stops_taken("b"))
+
+
+@story
+async def a_burst_is_neither_refused_nor_preempts_beside_idle_sites(world: SharedNames) -> None:
+    a, *_ = await _sites(world, "abc")
+    batch = await _ask(a, 1, anywhere=False, preemptible=True)
+    assert await _states(a, batch) == ["running"]
+    ids = [id for [id] in await asyncio.gather(*(_ask(a, 1, priority=5) for _ in range(5)))]
+    assert await _states(a, batch + ids, after_s=60) == ["running"] * 6
+
+
+@story
+async def a_site_that_is_slow_to_import_is_waited_for(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    for controller in b.controllers:
+
+        async def slowly(name: str, import_: Any = controller.core.names._import) -> None:
+            await asyncio.sleep(6)
+            await import_(name)
+
+        controller.core.names._import = slowly
+    assert await _states(a, await _ask(a, 1, "b"), after_s=30) == ["running"]
+
+
+@story
+async def a_site_never_shows_what_it_gave_back(world: SharedNames) -> None:
+    a, b, c = await _sites(world, "abc")
+    for site in b, c:
+        _delay(site, shares.TAKE, 4)
+    [view] = await _read(a, await _ask(a, 1, "b", "c"))
+    await _ask(first := world.fleet.sites[view.site], 2, anywhere=False)
+    assert await _states(a, [view.id], after_s=30) == ["running"]
+    refused = await first.call(lambda api: starts.list_starts(api, starts.StartsQuery(state="refused")))
+    assert refused.items == await _read(first, [view.id]) == []
+
+
+@story
+async def a_lost_start_is_stopped_once_its_site_has_joined_again(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    early, late, spared = ids = await _ask(a, 3, "b", gpus=0)
+    await asyncio.sleep(10)
+    await world.fleet.remove("b", by="a")
+    assert await _states(a, ids) == ["lost"] * 3
+    await _stop(a, [early])
+    await world.fleet.join(b, await world.fleet.invite("a", "b"))
+    await _stop(a, [late])
+    assert await _states(b, [early, late, spared]) == ["stopped", "stopped", "running"]
+    assert not a.state.dealings["b"].unstopped
+
+
+@story
+async def a_site_that_is_restored_from_before_a_guests_join_recalls_its_keys(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    backup = await a.back_up()
+    await world.fleet.add("g", guest=True)
+    await asyncio.sleep(5)
+    ids = await _ask(a, 1, "g", key="once")
+    assert await _states(a, ids) == ["running"]
+    await _lose_everything(a, backup)
+    assert await _ask(a, 1, "g", key="once") == ids
+
+
+@story
+async def a_key_outlasts_the_restores_of_both_sites_in_turn(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    backups = {site: await site.back_up() for site in (b, a)}
+    ids = await _ask(a, 1, "b", key="once")
+    assert await _states(a, ids) == ["running"]
+    for site, backup in backups.items():
+        await _lose_everything(site, backup)
+        await asyncio.sleep(10)
+    assert await _ask(a, 1, "b", key="once") == ids
+
+
+@story
+async def a_start_whose_key_every_site_has_lost_is_still_found(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    backups = {site: await site.back_up() for site in (a, b)}
+    ids = await _ask(a, 1, "b")
+    assert await _states(a, ids) == ["running"]
+    world.fleet.cut("a", origin=False)
+    for site, backup in backups.items():
+        await _lose_everything(site, backup)
+    world.fleet.heal()
+    assert await _states(a, ids, after_s=30) == ["running"]
+    await _stop(a, ids)
+    assert await _states(b, ids) == ["stopped"] and not a.state.splits
