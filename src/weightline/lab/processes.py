@@ -17,6 +17,7 @@ from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
+from weightline.agent.launcher.processes import paused_by
 from weightline.agent.store import mapper
 from weightline.lab.blueprint import Blueprint, Kind, Layout, Node
 from weightline.records.reasons import Code, WeightlineError
@@ -142,8 +143,12 @@ class NodeProcesses:
         self._signal_all(names, signal.SIGSTOP, lambda process: process.active, spared=mapper.PROCESS_NAME)
 
     def resume(self, names: Collection[str]) -> None:
-        for process in self.find(names):
-            process.send(signal.SIGCONT)
+        """A server that its keeper has paused stays so, as it would on a real machine."""
+        found = self.find(names)
+        held = {pid for process in found for pid in paused_by(process.pid)}
+        for process in found:
+            if process.pid not in held:
+                process.send(signal.SIGCONT)
 
     def crash(self, names: Collection[str]) -> None:
         _signal(self._own_all(names), signal.SIGKILL, lambda process: process.alive)

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import sys
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from tests.support.agent.confined import home, shell
 from tests.support.agent.launcher import Launcher, launcher, until
 from tests.support.servers import engine
+from weightline.agent.launcher import keeper_handle
 from weightline.agent.launcher.direct_reads import can_hold
 from weightline.agent.launcher.keeper_record import MODELS
 from weightline.agent.launcher.processes import RECORD_VARIABLE
@@ -228,9 +230,53 @@ async def test_a_command_is_confined_as_its_server_is_and_writes_to_its_log(home
         start = await ready_for(agent, "detach")
         assert await agent.move(start, ORDERS["detach"]) is None
         assert "on_detach exited with status 3: no such adapter" in await fatal_reason(agent, start)
-        async with asyncio.timeout(60):
-            while await agent.output(start) != "ready\na:1 behind a a:1\nno such adapter\n":
-                await asyncio.sleep(0.01)
+        await logged(agent, start, "no such adapter\n")
+        assert await agent.output(start) == "ready\na:1 behind a a:1\nno such adapter\n"
+
+
+async def logged(agent: Launcher, start: str, ending: str) -> None:
+    async with asyncio.timeout(60):
+        while not (await agent.output(start)).endswith(ending):
+            await asyncio.sleep(0.01)
+
+
+async def test_a_hooks_output_is_logged_whatever_the_server_does_to_its_own(home):
+    hook = {"command": ["seq", "300000"]}
+    runtime = shell('"$0" -c "import os; os.set_blocking(2, False)"', sys.executable, on_attach=hook)
+    async with launcher(home, {"r": runtime}) as agent:
+        start = await ready_for(agent, "attach")
+        assert await agent.move(start, ATTACH) == Load(*ATTACH.key)
+        await logged(agent, start, "\n300000\n")
+
+
+async def test_what_a_hook_leaves_running_writes_to_the_log(home):
+    worker = f"(until [ -e {home}/etc/go ]; do sleep 0.01; done; seq 300000) &"
+    async with launcher(home, {"r": shell("true", on_attach={"command": ["sh", "-c", worker]})}) as agent:
+        start = await ready_for(agent, "detach")
+        (home / "etc/go").touch()
+        await logged(agent, start, "\n300000\n")
+
+
+async def test_a_number_that_json_lacks_reaches_the_hook_of_an_adopted_server(home):
+    runtimes = {"r": shell("true", on_attach={"command": ["echo", float("inf")]})}
+    async with launcher(home, runtimes) as agent:
+        start = await ready_for(agent, "attach")
+    async with launcher(home, runtimes) as agent:
+        await agent.move(start, ATTACH)
+        await logged(agent, start, "inf\n")
+
+
+async def test_a_keeper_needs_nothing_of_its_installation_once_its_server_runs(home, monkeypatch):
+    refuse = f"lambda event, _: event == 'import' and os.stat('{home}/etc/public')"
+    *python, code = keeper_handle._KEEPER
+    monkeypatch.setattr(
+        keeper_handle, "_KEEPER", [*python, f"import os, sys; sys.addaudithook({refuse}); {code}"]
+    )
+    async with launcher(home, {"r": engine.runtime(home / "engine")}) as agent:
+        start = await ready_for(agent, "attach")
+        (home / "etc/public").unlink()
+        agent.stage_copy("b:1", w="adapter")
+        assert await agent.move(start, wanted := Wanted("b", "b:1", 1)) == Load(*wanted.key)
 
 
 @pytest.mark.skipif(not can_hold(), reason="this kernel cannot hold a call")

@@ -95,3 +95,5 @@ def test_a_server_stands_still_once_its_agent_and_both_lockers_are_killed(machin
     for process in (lockers[0].parent(), *lockers):
         process.kill()
     eventually(lambda: server.status() == "stopped")
+    machine.cluster.fault("resume", "m0")
+    assert server.status() == "stopped"

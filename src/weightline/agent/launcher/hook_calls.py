@@ -5,8 +5,6 @@ import os
 import select
 import time
 
-from weightline.agent import kernel
-
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -15,6 +13,7 @@ if TYPE_CHECKING:
 
 _QUOTED_BYTES = 400
 _RETRY_S = 0.02
+_PIPE_BYTES = 1 << 20
 
 
 class Refusal(Exception):
@@ -23,7 +22,7 @@ class Refusal(Exception):
 
 class HookCaller:
     def __init__(self, become: "Callable[[Call, int], int]", log: int) -> None:
-        """`become` turns a child into a command, with this output. `log` is the server's."""
+        """`become` turns a child into a command, with this output. `log` is a pipe of the keeper's own."""
         self._become, self._log = become, log
         self._forking = _thread.allocate_lock()
         self.process: int | None = None
@@ -47,21 +46,33 @@ class HookCaller:
                 os.write(self._end, b"%d" % status)
 
     def _run(self, call: "Call") -> tuple[int, bytes]:
-        """Its output is a file, so that what it leaves running can go on writing."""
-        output, offset, tail = kernel.memfd_create("hook"), 0, b""
+        (output, its_end), tail, news = os.pipe(), b"", select.poll()
+        for pipe in (output, self._ended):
+            news.register(pipe, select.POLLIN)
         try:
             with self._forking:
-                self.process = os.fork() or self._become(call, output)
+                self.process = os.fork() or self._become(call, its_end)
             while True:
-                has_ended = select.select([self._ended], [], [], 0.1)[0]
-                while data := os.pread(output, 1 << 16, offset):
-                    offset, tail = offset + len(data), (tail + data)[-_QUOTED_BYTES:]
-                    os.write(self._log, data)
-                    kernel.punch_hole(output, 0, offset)
+                has_ended = self._ended in dict(news.poll())
+                if output in dict(news.poll(0)):
+                    tail = (tail + self._relay(output))[-_QUOTED_BYTES:]
                 if has_ended:
                     return int(os.read(self._ended, 16)), tail
         finally:
-            os.close(output)
+            os.close(its_end)
+            _thread.start_new_thread(self._relay_the_rest, (output,))
+
+    def _relay_the_rest(self, output: int) -> None:
+        """What a hook leaves running goes on writing to the log."""
+        while self._relay(output):
+            continue
+        os.close(output)
+
+    def _relay(self, output: int) -> bytes:
+        data = rest = os.read(output, _PIPE_BYTES)
+        while rest:
+            rest = rest[os.write(self._log, rest) :]
+        return data
 
 
 def listens(call: "Call") -> bool:

@@ -6,6 +6,7 @@ from typing import Annotated, Any
 from urllib.parse import quote
 
 from msgspec import Meta, json
+from msgspec.structs import replace
 
 from weightline.agent.launcher.keeper_record import Call
 from weightline.agent.launcher.placeholders import fill, seconds
@@ -41,6 +42,10 @@ class Hook(Config, kw_only=True):
 
     def words(self) -> Iterator[str]:
         return _texts([self.http, self.json, self.command])
+
+    def as_text(self) -> "Hook":
+        """JSON cannot hold every number that TOML can, such as `inf`."""
+        return replace(self, command=tuple(map(str, self.command))) if self.command else self
 
 
 class ServerHooks(Data):

@@ -58,6 +58,8 @@ _PIECE_BYTES = 1 << 16
 _BACKLOG_BYTES = 1 << 20
 _LOG_WAIT_S = 1.0
 """How long anything waits for the log's disk. After that the oldest unwritten output may be dropped."""
+_LEFTOVER_GRACE_S = 3.0
+"""For the workers of a server that has exited unasked. They have no request to finish."""
 
 
 class BoundedLog:
@@ -176,10 +178,11 @@ class _Parent:
             failed,
         )
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
-        for descriptor in (stdout, failed):
+        for descriptor in (stdout, stderr, failed):
             os.close(descriptor)
-        self._stderr = stderr
-        self._pipes = [self._stdout, stderr_end, self._outcome]
+        hooks_end, self._hooks_log = os.pipe()  # The server may change the flags of its own.
+        self._pipes = [self._stdout, stderr_end, hooks_end, self._outcome]
+        _import_for_hooks(spec)
         self._heed_agent()
         while self._reap():
             if self._kill_at is not None and time.monotonic() >= self._kill_at:
@@ -243,7 +246,7 @@ class _Parent:
             environment = self._launch_spec.environment | call["environment"]
             return _become(call["command"], environment, (call["stdin"], output, output), self._confine)
 
-        self._hooks = HookCaller(become, self._stderr)
+        self._hooks = HookCaller(become, self._hooks_log)
         mounts = Mounts(self._root[1] if self._root else None, self._note)
         self._loader = Loader(self._launch_spec, mounts, self._hooks, self._record, self._note)
         self._loader.run()
@@ -284,7 +287,8 @@ class _Parent:
                 if ended[0] == self._server and self._status is None:
                     self._status = os.waitstatus_to_exitcode(ended[1])
                     _tell(self._record, status=self._status)
-                    self._kill_at = self._kill_at or time.monotonic() + self._launch_spec.stop_grace_s
+                    grace_s = min(self._launch_spec.stop_grace_s, _LEFTOVER_GRACE_S)
+                    self._kill_at = self._kill_at or time.monotonic() + grace_s
                     self._signal_all(signal.SIGTERM)
                 elif self._hooks:
                     self._hooks.reaped(ended[0], os.waitstatus_to_exitcode(ended[1]))
@@ -360,6 +364,15 @@ class _Parent:
         return self._unmatched is None
 
 
+def _import_for_hooks(launch_spec: LaunchSpec) -> None:
+    """A hook may come weeks after the launch, when this installation has been replaced or deleted."""
+    if launch_spec.has_hooks and launch_spec.exposure:
+        __import__("weightline.agent.launcher.private_copy")
+    if launch_spec.has_posts:
+        __import__("http.client")
+        __import__("encodings.idna")
+
+
 def _become(
     command: list[str],
     environment: dict[str, str],
@@ -413,6 +426,7 @@ def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
         message = f"{failure}: {error.strerror}\n".encode()
         _tell(record, status=CANNOT_LAUNCH, output=message)
         _delete(launch_spec.stale_files)
+        _unmark_exit(launch_spec.files)
         log.write(message)
         return CANNOT_LAUNCH
     if not parent:
@@ -427,6 +441,7 @@ def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
     if launch_spec.needs_clean_up:
         launch_records.sync_daemon(launch_spec.files)
     _delete(launch_spec.stale_files)
+    _unmark_exit(launch_spec.files)
     while data := os.read(output, _PIECE_BYTES):
         log.write(data)
         os.write(receipt, b".")
@@ -450,6 +465,18 @@ def _delete(paths: list[str]) -> None:
             os.unlink(path)
         except OSError:
             continue
+
+
+def _unmark_exit(files: str) -> None:
+    """How an earlier run of this start ended says nothing of how this one does."""
+    folder, _, name = files.rpartition("/")
+    try:
+        markers = [f"{folder}/{each}" for each in os.listdir(folder) if each.startswith(name + EXIT)]
+    except OSError:
+        return
+    if markers:
+        _delete(markers)
+        launch_records.sync(folder)
 
 
 def _mark_exit(launch_spec: LaunchSpec, status: int) -> bool:

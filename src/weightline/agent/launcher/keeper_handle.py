@@ -44,7 +44,7 @@ class Keeper:
         self._record = record
         self._reader = Reader(record)
         self._wakeups = wakeups
-        self._stopping = self._has_asked = False
+        self._stopping = self._killing = self._has_asked = False
 
     @classmethod
     def find(cls, pid: int, record_number: str) -> "Keeper":
@@ -96,10 +96,18 @@ class Keeper:
     def stop(self) -> None:
         self._stopping = True
         _send(self._handles[-1], signal.SIGTERM)
+        self.resume()
+
+    def resume(self) -> None:
+        """In case somebody has paused the keeper. Its server stays as it is."""
+        for handle in self._handles:
+            _send(handle, signal.SIGCONT)
 
     def kill(self) -> None:
-        """The server's parent kills all its processes as soon as the keeper's first has gone."""
-        _send(self._handles[0], signal.SIGKILL)
+        """The kernel ends the server's processes with their parent, even while the log's writer hangs."""
+        self._killing = True
+        for handle in reversed(self._handles):
+            _send(handle, signal.SIGKILL)
 
     def void(self) -> None:
         """Gives up a pin. The record is gone on return, however long the process takes to die."""
@@ -131,6 +139,7 @@ class Keeper:
     async def close(self) -> None:
         """Lets a keeper whose server has gone exit, and waits for that."""
         _send(self._handles[0], signal.SIGTERM)
+        self.resume()
         await self.ended()
         for descriptor in (*self._handles, self._record, self._wakeups):
             os.close(descriptor)
@@ -146,7 +155,9 @@ class Keeper:
         self.parent = pid
         if self._has_asked:
             _send(self._handles[-1], signal.SIGUSR1)
-        if self._stopping:
+        if self._killing:
+            self.kill()
+        elif self._stopping:
             self.stop()
         return True
 

@@ -113,6 +113,9 @@ class LaunchSpec(SimpleNamespace):
     main_copy: Mount | None = None
     """None for a prestarted process, which gets all its copies with its first load."""
     further_copies: tuple[Mount, ...] = ()
+    has_hooks: bool = False
+    has_posts: bool = False
+    """Some of its hooks are HTTP calls."""
     summary_mark: bytes = b""
     """Random bytes, which stand before each summary of the notes."""
     ready_text: bytes

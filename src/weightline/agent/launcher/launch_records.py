@@ -48,7 +48,11 @@ def note_daemon(files: str, launched: bytes) -> None:
 
 def sync_daemon(files: str) -> None:
     """A container can be set to start again after a loss of power."""
-    for path in (files + DAEMON, os.path.dirname(files)):
+    sync(files + DAEMON, os.path.dirname(files))
+
+
+def sync(*paths: str) -> None:
+    for path in paths:
         try:
             os.fsync(descriptor := os.open(path, os.O_RDONLY))
             os.close(descriptor)

@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec import json
+from msgspec import ValidationError, json
 from msgspec.structs import replace
 
 from weightline.agent.launcher.checksum import Entry
@@ -108,6 +108,16 @@ class Launched(Data):
     prestarted_at: float | None = None
     """By the monotonic clock, if it was begun with no weights."""
     reading: Reading = Reading()
+    starts_up_on_stdout: bool = False
+    """A prestarted process has no rank, so it may print the text even if only rank 0 must."""
+
+    @classmethod
+    def decode(cls, record: bytes) -> "Launched":
+        """A server whose hooks cannot be read runs on without them."""
+        try:
+            return json.decode(record, type=cls)
+        except ValidationError:
+            return json.decode(json.encode(json.decode(record) | {"hooks": None}), type=cls)
 
 
 class Allotment(NamedTuple):
@@ -234,8 +244,11 @@ class LaunchSpecBuilder:
             head_port=0 if start.rank else given.head_port,
             prestarted_at=time.monotonic() if runtime.prestart else None,
             reading=given.reading,
+            starts_up_on_stdout=runtime.prestart and runtime.ready.stdout is not None,
         )
-        if hooks := runtime.hooks:
+        if launched.starts_up_on_stdout:
+            ready_text = runtime.ready.stdout
+        if hooks := {key: hook.as_text() for key, hook in runtime.hooks.items()}:
             where = self._config.host, given.probe_address, given.port or 0, launched.listens
             texts = {key: str(value) for key, value in values.items()}
             launched = replace(launched, hooks=ServerHooks(hooks, texts, (*runtime.params,), *where))
@@ -263,6 +276,8 @@ class LaunchSpecBuilder:
             holds_direct_reads=launched.holds_reads,
             main_copy=None if runtime.prestart else mount_of(self._root, start.spec.copy),
             further_copies=tuple(mount_of(self._root, copy) for copy in start.spec.with_versions.values()),
+            has_hooks=bool(hooks),
+            has_posts=any(hook.http for hook in hooks.values()),
             summary_mark=os.urandom(16),
             ready_text=(ready_text or "").encode(),
             stop_grace_s=runtime.stop_grace_s,

@@ -3,12 +3,11 @@
 import asyncio
 import errno
 import os
-import sys
 import time
 from contextlib import suppress
-from ipaddress import ip_address
 from typing import NamedTuple
 
+from weightline.agent.launcher import sockets
 from weightline.agent.launcher.ports import ServerNetwork, endpoint
 from weightline.agent.launcher.processes import descendants, pids, user_of
 from weightline.common.config import is_loopback
@@ -18,7 +17,6 @@ PROBE_TIMEOUT_S = 5.0
 _SEARCH_EVERY_S = 5.0
 """While connections are refused, the kernel's table of sockets is searched for the cause no more often."""
 _BODY_WAIT_S = 0.02
-_LISTEN = "0A"
 _OWN_SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS)
 
 
@@ -26,11 +24,8 @@ class Failure(NamedTuple):
     message: str
     absent: bool = False
     """Nothing listens on the port, as is normal while a server loads."""
-
-
-class _Listener(NamedTuple):
-    address: str
-    user: int
+    may_be_waiting: bool = False
+    """The server does nothing, but nothing shows that it will not go on."""
 
 
 class Probe:
@@ -86,7 +81,7 @@ class Probe:
             writer.close()
 
     def _explain_refusal(self, where: str) -> Failure:
-        if listening := sorted({each.address for each in _listeners(self._port).values()}):
+        if listening := sorted({each.address for each in sockets.listeners(self._port).values()}):
             return Failure(f"nothing listens on {where}; that port is open only on {', '.join(listening)}")
         return Failure(f"nothing listens on {where}", absent=True)
 
@@ -100,15 +95,15 @@ class Probe:
         return False
 
     def _check_owner(self, parent: int) -> Failure | None:
-        listeners = _listeners(self._port)
+        listeners = sockets.listeners(self._port)
         addresses = [listener.address for listener in listeners.values()]
         if listeners and not is_loopback(self._host.name) and all(map(is_loopback, addresses)):
             return Failure(f"port {self._port} is open only on loopback, so other machines cannot reach it")
         strangers, unreadable_users = set(listeners), set()
         for pid in descendants(parent):
-            if (sockets := _descriptors(pid)) is None:
+            if (descriptors := _descriptors(pid)) is None:
                 unreadable_users.add(user_of(pid))
-            for path, held in sockets or ():
+            for path, held in descriptors or ():
                 strangers.discard(held)
                 if listeners and not strangers:
                     self._own_socket = path, held
@@ -132,24 +127,4 @@ def _descriptors(pid: int) -> list[tuple[str, str]] | None:
         return None
     except (FileNotFoundError, ProcessLookupError):
         pass
-    return found
-
-
-def _listeners(port: int) -> dict[str, _Listener]:
-    """The sockets that listen on the port, named as under /proc/PID/fd."""
-    found = {}
-    for table in ("/proc/self/net/tcp", "/proc/self/net/tcp6"):
-        with suppress(FileNotFoundError), open(table) as rows:
-            next(rows)
-            for fields in map(str.split, rows):
-                if fields[3] != _LISTEN:
-                    break  # Listeners come first.
-                address, _, its_port = fields[1].partition(":")
-                if int(its_port, 16) == port:
-                    words = (int(address[i : i + 8], 16) for i in range(0, len(address), 8))
-                    packed = b"".join(word.to_bytes(4, sys.byteorder) for word in words)
-                    parsed = ip_address(packed)
-                    found[f"socket:[{fields[9]}]"] = _Listener(
-                        str(getattr(parsed, "ipv4_mapped", None) or parsed), int(fields[7])
-                    )
     return found

@@ -78,6 +78,15 @@ def has_servers(root: Path) -> bool:
     return bool(found.starts or announced(str(root), set()) or any(daemons))
 
 
+def paused_by(pid: int) -> list[int]:
+    """If this is a keeper, the processes that it holds still until their disk has been read."""
+    number = _read_proc(pid, "environ").partition(f"{RECORD_VARIABLE}=".encode())[2].partition(b"\0")[0]
+    with suppress(OSError, ValueError), open(f"/proc/{pid}/fd/{int(number)}", "rb") as file:
+        if (notes := read_record(file.fileno())[1]).is_paused and notes.parent:
+            return [*descendants(notes.parent)]
+    return []
+
+
 def refuse_outdated(root: Path, found: Survivors) -> None:
     if found.outdated:
         raise WeightlineError(
@@ -145,6 +154,17 @@ def user_of(pid: int) -> int | None:
     """The user in whose name a process opens files and sockets."""
     ids = _status(pid, b"Uid")
     return ids[3] if ids else None
+
+
+def is_paused(pid: int) -> bool:
+    return _read_proc(pid, "stat").rpartition(b") ")[2].startswith((b"T", b"t"))
+
+
+def processor_seconds(pid: int) -> float:
+    try:
+        return time.clock_gettime(~pid << 3 | 2)  # As `clock_getcpuclockid` numbers a process's clock.
+    except OSError:
+        return 0.0
 
 
 def _is_neighbours(pid: int, root: Path, owner: str | None) -> bool:

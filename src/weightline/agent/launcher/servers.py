@@ -211,7 +211,10 @@ class Servers:
                 launched = self._launch(start, manifest, is_staged, unconfirmed)
         except (WeightlineError, OSError) as error:
             self.discard(start.name)
-            self._emit(events.ServerExited(start.name, self._failed_launch(start, error)))
+            if self._prestarted.pop(start.name, None):
+                self._supervisors[start.name].abandon(_cannot_launch(error))
+            else:
+                self._emit(events.ServerExited(start.name, self._failed_launch(start, error)))
         else:
             self._emit(events.ServerLaunched(start.name, *self._facts(launched), launched.reading))
             if start.name in self._serverless:
@@ -269,9 +272,7 @@ class Servers:
     def _inherit(self, keeper: Keeper) -> None:
         match keeper.read():
             case LaunchSpec() as launch_spec:
-                self._found.append(
-                    (keeper, json.decode(keeper.notes.launched or launch_spec.adoption, type=Launched))
-                )
+                self._found.append((keeper, Launched.decode(keeper.notes.launched or launch_spec.adoption)))
             case bytes(content) if content == PIN_BOOK:
                 self._books_before.append(keeper)
             case bytes(pin):
@@ -408,12 +409,10 @@ class Servers:
         self, start: Start, manifest: Manifest, is_staged: bool, unconfirmed: bool
     ) -> Launched:
         launched, held = self._prestarted[start.name]
-        if not (supervisor := self._supervisors.get(start.name)):
-            raise WeightlineError(Code.SERVER_EXITED, "its prestarted process has just ended")
         launched = self._builder.placed(launched, start, self._head_ports.hold(start, held))
         del self._prestarted[start.name]
         self.discard(start.name)  # The pin's record never outlasts the launch.
-        supervisor.launch(launched, manifest, is_staged, unconfirmed)
+        self._supervisors[start.name].launch(launched, manifest, is_staged, unconfirmed)
         log.info("launched %s: %s in its prestarted process", start.name, manifest.version)
         return launched
 
@@ -492,14 +491,13 @@ class Servers:
             del self._supervisors[start_id]
             log.info("%s ended: %s", start_id, reason.message)
             tidied = self._tidying[start_id] = asyncio.Event()
-            if not (is_unlaunched := start_id in self._prestarted):
+            if self._prestarted.pop(start_id, None):
+                self._emit(events.PrestartEnded(start_id, reason))
+            else:
                 self._emit(events.ServerExited(start_id, reason))
             await keeper.close()
             await self.logs.retire(start_id)
             tidied.set()
-            if is_unlaunched:  # Only now, since its start may begin another process with the same log.
-                del self._prestarted[start_id]
-                self._emit(events.PrestartEnded(start_id, reason))
             if launched.cache_dir:
                 await self._caches.review(trim=True)
 

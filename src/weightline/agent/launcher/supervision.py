@@ -31,6 +31,7 @@ from weightline.agent.launcher.ports import ServerNetwork
 from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
 from weightline.agent.launcher.server_loads import FIRST_LOAD, ServerLoads
 from weightline.agent.launcher.server_logs import ServerLogs
+from weightline.agent.launcher.standstill import Standstill
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import MoveLoad, NoteWishes
@@ -49,6 +50,8 @@ EXPLAIN_AFTER_S = 5.0
 FIRST_PROBE_S = 0.5
 _FEWEST_FAILURES = 3
 _DISK_WAIT_S = 5.0
+_RESUME_EVERY_S = 5.0
+_EXPLAIN_ENDING_AFTER_S = 1.0
 _COMMAND_TIMEOUT_S = 60.0
 _UNHEALTHY_BEFORE = Reason(Code.NOT_READY, "its health check failed before its agent restarted", "unhealthy")
 
@@ -75,11 +78,14 @@ class Supervisor:
         self.loads = ServerLoads(keeper, launched, root, emit)
         port = launched.port if launched.listens else None
         self._probe = Probe(host, port, launched.ready_http) if port else None
-        self._has_listened = self._unhealthy = keeper.notes.unhealthy
+        self._unhealthy = keeper.notes.unhealthy
+        self._standstill: Standstill | None = None
+        if port and not (launched.ready_http or launched.clean_up):
+            self._standstill = Standstill(port, keeper.session, launched.unhealthy_timeout_s, self._unhealthy)
         self._said_ready = asyncio.Event()
         self._ending = asyncio.Event()
         self._has_weights = asyncio.Event()
-        self._has_ended = False
+        self._has_ended = self._is_killed = False
         self._freed: str | None = None
         self._held_for: object = None
         self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
@@ -161,7 +167,14 @@ class Supervisor:
         if not self._has_ended:
             if not self.awaits_launch:
                 log.warning("killing %s, which has no more time to exit", self._id)
+            self._is_killed = True
+            self._ending.set()
             self._keeper.kill()
+
+    def abandon(self, reason: Reason) -> None:
+        """Kills a prestarted process that cannot be launched."""
+        self._stop_reason = reason
+        self.kill()
 
     def launch(self, launched: Launched, manifest: Manifest, is_staged: bool, unconfirmed: bool) -> None:
         """Gives a prestarted process its weights."""
@@ -179,18 +192,27 @@ class Supervisor:
             watching = tasks.create_task(self._watch())
             explaining = tasks.create_task(self._explain_ending(watching))
             timing = tasks.create_task(self.loads.watch(self._check_after_reload))
+            resuming = tasks.create_task(self._keep_keeper_running())
             await self._keeper.follow(self._read_notes)
             self._ending.set()
             watching.cancel()
             timing.cancel()
+            resuming.cancel()
             reason = self._exit_reason()
             if reason is KEEPER_KILLED:
+                self._is_killed = True
                 await processes.kill_strays(self._root, self._id, self._keeper.own_session())
             explaining.cancel()
         self._has_ended = True
         if self._launched.clean_up:
             await clean_up(self._launched.clean_up, self._logs.files(self._id), self._report)
         return (self.awaits_launch and self._stop_reason) or reason
+
+    async def _keep_keeper_running(self) -> None:
+        """A paused one would tell of no exit, run no hook and pass on no signal."""
+        while True:
+            await asyncio.sleep(_RESUME_EVERY_S)
+            self._keeper.resume()
 
     def _read_notes(self) -> None:
         notes = self._keeper.notes
@@ -250,20 +272,15 @@ class Supervisor:
         """It can take `on_load` once its port is open. For a command, its ready text also shows that."""
         launched = self._launched
         by_post = bool(launched.hooks and launched.hooks.hooks[ON_LOAD].http)
-        port = (
-            Probe(self._host, launched.port, None)
-            if launched.port and (by_post or launched.listens)
-            else None
-        )
-        by_output = not by_post and (launched.ready_on_stdout or not port)
+        port = Probe(self._host, launched.port, None) if launched.port else None
+        by_output = not by_post and (launched.ready_on_stdout or launched.starts_up_on_stdout or not port)
         while True:
             took_s = time.monotonic() - (launched.prestarted_at or 0)
             if (by_output and self._keeper.notes.ready) or (port and await self._listens(port)):
                 break
             if took_s >= launched.ready_timeout_s:
                 message = f"the server had not started up within {launched.ready_timeout_s:g} s; see its logs"
-                self._stop_reason = Reason(Code.NOT_READY, message)
-                return self.kill()
+                return self.abandon(Reason(Code.NOT_READY, message))
             await asyncio.sleep(min(READY_POLL_S, max(0.005, took_s / 20)))
         if (noted_s := self._keeper.notes.start_up_s) is None:
             self._keeper.tell_next_agent(start_up_s=took_s)
@@ -283,11 +300,11 @@ class Supervisor:
         launched = self._launched
         patience_s = min(EXPLAIN_AFTER_S, launched.ready_timeout_s / 2)
         began = time.monotonic()
-        if launched.ready_on_stdout or not self._probe:
+        if launched.ready_on_stdout or not (self._probe or launched.starts_up_on_stdout):
             while not await _is_set(self._said_ready, patience_s):
                 what = "printed its ready line" if launched.ready_on_stdout else "begun to run"
                 self._report(Reason(Code.NOT_READY, f"the server has not {what} yet", "loading"))
-        while failure := await self._check():
+        while failure := await self._ask():
             waited_s = time.monotonic() - began
             if waited_s >= patience_s:
                 cause = "loading" if failure.absent else "probe_failed"
@@ -295,19 +312,19 @@ class Supervisor:
             await asyncio.sleep(min(READY_POLL_S, max(0.005, waited_s / 20)))
 
     async def _check(self) -> Failure | None:
+        if (failure := await self._ask()) or not self._standstill:
+            return failure
+        return await in_thread("probe", self._standstill.check)
+
+    async def _ask(self) -> Failure | None:
         launched = self._launched
         while self._probe:
             # What a daemon runs is no descendant.
             try:
-                failure = await self._probe.check(None if launched.clean_up else self._keeper.session)
+                return await self._probe.check(None if launched.clean_up else self._keeper.session)
             except OSError as error:
                 log.warning("cannot probe %s: %s", self._id, error)
                 await asyncio.sleep(HEALTH_PERIOD_S)
-                continue
-            absent = failure is not None and failure.absent
-            self._has_listened |= failure is None
-            # A runtime that is ready by its output makes no promise about when it listens.
-            return None if absent and launched.ready_on_stdout and not self._has_listened else failure
         return None
 
     async def _check_health(self, unchecked: bool) -> None:
@@ -325,22 +342,33 @@ class Supervisor:
             # A pause of the whole machine is not the server's failure.
             failing_s += min(time.monotonic() - began, HEALTH_PERIOD_S + PROBE_TIMEOUT_S) if failures else 0
             failures += 1
-            if failures >= _FEWEST_FAILURES and failing_s >= self._launched.unhealthy_timeout_s:
+            patience_s = self._launched.ready_timeout_s if failure.may_be_waiting else 0.0
+            if failures >= _FEWEST_FAILURES and failing_s >= max(
+                self._launched.unhealthy_timeout_s, patience_s
+            ):
                 message = f"the server was stopped after {failing_s:.0f} s of failed health checks"
                 reason = Reason(Code.NOT_READY, f"{message}: {failure.message}", "unhealthy")
                 return self._emit(events.ServerTrouble(self._id, reason, fatal=True))
         return None
 
     async def _explain_ending(self, watching: asyncio.Task[None]) -> None:
-        """Says why a server that is ending still holds its GPUs."""
+        """Says why a server that is ending still holds its GPUs. Kills it if its keeper takes no notice."""
         await self._ending.wait()
         watching.cancel()
-        began = time.monotonic()
+        began, unheeded_s = time.monotonic(), 0.0
         while True:
-            await asyncio.sleep(1)
+            await asyncio.sleep(_EXPLAIN_ENDING_AFTER_S)
             notes = self._keeper.notes
-            killed_after_s = 0 if notes.killed else self._launched.stop_grace_s
-            if time.monotonic() - began > killed_after_s + EXPLAIN_AFTER_S:
+            is_killed = notes.killed or self._is_killed
+            is_overdue = time.monotonic() - began > EXPLAIN_AFTER_S + (
+                0 if is_killed else self._launched.stop_grace_s
+            )
+            if not (is_killed or notes.stopped or notes.status is not None):
+                unheeded_s += _EXPLAIN_ENDING_AFTER_S  # A pause of the whole machine does not count.
+                began = time.monotonic()
+                if unheeded_s > self._launched.stop_grace_s + _RESUME_EVERY_S:
+                    self.kill()
+            elif is_overdue:
                 message = (
                     "a process of the server has outlived SIGKILL, so it is stuck in the kernel, as in a GPU "
                     "driver or on a dead mount; its GPUs stay booked until it ends or the machine restarts"
@@ -374,11 +402,16 @@ async def _is_set(event: asyncio.Event, timeout_s: float) -> bool:
 
 async def clean_up(commands: CleanUp, files: str, report: Callable[[Reason], None]) -> None:
     """Returns once a daemon runs nothing for the start that has these files."""
-    delay_s = 0.1
-    while problem := await in_thread("clean-up", _stop_and_check, commands):
-        report(daemon_not_stopped(problem))
-        await asyncio.sleep(delay_s)
-        delay_s = min(2 * delay_s, EXPLAIN_AFTER_S)
+    delay_s, slow = 0.1, daemon_not_stopped("its client has ended, and the daemon has yet to answer")
+    explaining = asyncio.get_running_loop().call_later(_EXPLAIN_ENDING_AFTER_S, report, slow)
+    try:
+        while problem := await in_thread("clean-up", _stop_and_check, commands):
+            explaining.cancel()
+            report(daemon_not_stopped(problem))
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, EXPLAIN_AFTER_S)
+    finally:
+        explaining.cancel()
     # If the note stays, the next agent only asks the daemon once more.
     with suppress(OSError):
         async with asyncio.timeout(_DISK_WAIT_S):

@@ -13,6 +13,9 @@ from weightline.records.reports import ALIVE
 ANNOUNCE_EVERY_S = 0.5
 LAPSES_AFTER_S = 600.0
 """A machine that is still here so long after a deadline that it could not announce is not going away."""
+AWAIT_ORDERS_S = 10.0
+"""An agent that was down or paused waits so long to hear whether its drain has been called off."""
+_PAUSE_S = 3.0
 _REASON = Reason(Code.MACHINE_DEAD, "its agent stopped it, as its machine's time was up", DRAIN_DEADLINE)
 
 
@@ -24,7 +27,7 @@ class Deadlines:
         """By id, those that were set on this machine and that the catalog has yet to take."""
         self._holdings, self._actions_due, self._default_runtime = holdings, actions_due, default_runtime
         self._generation = 0
-        self._announce_at = -inf
+        self._announce_at = self._awaits_orders_until = self._advanced_at = -inf
         self._killed: set[str] = set()
 
     @property
@@ -33,7 +36,7 @@ class Deadlines:
 
     def found(self, event: DeadlineFound) -> None:
         if event.was_ordered:
-            self.ordered = event.deadline
+            self.ordered, self._advanced_at = event.deadline, -inf
         else:
             self.unheard.setdefault(event.deadline.id, event.deadline)
 
@@ -47,6 +50,7 @@ class Deadlines:
         if (own := self.unheard.pop(orders.machine.notice, None)) and told and own.at < told.at:
             told = Deadline(told.id, own.at, own.within_s)
         self.ordered, self._generation = told, orders.generation
+        self._awaits_orders_until, self._advanced_at = -inf, now
 
     def advance(self, now: float) -> None:
         for lapsed in [each.id for each in self.unheard.values() if now > each.at + LAPSES_AFTER_S]:
@@ -54,7 +58,7 @@ class Deadlines:
         if self.unheard and now >= self._announce_at:
             self._announce_at = now + ANNOUNCE_EVERY_S
             self._actions_due.add(AnnounceLeave(min(self.unheard.values(), key=_at).seen_from(now)))
-        if (deadline := self.earliest) is None or now < deadline.at - deadline.sigterm_s(0):
+        if (deadline := self._in_force(now)) is None or now < deadline.at - deadline.sigterm_s(0):
             return
         self._killed &= self._holdings.holds.keys()
         for name, hold in self._holdings.starts():
@@ -65,6 +69,16 @@ class Deadlines:
             if now >= deadline.at - KILL_S and hold.phase in ALIVE and name not in self._killed:
                 self._killed.add(name)
                 self._actions_due.add(KillServer(name))
+
+    def _in_force(self, now: float) -> Deadline | None:
+        """While the deadline can still be kept, the wait for orders takes at most half of what is left."""
+        if self.ordered and now > self._advanced_at + _PAUSE_S:
+            spare_s = (self.ordered.at - KILL_S - now) / 2 if now < self.ordered.at else inf
+            self._awaits_orders_until = now + min(AWAIT_ORDERS_S, spare_s)
+        self._advanced_at = now
+        if now < self._awaits_orders_until:
+            return min(self.unheard.values(), key=_at, default=None)
+        return self.earliest
 
 
 def _at(deadline: Deadline) -> float:

@@ -284,6 +284,7 @@ class Holdings:
             hold.unchecked = False
 
     def troubled(self, event: ServerTrouble) -> None:
+        self.prestarts.troubled(event)
         if (hold := self.holds.get(event.start_id)) and (hold.phase in ALIVE or hold.preparing):
             if event.fatal and hold.phase is not Phase.STOPPING:
                 self._stop(hold, event.reason)
@@ -337,6 +338,9 @@ class Holdings:
             self.prestarts.end_needless()
 
     def report(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
+        return self.prestarts.added_to(self._of_starts(folder_of, work))
+
+    def _of_starts(self, folder_of: Callable[[str], str], work: Iterable[CopyWork]) -> Iterator[Holding]:
         doing = {item.version: item.phase for item in work}
         for name, hold in self.starts():
             phase = hold.phase

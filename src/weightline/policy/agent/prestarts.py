@@ -4,13 +4,17 @@ Such a process has no weights. Its start stays WAITING or PINNED, and is launche
 same rules as any other. Until it has gone, it keeps every other start off its GPUs.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from weightline.policy.agent.actions import ActionQueue, BeginPrestart, EndPrestart
-from weightline.policy.agent.events import Prestarted, PrestartEnded, Reading
+from weightline.policy.agent.events import Prestarted, PrestartEnded, Reading, ServerTrouble
 from weightline.policy.agent.pins import UNLAUNCHED, Hold
 from weightline.records.loads import Prestart
+from weightline.records.reasons import Reason
+from weightline.records.reports import Holding, Phase
 from weightline.records.starts import CACHE, Start, State
 
 
@@ -21,6 +25,7 @@ class _Process:
     took_s: float | None = None
     reading: Reading | None = None
     is_ending: bool = False
+    trouble: Reason | None = None
 
     def is_for(self, hold: Hold) -> bool:
         start, own = hold.start, self.start
@@ -58,6 +63,24 @@ class Prestarts:
     def came_up(self, event: Prestarted) -> None:
         if process := self._processes.get(event.start_id):
             process.took_s, process.reading = event.took_s, event.reading
+
+    def troubled(self, event: ServerTrouble) -> None:
+        if (process := self._processes.get(event.start_id)) and process.is_ending:
+            process.trouble = event.reason
+
+    def added_to(self, holdings: Iterable[Holding]) -> Iterator[Holding]:
+        """Until its process has gone, a placed start does not end, and no start is placed on its GPUs."""
+        ending = {name: process for name, process in self._processes.items() if process.is_ending}
+        for held in holdings:
+            process = ending.pop(held.start_id, None)
+            has_ended = process and held.phase in (Phase.EXITED, Phase.REJECTED)
+            if process and has_ended and self._holds[held.start_id].start.state is not State.QUEUED:
+                yield replace(held, phase=Phase.STOPPING, reason=process.trouble or held.reason)
+            else:
+                yield held
+        for name, process in ending.items():
+            start = process.start
+            yield Holding(name, start.attempt, start.spec, start.gpus, Phase.STOPPING, reason=process.trouble)
 
     def ended(self, event: PrestartEnded) -> Hold | None:
         """Returns the start that fails with it."""

@@ -1,5 +1,6 @@
 """An agent keeps to its machine's deadline with no help."""
 
+import pytest
 from msgspec.structs import replace
 
 from weightline.policy.agent import AgentSettings, AgentState, actions, events
@@ -47,6 +48,25 @@ def test_a_saved_deadline_that_was_called_off_stops_nothing():
     agent.handle(events.DeadlineFound(NOTICE, was_ordered=True), 0)
     agent.handle(Orders(1, 1, MACHINE, STARTS), 1)
     assert run(agent, range(1, 60), actions.StopServer, actions.AnnounceLeave) == []
+
+
+@pytest.mark.parametrize("fault", ["restart", "pause"])
+def test_an_agent_that_was_away_at_the_deadline_first_hears_whether_it_still_holds(fault):
+    agent = agent_with_servers()
+    if fault == "pause":
+        done = agent.handle(Orders(1, 1, MACHINE, STARTS, deadline=NOTICE), 0)
+    else:
+        done = agent.handle(events.DeadlineFound(NOTICE, was_ordered=True), 50)
+    done += agent.handle(events.Tick(), 50) + agent.handle(Orders(1, 2, MACHINE, STARTS), 51)
+    assert not [each for each in done if isinstance(each, actions.StopServer | actions.KillServer)]
+
+
+@pytest.mark.parametrize(("back_at", "stopped_at", "killed_at"), [(0, 29, 39), (31, 35, 39), (50, 60, 60)])
+def test_a_saved_deadline_holds_if_no_controller_answers(back_at, stopped_at, killed_at):
+    agent = agent_with_servers()
+    agent.handle(events.DeadlineFound(NOTICE, was_ordered=True), back_at)
+    done = run(agent, range(back_at, 70), actions.StopServer, actions.KillServer)
+    assert [now for now, each in done if each.start_id == "head"] == [stopped_at, killed_at]
 
 
 def test_it_announces_what_is_left_until_the_catalog_has_it_and_again_after_a_restore():

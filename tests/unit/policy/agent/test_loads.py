@@ -193,6 +193,23 @@ def test_the_next_start_on_its_gpus_waits_until_a_prestarted_process_has_gone():
     assert scene.phase(start) is Phase.READY
 
 
+@pytest.mark.parametrize("is_placed", [True, False])
+def test_a_prestarted_process_is_reported_on_its_gpus_until_it_has_gone(is_placed):
+    scene = Scene()
+    start = scene.queue(OLD, (0,), runtime="prestart")
+    scene.settle(without_hooks(scene))
+    if is_placed:
+        scene.place(start)
+        scene.change(start, state=State.STOPPING)
+    else:
+        scene.drop(start)
+    scene.agent.tell(events.ServerTrouble(start, stuck := Reason(Code.STALLED, "it is stuck", "unkillable")))
+    held = scene.holding(start)
+    assert held and (held.phase, held.gpus, held.reason) == (Phase.STOPPING, (0,), stuck)
+    scene.settle()
+    assert scene.phase(start) is (Phase.EXITED if is_placed else None)
+
+
 def test_a_prestarted_process_that_dies_fails_its_start_only_if_it_does_so_again_once_placed():
     scene = Scene()
     scene.agent.end_prestart(start := scene.queue(OLD, (0,), runtime="prestart"))
