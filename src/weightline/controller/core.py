@@ -93,6 +93,7 @@ class Core:
         self._mesh = mesh = Mesh(config.name, surroundings.credentials, network, clock, self.replica, catalog)
         self._hearing = Hearing(clock, catalog, mesh, self.telemetry)
         self._leadership = Leadership(config, clock, catalog, mesh, self._hearing, self.telemetry, rng, amend)
+        self._leadership.origin_is_away = self._origin_probe.is_away
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
         self._submitter = Submitter(clock, catalog, mesh, self._health, rng)

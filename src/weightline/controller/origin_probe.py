@@ -9,7 +9,7 @@ from weightline.origin.listing import leave_witness
 from weightline.records.reasons import WeightlineError
 
 PROBE_EVERY_S = 5.0
-ANSWER_WITHIN_S = 10.0
+USUAL_S, ANSWER_WITHIN_S = 1.0, 10.0
 
 
 class OriginProbe:
@@ -21,7 +21,14 @@ class OriginProbe:
         self._bucket = bucket
         self._failures = 0
         self._problem = ""
+        self._asked_at: float | None = None
         self._answered_at = time.monotonic()
+
+    def is_away(self) -> bool:
+        """Whether the latest look has failed, or is taking long."""
+        if self._asked_at is not None and asyncio.get_running_loop().time() - self._asked_at > USUAL_S:
+            return True
+        return self._failures > 0
 
     def notices(self) -> list[str]:
         if self._failures < 2:
@@ -34,6 +41,7 @@ class OriginProbe:
 
     async def run(self) -> None:
         while True:
+            self._asked_at = asyncio.get_running_loop().time()
             try:
                 async with asyncio.timeout(ANSWER_WITHIN_S):
                     if self._is_needed():
@@ -44,4 +52,5 @@ class OriginProbe:
                 self._problem = str(error) if known else f"{self._bucket.access.url}: {error!r}"
             else:
                 self._failures, self._answered_at = 0, time.monotonic()
+            self._asked_at = None
             await asyncio.sleep(PROBE_EVERY_S)

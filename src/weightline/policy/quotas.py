@@ -109,8 +109,14 @@ class Quotas:
         if not self.binds(deployment):
             return deployment.replicas, None
         team, granted = owner_of(deployment.name, self._teams), self.granted(deployment)
-        more, reason = self.fit(team, _widest(deployment), deployment.replicas - granted)
-        return granted + more, reason
+        widest, lack = _widest(deployment), deployment.replicas - granted
+        moving = min(lack, max(0, deployment.canary - granted)) if deployment.canary else lack
+        more, reason = self.fit(team, widest, moving)
+        if reason or moving == lack:
+            return granted + more, reason
+        used = self.used(team) + more * widest.replica_gpus
+        rest, reason = self.fit(team, deployment.last_good or widest, lack - moving, used)
+        return granted + more + rest, reason
 
     def binds(self, deployment: Deployment) -> bool:
         return self._quota(owner_of(deployment.name, self._teams), deployment.spec) is not None
@@ -121,7 +127,9 @@ class Quotas:
             found = {start.name for start in self._live(deployment)}.difference(deployment.guessed)
             return max(deployment.granted or 0, len(found))
         if deployment.granted is None:
-            return min(deployment.replicas, len(self._live(deployment)))
+            # A roll, a drain or a failure may have taken some away for now.
+            had = 0 if deployment.spec.preemptible or deployment.unknown_since else deployment.standing
+            return min(deployment.replicas, max(had, len(self._live(deployment))))
         return deployment.granted
 
     def grant_after_pass(self, deployment: Deployment, count: int) -> int | None:

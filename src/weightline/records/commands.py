@@ -163,8 +163,9 @@ class SetDeployment(Data, tag=True):
     limits: RollLimits
     if_match: tuple[str, ...] | None = None
     """Refuses the command unless the deployment's etag is among these, or "*" is."""
-    canary: int | None = None
-    reload: bool = False
+    canary: int | UnsetType | None = UNSET
+    reload: bool | UnsetType = UNSET
+    """If they are unset, these two stay as long as the release does."""
     asker: Asker | None = None
 
 

@@ -52,6 +52,20 @@ class Release(Data):
     """It came to serve, and was not fallen back from."""
 
 
+class Given(Data):
+    """What a deployment's writes have given, where its `spec` cannot show that."""
+
+    gpus: bool = False
+    machines: bool = False
+    """Whether each stays with another version, even if it equals this one's default."""
+    same: str | None = None
+    """It has no effect while a replica has one machine."""
+
+    @classmethod
+    def in_spec(cls, spec: StartSpec) -> "Given":
+        return cls(spec.gpus is not None, spec.machines is not None, spec.same)
+
+
 class Desired(Data):
     """What was asked of a deployment. A release is one value of `spec`."""
 
@@ -65,6 +79,7 @@ class Desired(Data):
     """Only this many replicas move to `spec`. It needs format 3."""
     reload: bool = False
     """Running servers take `spec` through `on_load`, and go back the same way. It needs format 3."""
+    given: Given = Given()
 
     @property
     def most_replicas(self) -> int:
@@ -111,6 +126,8 @@ class Deployment(Wish, tag="deployment"):
 
     standing: int = 0
     """How many replicas had come to run before the present roll. `last_good` replaces losses up to this."""
+    shed: int = 0
+    """How many replicas that a lower count has no use for have yet to go."""
     reason: Reason | None = None
     stuck: tuple[str, ...] = ()
     """The replicas whose processes will not end. They count for nothing, and nothing waits for them."""
@@ -202,6 +219,11 @@ class Deployment(Wish, tag="deployment"):
         return self.previous if self.last_good == self.spec else self.last_good
 
     @property
+    def having_served(self) -> "Deployment":
+        """With `spec` as the good release, on probation."""
+        return replace(self, last_good=self.spec, previous=None if self.rolled_back else self.fallback)
+
+    @property
     def history(self) -> tuple[Release, ...]:
         """`earlier`, or what can be told of it from a record that 0.6.0 wrote."""
         good = (spec for spec in (self.previous, self.last_good) if spec and spec != self.spec)
@@ -267,13 +289,15 @@ class DeletedDeployments(Data, tag="deleted_deployments"):
     """What the catalog knows of those that it has no record of, since their servers may yet be found."""
 
     generation: int = 0
-    """That of `names` and `detached`. Before it, a lost write may have used any of those again."""
+    """That of `names`, `detached` and `stopped`. Before it, a lost write may have used any again."""
     names: tuple[str, ...] = ()
     """The latest deletions, for the servers that cannot say which deployment of that name is theirs."""
     name: str = "latest"
     tombstones: dict[str, Tombstone] = {}
     detached: tuple[str, ...] = ()
     """The latest attachments that were detached while a server might have them off the record."""
+    stopped: tuple[tuple[str, str], ...] = ()
+    """Likewise the latest versions that were stopped, each with the team whose starts were meant, if any."""
     changed_at: dict[str, Stamp] = {}
     """When each deployment that the backup lacks was last given a release."""
     restored: bool = False
@@ -284,7 +308,7 @@ class DeletedDeployments(Data, tag="deleted_deployments"):
     def in_generation(self, generation: int) -> "DeletedDeployments":
         if generation == self.generation:
             return self
-        return replace(self, generation=generation, names=(), detached=())
+        return replace(self, generation=generation, names=(), detached=(), stopped=())
 
     def is_unknown(self, now: float) -> bool:
         return _is_recent(self.unknown_since, now)
@@ -325,22 +349,31 @@ class DeploymentChanges(Data):
         """The whole desired state afterwards. The defaults are the old version's."""
         old, limits = before.spec, before.limits
         version, defaults = _changed(old.version, self.version, old.version), RollLimits()
+        given = Given(
+            _is_given(before.given.gpus, self.gpus),
+            _is_given(before.given.machines, self.machines),
+            _changed(old.same or before.given.same, self.same, None),
+        )
+        gpus, machines = _changed(old.gpus, self.gpus, None), _changed(old.machines, self.machines, None)
         # If the old version's default applied, so does the new version's.
-        gpus = None if version != old.version and old.gpus == default_gpus else old.gpus
-        machines = None if version != old.version and old.machines == default_machines else old.machines
-        runtime = _changed(old.runtime, self.runtime, None)
-        # Params belong to a runtime, so those that come with another runtime are all that it gets.
-        params = {} if self.params and runtime != old.runtime else old.params
+        if version != old.version and self.gpus is UNSET:
+            given = replace(given, gpus=given.gpus or gpus != default_gpus)
+            gpus = gpus if given.gpus else None
+        if version != old.version and self.machines is UNSET:
+            given = replace(given, machines=given.machines or (machines or 1) != default_machines)
+            machines = (machines or 1) if given.machines else None
         spec = replace(
             old,
             version=version,
-            gpus=_changed(gpus, self.gpus, None),
-            machines=_changed(machines, self.machines, None),
-            same=_changed(old.same, self.same, None),
-            runtime=runtime,
+            gpus=gpus,
+            machines=machines,
+            same=given.same
+            if (version, machines) != (old.version, old.machines) or (machines or 1) > 1
+            else None,
+            runtime=_changed(old.runtime, self.runtime, None),
             priority=_changed(old.priority, self.priority, 0),
             preemptible=_changed(old.preemptible, self.preemptible, False),
-            params=_edited(params, self.params),
+            params=_edited(old.params, self.params),
             labels=_edited(old.labels, self.labels),
             with_versions=_edited(old.with_versions, self.with_versions),
         )
@@ -357,7 +390,13 @@ class DeploymentChanges(Data):
         canary = _changed(before.canary if is_same else None, self.canary, None)
         reload = _changed(before.reload and is_same, self.reload, False)
         replicas = _changed(before.replicas, self.replicas, 0)
-        return replace(before, spec=spec, replicas=replicas, limits=limits, canary=canary, reload=reload)
+        return replace(
+            before, spec=spec, replicas=replicas, limits=limits, canary=canary, reload=reload, given=given
+        )
+
+
+def _is_given(was: bool, value: int | UnsetType | None) -> bool:
+    return was if value is UNSET else value is not None
 
 
 def _changed(present: T, given: T | UnsetType | None, default: T) -> T:

@@ -119,6 +119,8 @@ class Machine(Data, tag="machine"):
     """Its duty if it boots again after that deadline. None if an operator has drained it."""
     reprieves: dict[str, Reprieve] = {}
     """Those of `lost` whose servers are not to be stopped yet. It needs format 3."""
+    adoptable: dict[str, tuple[str, str]] = {}
+    """The version and the deployment of each server that was lost with `Reprieve.ADOPT`."""
     dead_by_operator: bool = False
     """Of its latest death. Silence alone says nothing of what is on its disk."""
 

@@ -461,14 +461,14 @@ class DeploymentBody(Body):
     with_versions: dict[str, Name] | None = field(name="with", default=None)
     min_ready_s: MinReady | None = None
     """How long a new replica must serve before an old one goes."""
-    canary: Canary | None = None
-    """Only this many replicas move to the release, until `promote` or `rollback`."""
+    canary: Canary | UnsetType | None = UNSET
+    """Only this many replicas move to the release. Left out, it stays with its release, and null ends it."""
     machines: Machines | None = None
     same: Same | None = None
     priority: Priority = 0
     preemptible: bool = False
-    reload: bool = False
-    """Whether the servers stay, and get the version through their runtime's `on_load`."""
+    reload: bool | UnsetType = UNSET
+    """Whether the servers get the version through `on_load`. Left out, it stays with its release."""
 
 
 class DeploymentPatch(Body):

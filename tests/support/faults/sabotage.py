@@ -170,7 +170,7 @@ SAFEGUARDS = {
         ("--batch",),
         elsewhere={
             "policy/planner/placement/needs.py": {
-                "gains(need.spec.priority)": "gains(need.spec.priority + 1)"
+                "gains(need.spec.priority,": "gains(need.spec.priority + 1,"
             }
         },
     ),
@@ -189,7 +189,7 @@ SAFEGUARDS = {
     ),
     "rollback": Sabotage(
         "policy/scheduler/deployments/desired.py",
-        {"spec=previous, canary=None)": "spec=known.earlier[0].spec, canary=None)"},
+        {"spec=previous, canary=None": "spec=known.earlier[0].spec, canary=None"},
         ["stutter"],
         {"move_undone"},
         seconds=120,

@@ -19,6 +19,7 @@ class QueueFleet(Fleet):
     def __init__(self, machines: int, gpus: int = 1, racks: int = 1, **options: Any) -> None:
         self.fetch_s = 0.0
         self.unkillable: set[str] = set()
+        self.slow_to_end: set[str] = set()
         self._fetched_s: Counter[tuple[str, str]] = Counter()
         super().__init__(0, gpus, **options)
         self.upgrade_agents()
@@ -71,4 +72,6 @@ class QueueFleet(Fleet):
         held = super()._holding(start)
         if held.phase is Phase.EXITED and start.name in self.unkillable:
             return holding(start, Phase.STOPPING, Reason(Code.STALLED, "it survives SIGKILL", UNKILLABLE))
+        if held.phase is Phase.EXITED and start.name in self.slow_to_end:
+            return holding(start, Phase.STOPPING)
         return replace(held, meeting=Meeting(start.machine, 1)) if start.member else held

@@ -39,7 +39,8 @@ class Fleet:
         self, machines: int, gpus: int = 1, *, racks: int = 1, disk_bytes: int = 10**9, **settings: Any
     ) -> None:
         self.settings = SchedulerSettings(**settings)
-        self.scheduler = Scheduler(self.settings, Random(1))
+        self.origin_is_away = False
+        self.scheduler = Scheduler(self.settings, Random(1), origin_is_away=lambda: self.origin_is_away)
         self._checker = CommitChecker()
         self.catalog, self.ended = self._checker.state, self._checker.ended
         self.now = 1_000_000.0
@@ -102,11 +103,13 @@ class Fleet:
         """A new scheduler takes the lead: in a new process, or `rebuilt` as after a jump of the clocks."""
         earlier = self.scheduler
         self.epoch += 1
-        self.scheduler = Scheduler(self.settings, Random(self.epoch))
+        self.scheduler = Scheduler(
+            self.settings, Random(self.epoch), origin_is_away=lambda: self.origin_is_away
+        )
         self.scheduler.committed(self.generation, self.revision, self.now)
         self.scheduler.follow(self.catalog, self.now)
         if rebuilt:
-            self.scheduler.continue_drains_of(earlier)
+            self.scheduler.continue_from(earlier)
         for name in self.catalog.machines:
             self.scheduler.set_presence(
                 name, Presence.SILENT if name in self.silent else Presence.HEARD, self.now

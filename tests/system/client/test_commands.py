@@ -148,7 +148,7 @@ def test_scale_changes_only_the_params_and_labels_that_it_names(read):
     scale("--version m:1 --replicas 0 --runtime talker --param a=1 --param b=2,c=3 --label x=1,y=2,3")
     assert scale("--param a=5 --label z=-") == ({"a": "5", "b": "2,c=3"}, {"x": "1", "y": "2,3", "z": "-"})
     assert scale("--param b- --label x- --label z-") == ({"a": "5"}, {"y": "2,3"})
-    assert scale("--runtime broken --param d=1") == ({"d": "1"}, {"y": "2,3"})
+    assert scale("--runtime broken --param d=1") == ({"a": "5", "d": "1"}, {"y": "2,3"})
     read("scale", "edited", "--delete")
 
 

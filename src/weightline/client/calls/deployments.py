@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Iterator, Mapping
 
+from msgspec import UNSET, UnsetType
+
 from weightline.client.calls.base import Params, segment
 from weightline.client.calls.starts import StartCalls
 from weightline.client.rolls import wait_until_settled
@@ -29,14 +31,17 @@ class DeploymentCalls(StartCalls):
         if_match: str | None = None,
         with_versions: Mapping[str, str] | None = None,
         min_ready_s: float = 0.0,
-        canary: int | None = None,
+        canary: int | UnsetType | None = UNSET,
         machines: int | None = None,
         same: views.Same | None = None,
         priority: int = 0,
         preemptible: bool = False,
-        reload: bool = False,
+        reload: bool | UnsetType = UNSET,
     ) -> views.DeploymentView:
-        """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`."""
+        """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`.
+
+        The present release keeps its `canary` and `reload` unless they are given, if only as None and False.
+        """
         body = views.DeploymentBody(
             version,
             replicas,

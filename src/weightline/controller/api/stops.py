@@ -43,7 +43,6 @@ async def stop_starts(
         starts = {start.name: start for start in await known_starts(api, body.ids)}
         if body.version is not None:
             check_could_exist(body.version)
-    await _stop_lost_servers(api, starts.values())
     live = [name for name, start in starts.items() if start.state not in ENDED_STATES]
     keys: Iterator[str | None] = repeat(None)
     if body.version is not None:
@@ -67,14 +66,21 @@ async def stop_starts(
         task.add_done_callback(_forget)
         starts |= await asyncio.shield(task)
     await api.remotes.pass_on_stops(starts.values())
+    await _stop_lost_servers(api, starts.values())
     return await page_of(api, starts.values())
 
 
 async def _stop_lost_servers(api: Api, starts: Iterable[Start]) -> None:
-    """A lost replica's server would be adopted. This needs no key, since a late copy stops the same ones."""
+    """A lost replica's server would be adopted. Call this once the leader has accepted the stop.
+
+    The starts must have been read since then. It needs no key, since a late copy stops the same ones.
+    """
     lost = [(s.server_id, s.machines) for s in starts if s.state is State.LOST and s.deployment]
     for first in range(0, len(lost), STOP_SLICE):
-        await api.core.submit(StopStarts(lost=dict(lost[first : first + STOP_SLICE])))
+        try:
+            await api.core.submit(StopStarts(lost=dict(lost[first : first + STOP_SLICE])))
+        except WeightlineError as error:
+            raise partly_done("the servers of lost replicas may not have been stopped", error) from None
 
 
 async def _stop_newest(

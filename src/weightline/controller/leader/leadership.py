@@ -82,7 +82,8 @@ class Leadership:
             self._settings = amend(self._settings)
         self._rng = rng
         self.entrances = Entrances(config.link_bytes_per_s, config.wan_bytes_per_s)
-        self.scheduler = Scheduler(self._settings, Random(self._rng.random()), self.entrances)
+        self.origin_is_away: Callable[[], bool] = lambda: False
+        self.scheduler = self._new_scheduler()
         self._clock = clock
         self._catalog = catalog
         self._mesh = mesh
@@ -285,15 +286,16 @@ class Leadership:
                 log.exception("the scheduler failed, and will be rebuilt from the catalog")
             self._broken = True
 
+    def _new_scheduler(self) -> Scheduler:
+        rng = Random(self._rng.random())
+        return Scheduler(self._settings, rng, self.entrances, lambda: self.origin_is_away())
+
     def _rebuild(self) -> None:
         catalog, now = self._catalog, self._clock.now()
-        earlier, self.scheduler = (
-            self.scheduler,
-            Scheduler(self._settings, Random(self._rng.random()), self.entrances),
-        )
+        earlier, self.scheduler = self.scheduler, self._new_scheduler()
         self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
         self.scheduler.follow(catalog.state, now)
-        self.scheduler.continue_drains_of(earlier)
+        self.scheduler.continue_from(earlier)
         self._repeat_news({*catalog.state.machines, *self._telemetry.inventories, *self._telemetry.reports})
 
     def _repeat_news(self, machines: Iterable[str]) -> None:

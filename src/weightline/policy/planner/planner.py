@@ -96,7 +96,7 @@ class Planner:
 
         moving = self._moving = Moving(fleet, needs, self._placer)
         self.place_again = moving.place_again
-        self.place_beside_copies = moving.place_beside_copies
+        self.place_on_free_gpus = moving.place_on_free_gpus
 
         capacity = Capacity(index, needs, self._placer, self.queue)
         self.outlook = capacity.outlook
@@ -106,7 +106,7 @@ class Planner:
         self.suits = capacity.suits
         self.too_large = capacity.too_large
         self.slots = capacity.slots
-        self.with_free_gpus = capacity.with_free_gpus
+        self.with_gpus_for = capacity.with_gpus_for
         self.has_disk_room = capacity.has_disk_room
         self.soundest_gpus = capacity.soundest_gpus
 

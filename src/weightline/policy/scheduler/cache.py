@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler.defects import Defects
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import is_guest, not_allowed, unknown_version
 from weightline.policy.state import CatalogState
@@ -38,6 +39,8 @@ class SchedulerCache:
         self.format = CATALOG_FORMAT
         self.revision = 0
         self.epoch = 0
+        self.origin_is_away: Callable[[], bool] = lambda: False
+        self.defects = Defects(lambda: self.working_s)
         self._stamps = 0
         self._listeners: dict[type, list[Callable[[Any, Any], None]]] = {k: [] for k in self.state.tables}
         self.end_listeners: list[Callable[[Start], None]] = []

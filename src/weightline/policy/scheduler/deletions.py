@@ -1,10 +1,12 @@
-"""What is remembered of a deleted deployment or attachment, so that no adoption brings it back."""
+"""What is remembered of a deletion, a detach or a stop by version, so that no adoption undoes it."""
 
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.base import Stamp
 from weightline.records.deployments import DeletedDeployments, Deployment, Tombstone
+from weightline.records.starts import Start
+from weightline.records.teams import team_of
 
 DELETIONS_KEPT = 1_000
 
@@ -40,6 +42,18 @@ def note_detach(cache: SchedulerCache, attachment: str) -> None:
 
 def was_detached(cache: SchedulerCache, attachment: str) -> bool:
     return attachment in _known(cache).detached
+
+
+def note_stop(cache: SchedulerCache, version: str, team: str) -> None:
+    """Only a catalog that has lost writes can lack the record of a server."""
+    if (known := _known(cache)).restored and (version, team) not in known.stopped:
+        cache.write(replace(known, stopped=(*known.stopped, (version, team))[-DELETIONS_KEPT:]))
+
+
+def was_stopped(cache: SchedulerCache, found: Start) -> bool:
+    """For a server that was found with no record, and so began before any stop in this generation."""
+    teams = "", team_of(found, cache.state.teams)
+    return any((found.spec.version, team) in _known(cache).stopped for team in teams)
 
 
 def _known(cache: SchedulerCache) -> DeletedDeployments:

@@ -18,7 +18,7 @@ GPUS_SUSPECT_S = 3_600.0
 """How long after a machine's last failure its GPUs are ranked by their failures, and not by their links."""
 SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 
-Release = tuple[tuple[str, ...], str | None, int | None, tuple[tuple[str, str], ...]]
+Release = tuple[tuple[str, ...], str | None, int | None, int, tuple[tuple[str, str], ...]]
 _NO_FAILURES: Counter[int] = Counter()
 
 
@@ -154,4 +154,5 @@ class FaultyMachines:
 
 
 def _release(spec: StartSpec) -> Release:
-    return spec.whole.versions, spec.runtime, spec.gpus, tuple(sorted(spec.params.items()))
+    params = tuple(sorted(spec.params.items()))
+    return spec.whole.versions, spec.runtime, spec.gpus, spec.machines or 1, params

@@ -4,7 +4,8 @@
 2. They are `running` once each is ready.
 3. Once one has ended, the others are stopped. Each keeps its GPUs until its own report or death frees them.
    So a stop of a running group need only reach rank 0, which can finish its requests with the others' help.
-4. The replica ends with its last member. If it has failed, it does not wait for those that are out of reach.
+4. The replica ends with its last member. Unless it was stopped, it does not wait for those that are out of
+   reach. But one that has run is not called `failed` while a member may still answer on a silent machine.
 
 Nothing is remembered between steps but which groups to look at, so a new leader simply looks at all.
 """
@@ -62,7 +63,7 @@ class Groups:
         while self._due:
             for name in list(self._due):
                 if name in self._state.starts:
-                    self._settle(name)
+                    self._cache.defects.attend("group", name, self._settle, name)
                 self._due.pop(name, None)
 
     def _settle(self, name: str) -> None:
@@ -135,7 +136,8 @@ class Groups:
             message = f"machine {silent.machine} stopped answering, and {replica.reason.message}"
             roster.doom(cache, silent, fate, Reason(Code.MACHINE_SILENT, message))
             replica = self._state.starts[name]
-        cache.end(replica, fate, replica.reason)
+        if not (silent and replica.running_at and fate is State.FAILED):
+            cache.end(replica, fate, replica.reason)
 
     def _stop_at_once(self, members: Sequence[Start]) -> None:
         for member in members:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.scheduler.deletions import tombstone_of
+from weightline.policy.scheduler.deletions import tombstone_of, was_stopped
 from weightline.policy.scheduler.deployments.adopting import copy_wish, count_replica
 from weightline.policy.scheduler.faulty import SERVER_FAULTS, FaultyMachines
 from weightline.policy.scheduler.pods import is_steered
@@ -132,6 +132,8 @@ class Lifecycle:
                 self._starts.disown(cache.state.starts[held.start_id], deleted.drain_s)
             elif held.deployment and is_new:
                 count_replica(cache, held.deployment, held)
+            if not deleted and was_stopped(cache, found := cache.state.starts[held.start_id]):
+                self._starts.stop(found)
 
     def may_place(self, start: Start) -> bool:
         """Whether a start that is pinned can still be launched where it is."""

@@ -61,7 +61,11 @@ def stop_awaiting(cache: SchedulerCache, name: str) -> None:
 
 
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
+    """A machine that drains takes no work already, so a cordon only sees that a reboot does not end that."""
     for machine in cache.machines(command.machines):
+        if (machine.duty, command.duty) == (Duty.DRAINING, Duty.CORDONED):
+            cache.write(replace(machine, resumes=machine.resumes and Duty.CORDONED))
+            continue
         deadline = machine.deadline if command.duty is Duty.DRAINING else None
         cache.write(replace(machine, duty=command.duty, set_aside_until=0.0, deadline=deadline, resumes=None))
 

@@ -30,6 +30,8 @@ LEAD_S = 0.5
 """A drain begins this much early, since winners are looked at only so often."""
 OVERDUE_S = 10.0
 """A loser that has been drained for this long serves again, unless its winner is about to be ready."""
+SPARING_S = 5.0
+"""A winner moves to free GPUs unless it would be ready over this much later there."""
 SWEEP_MACHINES = 1_000
 _OUTRANKED = "the GPUs that it awaited are no longer to be had"
 
@@ -64,6 +66,7 @@ class Preemptions:
         self._uncommitted: dict[str, None] = {}
         """Losers of whose drain no router can know yet."""
         self._ready_in: dict[str, float] = {}
+        self._openings = 0
         cache.listen_unless_plain(self._start_changed)
 
     def committed(self) -> None:
@@ -85,28 +88,42 @@ class Preemptions:
 
     def settle(self) -> dict[str, None]:
         """Takes the steps that are due, and returns the machines whose starts it has changed."""
+        if self._involved and self._openings != self._planner.openings:
+            self._offer_free_gpus()
         if not self._due:
             return {}
         due, self._due, self._changed = self._due, {}, {}
         self._ready_in.clear()
         live = self._state.starts
         for name in [name for machine in due for name in self._involved.get(machine, ())]:
-            if name in live and live[name].awaited_gpus:
-                self._follow_winner(live[name])
-            elif name in live:
-                self._follow_loser(live[name])
+            if start := live.get(name):
+                follow = self._follow_winner if start.awaited_gpus else self._follow_loser
+                self._cache.defects.attend("start", name, follow, start)
         changed, self._changed = self._changed, {}
         return changed
+
+    def _offer_free_gpus(self) -> None:
+        """Lets the winners have GPUs that have come free, before their losers' replacements take those."""
+        self._ready_in.clear()
+        live, hopeless = self._state.starts, set[object]()
+
+        def offer(start: Start) -> None:
+            kind = start.spec.copy, start.spec.gpus, start.deployment
+            if start.awaited_gpus and kind not in hopeless and not self._move_to_free_gpus(start):
+                hopeless.add(kind)
+
+        for name in [name for names in islice(self._involved.values(), SWEEP_MACHINES) for name in names]:
+            self._cache.defects.attend("start", name, offer, live[name])
+        self._openings = self._planner.openings
 
     def _follow_winner(self, winner: Start) -> None:
         losers = self._state.holders_of_awaited(winner)
         if not losers:
             self._cache.write(replace(winner, gpus=winner.awaited_gpus, awaited_gpus=()))
         elif staying := [loser for loser in losers if not _will_go(loser, winner)]:
-            # A higher winner may yet go away, so that one costs it its booking only by preempting it.
-            if self._starts.move(winner, _OUTRANKED) and not all(each.awaited_gpus for each in staying):
+            if self._starts.move(winner, _OUTRANKED) and any(_shuts_out(each, winner) for each in staying):
                 self._starts.unassign(winner, Reason(Code.NO_CAPACITY, _OUTRANKED))
-        else:
+        elif not self._move_to_free_gpus(winner):
             for name in [loser.name for loser in losers]:
                 if loser := self._state.starts.get(name):
                     self._follow_loser(loser)
@@ -132,9 +149,10 @@ class Preemptions:
                 self._mark(loser, None)
 
     def _move_to_free_gpus(self, winner: Start) -> bool:
-        spot = self._planner.place_beside_copies(
-            winner, self._cache.now, self._starts.faulty.shunned_by(winner)
-        )
+        if all(loser.state is State.STOPPING for loser in self._state.holders_of_awaited(winner)):
+            return False
+        avoid, within_s = self._starts.faulty.shunned_by(winner), self._ready_in_s(winner) + SPARING_S
+        spot = self._planner.place_on_free_gpus(winner, self._cache.now, avoid, within_s)
         if spot:
             self._starts.attempt(winner, spot, "GPUs came free, so nobody has to give way")
         return spot is not None
@@ -200,3 +218,12 @@ class Preemptions:
 
 def _will_go(loser: Start, winner: Start) -> bool:
     return loser.spec.gives_way_to(winner.spec) and not (loser.reason and loser.reason.cause == UNKILLABLE)
+
+
+def _shuts_out(other: Start, winner: Start) -> bool:
+    """Whether a start that will not go costs the winner its booking. Of two winners, one must keep its own.
+
+    A higher winner may yet go away, so one that gives way to it keeps its booking until it is preempted.
+    """
+    is_ahead = (-other.spec.priority, other.replica_id) < (-winner.spec.priority, winner.replica_id)
+    return not other.awaited_gpus or (is_ahead and not winner.spec.gives_way_to(other.spec))

@@ -5,6 +5,8 @@ deployment's is adopted, and the deployment then drains whatever it has too much
 An end is final, so an adopted server gets a new start. The machine takes work once no lost server is left.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from weightline.policy.scheduler import roster
@@ -14,10 +16,11 @@ from weightline.policy.scheduler.lifecycle import DRAIN_S, Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.starts import Starts
 from weightline.records.deployments import Deployment
-from weightline.records.machines import Reprieve
+from weightline.records.machines import Enrolment, Machine, Reprieve
 from weightline.records.names import version_of
 from weightline.records.reports import UP, Holding, Phase
 from weightline.records.starts import Member, State, member_id
+from weightline.records.teams import owner_of
 
 AWAIT_MEMBERS_S = 8.0
 """How long a group's server waits for the group's other machines to come back too."""
@@ -48,7 +51,8 @@ class Returns:
                 self._adopt(replica)
         machine, back_s = self._machines[name], self._cache.working_now_s - since_s
         if lost.keys().isdisjoint(machine.lost):
-            self._cache.write(replace(machine, dead=False, dead_revision=0, lost=(), reprieves={}))
+            machine = replace(machine, lost=(), reprieves={}, adoptable={})
+            self._cache.write(replace(machine, dead=False, dead_revision=0))
             return
         reprieves = {
             server: reprieve
@@ -63,13 +67,31 @@ class Returns:
     def stop(self, server_id: str, machines: tuple[str, ...]) -> None:
         """Stops a lost replica's servers if they were adopted, and otherwise sees that they never are."""
         for rank, name in enumerate(machines):
-            if (machine := self._machines.get(name)) is None:
-                continue
             server = member_id(server_id, rank) if machines[1:] else server_id
-            if server in machine.reprieves:
-                self._cache.write(replace(machine, reprieves=machine.reprieves | {server: Reprieve.DRAIN}))
-            for start in [s for s in self._cache.state.starts_on[name].values() if s.launched_as == server]:
+            if record := self._machines.get(name) or self._cache.state.enrolments.get(name):
+                self._never_adopt(record, [server])
+            live = self._cache.state.starts_on.get(name, {}).values()
+            for start in [each for each in live if each.launched_as == server]:
                 self._starts.stop(start)
+
+    def stop_version(self, version: str, team: str) -> None:
+        """Sees that none of its lost servers is adopted. Nor is one whose version is not on record."""
+        state = self._cache.state
+        for machine in [each for each in self._machines.values() if each.reprieves]:
+            others = {
+                server
+                for server, (its_version, deployment) in machine.adoptable.items()
+                if its_version != version or team not in ("", owner_of(deployment, state.teams))
+            }
+            self._never_adopt(machine, [server for server in machine.reprieves if server not in others])
+        for enrolment in [each for each in state.enrolments.values() if each.reprieves]:
+            self._never_adopt(enrolment, enrolment.reprieves)
+
+    def _never_adopt(self, record: Machine | Enrolment, servers: Iterable[str]) -> None:
+        if ended := {
+            each: Reprieve.DRAIN for each in servers if record.reprieves.get(each) is Reprieve.ADOPT
+        }:
+            self._cache.write(replace(record, reprieves=record.reprieves | ended))
 
     def _lost_servers(self, name: str) -> dict[str, Holding] | None:
         """None until the machine is heard, and its agent knows that it was declared dead."""

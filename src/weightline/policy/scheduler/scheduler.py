@@ -1,5 +1,6 @@
 """The scheduler's outside: what a controller, or a simulation of one, calls."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
-from weightline.policy.scheduler import machines, membership, retention, teams, versions
+from weightline.policy.scheduler import deletions, machines, membership, retention, teams, versions
 from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -85,11 +86,18 @@ class Scheduler:
     so after a commit that fails, the caller must `follow` the committed state again.
     """
 
-    def __init__(self, settings: SchedulerSettings, rng: Random, entrances: Entrances | None = None) -> None:
+    def __init__(
+        self,
+        settings: SchedulerSettings,
+        rng: Random,
+        entrances: Entrances | None = None,
+        origin_is_away: Callable[[], bool] = lambda: False,
+    ) -> None:
         self._entrances = entrances or Entrances()
         self._settings = settings
         self._rng = rng
         cache = self._cache = SchedulerCache()
+        cache.origin_is_away = origin_is_away
         self.state = cache.state
         self.planner = Planner(cache.state, settings.planner, rng, settings.chooser, lambda: cache.working_s)
         cache.listen(Start, lambda old, new: self.planner.start_changed(old, new, cache.now))
@@ -186,12 +194,13 @@ class Scheduler:
         self._attachments.follow()
         self._cache.reset_to(committed)
 
-    def continue_drains_of(self, earlier: "Scheduler") -> None:
-        """Keeps the drains' timers of the scheduler that this one replaces in the same process.
+    def continue_from(self, earlier: "Scheduler") -> None:
+        """Keeps the drains' timers and the defects of the scheduler that it replaces in the same process.
 
         Call it after `follow`.
         """
         self._drains.continue_from(earlier._drains)
+        self._cache.defects.continue_from(earlier._cache.defects)
 
     def hear(self, news: Report | Inventory, now: float) -> None:
         """Takes in a report or an inventory.
@@ -281,7 +290,7 @@ class Scheduler:
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""
         of_machines = self._registrations.notices() + self.liveness.notices() + self._faulty.notices()
-        return of_machines + self.planner.notices(now)
+        return self._cache.defects.notices() + of_machines + self.planner.notices(now)
 
     def _apply(self, command: Command) -> list[Start] | None:
         cache = self._cache
@@ -411,6 +420,8 @@ class Scheduler:
             chosen |= {name: live[name] for name in names[-STOP_SLICE:]}
             if not chosen:
                 self._cache.version(command.version)
+            self._returns.stop_version(command.version, command.team)
+            deletions.note_stop(self._cache, command.version, command.team)
         return [
             self.anywhere.stop(remotes[s.name]) if s.site else self._starts.stop(s) for s in chosen.values()
         ]
@@ -430,22 +441,34 @@ class Scheduler:
                 ):
                     cache.write(inventory)
             for name in due:
-                if name in known and (known[name].dead or known[name].lost):
-                    self._returns.review(name)
-                if name in known:
-                    self._lifecycle.reconcile(known[name])
-                    self._deadlines.review(name)
-                    self._health.review(known[name])
-                    self._attachments.review(known[name])
-                    self._preemptions.review(name)
-                self._custodies.review(name)
-                if self._guide:
-                    self._guide.review(name)
+                cache.defects.attend("machine", name, self._review_machine, name)
         self._groups.settle()
+
+    def _review_machine(self, name: str) -> None:
+        known = self.state.machines
+        if name in known and (known[name].dead or known[name].lost):
+            self._returns.review(name)
+        if name in known:
+            self._lifecycle.reconcile(known[name])
+            self._deadlines.review(name)
+            self._health.review(known[name])
+            self._attachments.review(known[name])
+            self._preemptions.review(name)
+        self._custodies.review(name)
+        if self._guide:
+            self._guide.review(name)
+
+    def _retry_what_was_set_aside(self) -> None:
+        for kind, name in self._cache.defects.take_due():
+            if kind == "machine":
+                self._due[name] = None
+            elif record := (self.state.deployments if kind == "deployment" else self.state.starts).get(name):
+                self._cache.write(record)
 
     def _sweep(self) -> None:
         cache = self._cache
         self._swept_at = cache.now
+        self._retry_what_was_set_aside()
         self.liveness.give_up_overdue()
         for machine in self.liveness.overdue():
             self.liveness.declare_dead(machine, by_operator=False)

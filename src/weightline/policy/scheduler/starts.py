@@ -63,6 +63,7 @@ class Starts:
         deployment: str | None = None,
         avoid: Collection[str] = (),
         prefer: Sequence[Mapping[int, str]] = (),
+        preempts: bool = True,
     ) -> tuple[list[Start], Reason | None]:
         """Books as many whole replicas as there is room for. Returns them, and why not more.
 
@@ -75,7 +76,7 @@ class Starts:
         while len(admitted) < count:
             survivors = prefer[len(admitted)] if len(admitted) < len(prefer) else {}
             spots = self.load.refusal(spec.machines or 1) or (
-                [alike] if alike else self.find_spots(spec, avoid, deployment, survivors)
+                [alike] if alike else self.find_spots(spec, avoid, deployment, survivors, preempts)
             )
             if isinstance(spots, Reason):
                 return admitted, spots
@@ -98,10 +99,13 @@ class Starts:
         avoid: Collection[str] = (),
         deployment: str | None = None,
         survivors: Mapping[int, str] = {},
+        preempts: bool = True,
     ) -> list[Assignment] | Reason:
         """Where each rank of one replica would go. It books nothing."""
         suspects = self.faulty.suspects(spec)
-        return self._planner.place_replica(spec, self._cache.now, avoid, deployment, suspects, survivors)
+        return self._planner.place_replica(
+            spec, self._cache.now, avoid, deployment, suspects, survivors, preempts
+        )
 
     def find_spot(
         self, spec: StartSpec, avoid: Collection[str] = (), deployment: str | None = None

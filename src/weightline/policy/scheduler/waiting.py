@@ -39,6 +39,8 @@ class _Wait:
     attempt_in_line: int | None = None
     rejections: int = 0
     has_machine: bool = True
+    drain_s: float = 0.0
+    """The longest of any loser that it has waited for, also if that has gone since."""
 
 
 class Waiting:
@@ -170,9 +172,13 @@ class Waiting:
                 continue  # Its group has ended.
             # To the back of the queue, so that the next sweep goes on with the others.
             self._queued[name] = self._queued.pop(name)
-            self.move_if_stranded(live[name])
-            if name in live:
-                self._check_progress(live[name], self._queued[name])
+            cache.defects.attend("start", name, self._look_at, name)
+
+    def _look_at(self, name: str) -> None:
+        live = self._cache.state.starts
+        self.move_if_stranded(live[name])
+        if name in live:
+            self._check_progress(live[name], self._queued[name])
 
     def _check_progress(self, start: Start, wait: _Wait) -> None:
         cache = self._cache
@@ -201,6 +207,7 @@ class Waiting:
                 wait.advanced_s = cache.working_s
             elif any(member.awaited_gpus for member in members):
                 known_cause = known_cause or PREEMPTING
+                wait.drain_s = max(wait.drain_s, longest_drain_s(cache.state, start))
         stalled_s = cache.working_s - wait.advanced_s
         if stalled_s < min(NOTE_STALLED_AFTER_S, self._stall_timeout_s):
             return
@@ -211,7 +218,7 @@ class Waiting:
         if reason is not turn or stalled_s >= NOTE_IN_LINE_AFTER_S:
             note_delay(cache, start, reason, cache.now - stalled_s)
         start = cache.state.starts[start.name]
-        if 0 <= stalled_s - self._stall_timeout_s >= longest_drain_s(cache.state, start):
+        if 0 <= stalled_s - self._stall_timeout_s >= max(wait.drain_s, longest_drain_s(cache.state, start)):
             cache.end(start, State.FAILED, reason)
         elif (
             not (known_cause or start.claimed)

@@ -6,10 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.policy.deployments import change, chat, deployed, run_until, versions
+from tests.support.policy.queueing import QueueFleet
 from tests.support.policy.scheduling import Fleet
 from weightline.records import commands
 from weightline.records.commands import SetDuty
 from weightline.records.machines import Duty
+from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec, State
 
 
@@ -155,3 +157,25 @@ def test_a_start_that_is_asked_for_again_gets_another_gpu_and_the_failed_one_is_
     fleet.run(2)
     assert fleet.latest(first).state is State.FAILED
     assert [start.gpus for start in fleet.start("a:1", 2)] == [(1,), (0,)]
+
+
+def test_a_server_that_runs_alone_is_no_witness_against_the_machines_of_a_group():
+    fleet = QueueFleet(3)
+    fleet.ask("a:1")
+    fleet.breaks = lambda start: start.member is not None
+    for _ in range(8):
+        fleet.ask("a:1", machines=2)
+        fleet.run(2)
+    assert not any(machine.set_aside_until for machine in fleet.catalog.machines.values())
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_queued_replica_with_nowhere_to_go_fails_with_a_reason_and_no_blame(size):
+    fleet = QueueFleet(size)
+    fleet.stuck.add("m0")
+    fleet.deploy("chat", StartSpec("a:1", machines=size), 1)
+    (replica,) = fleet.catalog.starts_of_deployment["chat"].values()
+    fleet.silence("m0")
+    fleet.run(60)
+    assert (fleet.latest(replica).state, fleet.catalog.deployments["chat"].rounds) == (State.FAILED, 0)
+    assert fleet.latest(replica).reason.code is Code.MACHINE_SILENT

@@ -155,3 +155,12 @@ def test_a_deadline_is_refused_while_an_older_leader_could_drop_it():
     fleet.scheduler.committed(1, fleet.revision, fleet.now, 2)
     outcome = fleet.submit(commands.DrainBy(("m0",), Deadline("notice", fleet.now + 9, 9)))
     assert outcome.refusal.cause == "upgrade_unfinished"
+
+
+@pytest.mark.parametrize("own", [False, True])
+def test_a_cordon_calls_off_no_drain(own):
+    fleet = serving(1, 1)
+    give_notice(fleet, 30, "m0", own=own)
+    fleet.submit(commands.SetDuty(("m0",), Duty.CORDONED))
+    fleet.run(30)
+    assert not fleet.running() and fleet.catalog.machines["m0"].resumes == (Duty.CORDONED if own else None)

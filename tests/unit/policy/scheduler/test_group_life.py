@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.policy.deployments import change, chat, crash, rival, run_until
+from tests.support.policy.queueing import QueueFleet
 from tests.support.policy.scheduling import Fleet, holding, manifest
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
@@ -358,3 +359,19 @@ def test_an_adopted_group_ends_if_a_member_is_gone(is_heard):
     assert fresh.latest(replica).state is State.LOST and not fresh.catalog.starts
     turn_up(fresh, members[0])
     assert not fresh.catalog.starts
+
+
+def test_a_group_is_replaced_but_not_called_failed_while_a_member_may_answer_on_a_silent_machine():
+    fleet = QueueFleet(3)
+    fleet.deploy("chat", StartSpec("a:1", machines=2), 1)
+    fleet.run(5)
+    (replica,) = fleet.serving("chat")
+    head, tail = fleet.catalog.bookings(replica)
+    fleet.silence(head.machine)
+    fleet.breaks = lambda start: start.name == tail.name
+    fleet.run(3)
+    assert fleet.latest(replica).state is State.STOPPING
+    assert fleet.serving("chat")[0].machines[1] == tail.machine
+    fleet.restore(head.machine)
+    fleet.run(1)
+    assert fleet.latest(replica).state is State.FAILED and fleet.catalog.deployments["chat"].reason is None

@@ -254,3 +254,23 @@ def test_a_replica_that_is_adopted_late_keeps_its_place_when_the_deployment_is_s
     change(fleet, replicas=3)
     fleet.run(30)
     assert len(fleet.serving(CHAT)) == 3
+
+
+def test_a_higher_count_beside_a_wide_canary_costs_what_the_good_release_does():
+    fleet = with_quota(16, machines=3, width=8)
+    fleet.deploy(CHAT, StartSpec("t/a:1"), 2)
+    fleet.run(10)
+    for changes in {"gpus": 8, "canary": 1}, {"replicas": 12}:
+        assert change(fleet, **changes) is None
+        fleet.run(20)
+    assert len(fleet.serving(CHAT)) == 9 and fleet.catalog.quotas.used("t") == 16
+
+
+def test_a_first_quota_leaves_a_roll_the_replicas_that_it_has_stopped():
+    fleet = with_quota(None, machines=4)
+    fleet.deploy(CHAT, StartSpec("t/a:1"), 4, max_unavailable=2)
+    fleet.run(10)
+    change(fleet, version="t/a:2")
+    run_until(fleet, lambda: len(fleet.serving(CHAT)) == 2)
+    fleet.submit(commands.SetTeam("t", 2))
+    await_replicas(fleet, *["t/a:2"] * 4)

@@ -76,3 +76,43 @@ def test_a_halted_canary_stays_one_when_its_good_release_is_retired_and_stopped(
     fleet.submit(commands.StopStarts(version="a:1"))
     fleet.run(120)
     assert versions(fleet) == ["a:2"] and chat(fleet).reason.code is Code.VERSION_RETIRED
+
+
+def test_a_count_of_zero_forgets_no_release_that_served_alone():
+    fleet = deployed(4, 4, drain_s=0, max_unavailable=1)
+    change(fleet, version="a:2")
+    run_until(fleet, lambda: versions(fleet) == ["a:2"] * 3)
+    change(fleet, replicas=0)
+    fleet.run(5)
+    change(fleet, version="a:3", replicas=4)
+    assert chat(fleet).previous_release.version == "a:2"
+
+
+def test_nor_a_first_release_that_had_only_just_come_up():
+    fleet = deployed(2, 0, drain_s=0)
+    change(fleet, replicas=2)
+    run_until(fleet, lambda: versions(fleet) == ["a:1"] * 2)
+    change(fleet, replicas=0)
+    fleet.run(5)
+    change(fleet, version="a:2", replicas=2)
+    assert move(fleet, "rollback") is None
+
+
+def test_the_rollback_of_a_canary_is_not_repeated_while_that_serves():
+    fleet = deployed(6, 3, drain_s=0)
+    for changes in {"version": "a:2"}, {"version": "a:3", "canary": 1}:
+        change(fleet, **changes)
+        fleet.run(30)
+    assert move(fleet, "rollback") is None and move(fleet, "rollback").cause == "rolling_back"
+
+
+@pytest.mark.parametrize("count", [0, 3])
+def test_a_canary_does_not_bring_back_the_release_that_a_rollback_gave_up(count):
+    fleet = deployed(6, 3, drain_s=0)
+    for changes in {"version": "a:2"}, {"replicas": count}:
+        change(fleet, **changes)
+        fleet.run(30)
+    assert move(fleet, "rollback") is None
+    change(fleet, version="a:3", canary=1, replicas=3)
+    fleet.run(60)
+    assert versions(fleet) == ["a:1", "a:1", "a:3"]

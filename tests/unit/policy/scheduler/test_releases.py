@@ -80,12 +80,14 @@ def test_a_release_that_was_given_up_goes_before_the_good_one(how, gpus):
     assert names(fleet, "a:1") == good
 
 
-def test_min_ready_delays_neither_a_higher_count_nor_a_drain():
+def test_min_ready_does_not_delay_a_higher_count_even_during_a_drain():
     fleet = deployed(8, 1, drain_s=0, min_ready_s=600)
     machine = fleet.running()[0].machine
     change(fleet, replicas=5)
     fleet.submit(commands.SetDuty((machine,), Duty.DRAINING))
     fleet.run(6)
+    assert sum(start.machine != machine for start in fleet.running()) == 5
+    fleet.run(600)
     assert (len(fleet.running()), fleet.catalog.starts_on[machine]) == (5, {})
 
 

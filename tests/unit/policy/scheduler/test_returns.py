@@ -6,6 +6,8 @@ from tests.support.policy.attaching import CHAT, AttachingFleet
 from tests.support.policy.deployments import change, chat
 from tests.support.policy.scheduling import TICK_S, Fleet
 from weightline.records import commands
+from weightline.records.deployments import DeletedDeployments
+from weightline.records.reports import Holding, Phase
 from weightline.records.starts import Start, StartSpec, State
 
 DEAD_AFTER_S = 30
@@ -203,3 +205,24 @@ def test_a_detach_is_not_undone_even_if_the_attach_was_before_a_restore(generati
     heal(fleet)
     fleet.run(20)
     assert adopted(fleet) and not fleet.catalog.attachments and not any(map(fleet.loaded, fleet.held))
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize(("version", "team", "left"), [("a:1", "", 0), ("a:2", "", 2), ("a:1", "ads", 2)])
+def test_a_stop_by_version_reaches_its_lost_servers_and_no_others(size, version, team, left):
+    fleet, _ = cut_off(size=size)
+    fleet.submit(commands.StopStarts(version=version, team=team))
+    fleet.fail_over()
+    heal(fleet)
+    assert len(adopted(fleet)) == left
+
+
+def test_a_stop_by_version_reaches_a_server_that_a_restored_catalog_hears_of_later():
+    fleet = Fleet(1, gpus=2)
+    fleet.publish("a:1", "a:2")
+    fleet.catalog.apply(DeletedDeployments(restored=True))
+    fleet.fail_over()
+    fleet.submit(commands.StopStarts(version="a:1"))
+    found = (Holding(f"s-{n}", 1, StartSpec(f"a:{n}", 1), (n - 1,), Phase.READY) for n in (1, 2))
+    fleet.submit(commands.AdoptServers("m0", tuple(found)))
+    assert [start.state for start in fleet.catalog.starts.values()] == [State.STOPPING, State.RUNNING]

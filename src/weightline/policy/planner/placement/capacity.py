@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL
 from weightline.policy.planner.index.gpus import free_gpus, gpus_of, pick_soundest
-from weightline.policy.planner.index.masks import members
+from weightline.policy.planner.index.masks import members, without
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.needs import Needs
@@ -38,9 +38,9 @@ class Capacity:
             None if size > 1 else self._placer.choose(need._replace(gains={}), self._fleet.registered, now)
         )
         self._index.effort = effort
-        tiers = outlook(self._index, [self._needs.for_rank(need, rank) for rank in range(size)], first, now)
+        tiers = outlook(self._index, ranks := self._needs.of_ranks(need), first, now)
         cramped = Reason(Code.NO_DISK_SPACE, f"too few machines with free GPUs have room for {need.names}")
-        return tiers or filters.refusal(self._fleet, need, size=size) or cramped
+        return tiers or filters.refusal_of_ranks(self._fleet, ranks) or cramped
 
     def fetch_s(self, spec: StartSpec) -> float:
         """How long one machine takes to fetch all that it needs for such a start."""
@@ -56,8 +56,9 @@ class Capacity:
 
     def could_ever_place(self, spec: StartSpec) -> Reason | None:
         """None if it could be placed once machines were ready and empty. Otherwise, why not."""
-        need, size = self._needs.of(spec), spec.machines or 1
-        return need if isinstance(need, Reason) else filters.refusal(self._fleet, need, filters.LASTING, size)
+        if isinstance(need := self._needs.of(spec), Reason):
+            return need
+        return filters.refusal_of_ranks(self._fleet, self._needs.of_ranks(need), filters.LASTING)
 
     def suits(self, spec: StartSpec, machine: str) -> bool:
         """Whether the machine passes the rules that no waiting changes."""
@@ -74,11 +75,15 @@ class Capacity:
     ) -> int:
         """How many starts of this spec the machine could take, once these of its starts had ended.
 
-        With a deployment, it leaves out what others have reserved against that.
+        It counts what the placer does: the free GPUs and those that would give way. With a deployment,
+        it leaves out what others have reserved against that.
         """
         need, host, fleet = self._needs.of(spec), self._fleet.by_name.get(machine), self._fleet
         if isinstance(need, Reason) or host is None:
             return 0
+        ranks = [start.rank for start in leaving if start.member and start.rank < (spec.machines or 1)]
+        if ranks:
+            need = min((self._needs.for_rank(need, rank) for rank in ranks), key=Need.room_bytes)
         ending = Counter(name for start in leaving for name in start.spec.versions)
         pinned = [version for version, starts in host.live.items() if starts > ending[version.name]]
         roomy = fleet.has_room(host, need.versions) or host.has_room(need.versions, pinned)
@@ -86,15 +91,20 @@ class Capacity:
             return 0
         if not need.gpus:
             return MAX_REPLICAS
-        free = host.level or 0
+        free = self._needs.preempting(need._replace(deployment=deployment)).room_on(host)
         if deployment:
             kept = min(free, self._queue.entries[deployment].kept.get(machine, 0))
             free = max(kept, free - self._queue.reserved_on(machine, spec, deployment))
         awaited = sum(host.gpu_users.get(gpu, 0) > 1 for start in leaving for gpu in start.booked_gpus)
         return (free + sum(map(gpus_of, leaving)) - awaited) // need.gpus
 
-    def with_free_gpus(self, gpus: int) -> list[str]:
-        return [self._fleet.hosts[index].name for index in members(self._fleet.with_free_gpus(gpus))]
+    def with_gpus_for(self, spec: StartSpec, deployment: str) -> list[str]:
+        """The machines with enough free GPUs, and then those where enough would give way."""
+        if isinstance(need := self._needs.of(spec, deployment), Reason):
+            return []
+        fleet, free = self._fleet, self._fleet.with_free_gpus(need.gpus)
+        taken = without(filters.with_gpus(fleet, self._needs.preempting(need), need.gpus), free)
+        return [fleet.hosts[index].name for index in (*members(free), *members(taken))]
 
     def has_disk_room(self, spec: StartSpec, machine: str) -> bool:
         need, host = self._needs.of(spec), self._fleet.by_name.get(machine)

@@ -30,6 +30,11 @@ class Need(NamedTuple):
     """If it is to preempt: the machines, by how many GPUs it could take there."""
     near: Mask = 0
     """The racks of its group's other members."""
+    doomed: frozenset[str] = frozenset()
+    """The replicas that those members preempt, while none of them is booked."""
+
+    def room_bytes(self) -> int:
+        return self.version.room_bytes
 
     def room_on(self, host: MachineEntry) -> int:
         """The GPUs there that are free, or that it could take."""
@@ -253,11 +258,23 @@ def refusal(fleet: Fleet, need: Need, rules: Sequence[Rule] = ALL, size: int = 1
             return Reason(rule.code, rule.refusal(fleet, need), rule.cause)
         if size > 1 and (found := _most_together(fleet, need, machines)) < size:
             where = " in one rack" if need.spec.same else ""
+            where += " for its largest parts" if size < (need.spec.machines or 1) else ""
             message = f"a replica needs {size} machines{where}, and only {found} could take it"
             if before != machines:
                 host = _one_of(fleet, before ^ machines)
                 message += f"; for example, {host.name} {rule.objection(host, need)}"
             return Reason(rule.code, message, rule.cause)
+    return None
+
+
+def refusal_of_ranks(fleet: Fleet, needs: Sequence[Need], rules: Sequence[Rule] = ALL) -> Reason | None:
+    """For a whole replica. Each of its parts needs a machine beside those of all that are as large."""
+    ranks = sorted(needs, key=Need.room_bytes)
+    for smaller, need in enumerate(ranks):
+        if smaller and need.room_bytes() == ranks[smaller - 1].room_bytes():
+            continue
+        if reason := refusal(fleet, need, rules, len(ranks) - smaller):
+            return reason
     return None
 
 

@@ -9,17 +9,18 @@ from weightline.policy.planner.index.fleet import Fleet
 from weightline.policy.planner.index.masks import Mask, members, without
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
-from weightline.policy.planner.placement.placer import Placer
-from weightline.policy.planner.placement.soonest import Choice
+from weightline.policy.planner.placement.placer import Assignment, Placer
 
 
 class Grouping:
-    """Nothing is booked until every rank has a machine. Each has its own, so no choice affects another."""
+    """Nothing is booked until every rank has a machine."""
 
     def __init__(self, fleet: Fleet, placer: Placer) -> None:
         self._fleet, self._placer = fleet, placer
 
-    def choose(self, needs: Sequence[Need], survivors: Mapping[int, Mask], now: float) -> list[Choice] | None:
+    def choose(
+        self, needs: Sequence[Need], survivors: Mapping[int, Mask], now: float
+    ) -> list[Assignment] | None:
         """Takes each rank's need, and the machines that ranks had in the group that this one replaces."""
         passing = [filters.passing(self._fleet, need) for need in needs]
         survivors = {
@@ -66,23 +67,55 @@ class Grouping:
 
     def _fill(
         self, needs: Sequence[Need], passing: Sequence[Mask], survivors: Mapping[int, Mask], now: float
-    ) -> list[Choice] | None:
+    ) -> list[Assignment] | None:
         fleet = self._fleet
         wished = {rank: bit for rank, bit in survivors.items() if bit & passing[rank]}
-        if _has_parts(needs):
-            spoken_for = sum(wished.values())
-            others = (rank for rank in range(len(needs)) if rank not in wished)
-            wished |= _match({rank: (needs[rank], without(passing[rank], spoken_for)) for rank in others})
-        chosen: dict[int, Choice] = {}
-        taken = near = 0
+        if not _has_parts(needs):
+            return self._seat(needs, passing, wished, now)
+        # A part's holder is not worth a further loser.
+        free = without(fleet.with_free_gpus(needs[0].gpus), sum(wished.values()))
+        others = (rank for rank in range(len(needs)) if rank not in wished)
+        wished |= self._match(needs, {r: _by_nearness(needs[r], passing[r] & free) for r in others})
+        if spots := self._seat(needs, passing, wished, now):
+            return spots
+        # A small part may have taken the only machine with room for a large one.
+        able = [among & filters.passing(fleet, need) for need, among in zip(needs, passing, strict=True)]
+        wished = self._match(needs, {r: (*_by_nearness(needs[r], each), each) for r, each in enumerate(able)})
+        return self._seat(needs, passing, wished, now) if len(wished) == len(needs) else None
+
+    def _seat(
+        self, needs: Sequence[Need], passing: Sequence[Mask], wished: Mapping[int, Mask], now: float
+    ) -> list[Assignment] | None:
+        """Gives each rank the machine that it wishes for, or else the best that is left."""
+        fleet = self._fleet
+        spots: dict[int, Assignment] = {}
+        taken, near, doomed = 0, 0, frozenset[str]()
         for rank, among in (*wished.items(), *enumerate(passing)):
-            if rank in chosen:
+            if rank in spots:
                 continue
-            need = needs[rank]._replace(possible=without(among, taken), near=near)
+            need = needs[rank]._replace(possible=without(among, taken), near=near, doomed=doomed)
             if choice := self._placer.choose(need, fleet.registered, now):
-                chosen[rank], taken = choice, taken | choice.host.bit
+                spots[rank], taken = self._placer.assignment(need, choice), taken | choice.host.bit
                 near |= fleet.having("rack", choice.host.spec.rack)
-        return [chosen[rank] for rank in range(len(needs))] if len(chosen) == len(needs) else None
+                doomed |= self._placer.losers_at(spots[rank])
+        return [spots[rank] for rank in range(len(needs))] if len(spots) == len(needs) else None
+
+    def _match(self, needs: Sequence[Need], liked: Mapping[int, Sequence[Mask]]) -> dict[int, Mask]:
+        """Gives as many ranks as possible one of the machines that they like, by augmenting paths."""
+        fleet, rank_on = self._fleet, dict[int, int]()
+
+        def seat(rank: int, tried: set[int]) -> bool:
+            for machine in chain(*map(members, liked[rank])):
+                if machine not in tried and fleet.has_room(fleet.hosts[machine], needs[rank].versions):
+                    tried.add(machine)
+                    if machine not in rank_on or seat(rank_on[machine], tried):
+                        rank_on[machine] = rank
+                        return True
+            return False
+
+        for rank in liked:
+            seat(rank, set())
+        return {rank: 1 << machine for machine, rank in rank_on.items()}
 
 
 def _has_parts(needs: Sequence[Need]) -> bool:
@@ -93,22 +126,8 @@ def _holders(need: Need) -> Mask:
     return need.version.at_hand | need.version.incoming | need.version.with_base
 
 
-def _match(ranks: Mapping[int, tuple[Need, Mask]]) -> dict[int, Mask]:
-    """Gives as many ranks as possible a machine that has their part, by augmenting paths."""
-    rank_on: dict[int, int] = {}
-
-    def seat(rank: int, tried: set[int]) -> bool:
-        need, among = ranks[rank]
-        ready = among & need.version.holders & need.version.verified
-        held = among & (need.version.at_hand | need.version.incoming)
-        for machine in chain(*map(members, (ready, held, without(among & _holders(need), held)))):
-            if machine not in tried:
-                tried.add(machine)
-                if machine not in rank_on or seat(rank_on[machine], tried):
-                    rank_on[machine] = rank
-                    return True
-        return False
-
-    for rank in ranks:
-        seat(rank, set())
-    return {rank: 1 << machine for machine, rank in rank_on.items()}
+def _by_nearness(need: Need, among: Mask) -> tuple[Mask, ...]:
+    """The machines that have its part: verified, then at all, and then as a base to rebuild it from."""
+    ready = among & need.version.holders & need.version.verified
+    held = among & (need.version.at_hand | need.version.incoming)
+    return ready, held, without(among & _holders(need), held)

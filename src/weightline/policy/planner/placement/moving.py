@@ -27,27 +27,37 @@ class Moving:
         wish = self._needs.to_move(start, avoid, keeps_rack=bool(start.spec.same))
         if isinstance(wish, Reason):
             return wish
-        for need in self._needs.ways_to_meet(wish, suspects):
+        for need in self._needs.ways_to_meet(wish, suspects, is_whole=False):
             if choice := self._placer.choose(need, self._fleet.registered, now):
                 return self._placer.assignment(need, choice)
         if reason := filters.refusal(self._fleet, need):
             return reason
         raise RuntimeError(f"no machine was chosen for {start.name}, although one passes every rule")
 
-    def place_beside_copies(self, start: Start, now: float, avoid: Collection[str]) -> Assignment | None:
-        """Free GPUs at which a queued start would fetch nothing, so that it need not preempt."""
+    def place_on_free_gpus(
+        self, start: Start, now: float, avoid: Collection[str], within_s: float
+    ) -> Assignment | None:
+        """Where a queued start need not preempt, and would fetch nothing or be ready within that time."""
+        if not self._fleet.with_free_gpus(start.spec.gpus or 0):
+            return None
         if isinstance(need := self._needs.to_move(start, avoid), Reason):
             return None
         holders = reduce(and_, [version.at_hand for version in need.versions], need.possible)
-        choice = self._placer.choose(need._replace(possible=holders), holders, now)
-        return self._placer.assignment(need, choice) if choice else None
+        if choice := self._placer.choose(need._replace(possible=holders), holders, now):
+            return self._placer.assignment(need, choice)
+        choice = self._placer.choose(need, self._fleet.registered, now)
+        return self._placer.assignment(need, choice) if choice and choice.seconds <= within_s else None
 
     def moves(
         self, versions: Iterable[VersionState], now: float, avoid: Callable[[Start], Collection[str]]
     ) -> Moves:
         def need_of(start: Start) -> Need | Reason:
             need = self._needs.to_move(start, avoid(start))
-            return self._needs.preempting(need) if start.awaited_gpus and isinstance(need, Need) else need
+            return (
+                self._needs.as_gentle_as(start, need)
+                if start.awaited_gpus and isinstance(need, Need)
+                else need
+            )
 
         for version in versions:
             yield from self._placer.moves(version, need_of, now)

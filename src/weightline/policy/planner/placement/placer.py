@@ -74,6 +74,7 @@ class Placer:
         """Some of the candidates, and at least one. These preferences outrank a copy."""
         if need.gains:
             candidates = prefer(candidates, self._fleet.with_free_gpus(need.gpus))
+            candidates = prefer(candidates, self._yielding.machines_of(need.doomed))
         candidates = shun(shun(candidates, need.reserved.on_loan), self._fleet.slow_disks)
         return self.spreading.preferred(need, prefer(candidates, need.near))
 
@@ -87,6 +88,10 @@ class Placer:
         gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
         is_ideal = not (seconds or fetch or need.deployment or need.reserved.by_gpus or need.gains)
         return Assignment(host.name, gpus, fetch, why, is_ideal=is_ideal and need.gpus > 0)
+
+    def losers_at(self, spot: Assignment) -> set[str]:
+        """The replicas that would give way to a start there."""
+        return self._yielding.replicas_on(spot.machine, spot.gpus) if spot.preempts else set()
 
     def alike(self, need: Need, last: Assignment, now: float) -> Assignment | None:
         host = self._fleet.by_name[last.machine]

@@ -34,6 +34,7 @@ class Placing:
         deployment: str | None = None,
         suspects: Collection[str] = (),
         survivors: Mapping[int, str] = {},
+        preempts: bool = True,
     ) -> list[Assignment] | Reason:
         """A machine for every rank, or for none. It books nothing: the caller applies the starts.
 
@@ -46,15 +47,15 @@ class Placing:
             wish = wish._replace(
                 near=fleet.mask(survivors.values()) & (wish.version.holders | wish.version.incoming)
             )
-        for need in self._needs.ways_to_meet(wish, suspects):
+        for need in self._needs.ways_to_meet(wish, suspects, size > 1, preempts):
             if size > 1:
-                needs = [self._needs.for_rank(need, rank) for rank in range(size)]
+                needs = self._needs.of_ranks(need)
                 bits = {rank: fleet.mask([machine]) for rank, machine in survivors.items()}
-                if choices := self._grouping.choose(needs, bits, now):
-                    return list(map(self._placer.assignment, needs, choices))
+                if spots := self._grouping.choose(needs, bits, now):
+                    return spots
             elif choice := self._placer.choose(need, fleet.registered, now):
                 return [self._placer.assignment(need, choice)]
-        if reason := filters.refusal(fleet, need, size=size):
+        if reason := filters.refusal_of_ranks(fleet, self._needs.of_ranks(need) if size > 1 else [need]):
             return reason
         if size > 1:
             return Reason(Code.NO_DISK_SPACE, f"too few machines with free GPUs have room for {need.names}")

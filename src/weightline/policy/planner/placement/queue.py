@@ -58,6 +58,16 @@ class Entry:
         return self.lent < self.most_lent
 
     @property
+    def is_partial(self) -> bool:
+        """Whether it awaits too few machines for a group. It then keeps off only lower priorities."""
+        return len(self.awaited) < (self.spec.machines or 1)
+
+    def holds_back(self, other: StartSpec) -> bool:
+        """Whether its awaited GPUs are closed to a start that is behind it."""
+        is_equal = self.spec.priority == other.priority
+        return not (other.gives_way_to(self.spec) or (is_equal and (self.lends or self.is_partial)))
+
+    @property
     def place(self) -> tuple[int, float]:
         return -self.spec.priority, math.inf if self.turn is None else self.turn
 
@@ -137,7 +147,8 @@ class Queue:
         """A booking takes the place of what was kept for it, which frees nothing for others."""
         name, gpus = start.deployment, len(start.booked_gpus)
         for lender in self.reserving.values():
-            if machine in lender.awaited and lender.lends and not start.spec.gives_way_to(lender.spec):
+            is_lent = machine in lender.awaited and lender.lends and not lender.is_partial
+            if is_lent and not start.spec.gives_way_to(lender.spec):
                 lender.lent += gpus
                 self._seen_by.clear()
         if (entry := self.reserving.get(name or "")) and machine in entry.kept:
@@ -223,14 +234,14 @@ def _in_the_way(entry: Entry, machine: str, own: Entry, spec: StartSpec) -> int:
     if entry is own:
         return 0
     kept = WHOLE_MACHINE if machine in entry.disks else entry.kept.get(machine, 0)
-    awaited = 0 if entry.lends and entry.spec.priority == spec.priority else entry.awaited.get(machine, 0)
+    awaited = entry.awaited.get(machine, 0)
     if entry.after_failure and spec.priority > entry.spec.priority - entry.keeps_failing:
         kept = 0
     if own.replaces and machine in entry.long_shots and spec.priority >= entry.spec.priority:
         awaited = 0
     return max(
         kept if kept and not entry.spec.gives_way_to(spec) else 0,
-        awaited if awaited and entry.place < own.place and not spec.gives_way_to(entry.spec) else 0,
+        awaited if awaited and entry.place < own.place and entry.holds_back(spec) else 0,
     )
 
 

@@ -57,8 +57,11 @@ class Spreading:
     def preferred(self, need: Need, candidates: Mask) -> Mask:
         """Some of the candidates, and at least one."""
         if need.deployment and (spreads := self._replicas.get(_release(need.deployment, need.spec))):
-            for spread in spreads:
-                candidates = shun(candidates, spread.with_more_than(spread.total // 2))
+            (by_rack, by_machine), size = spreads, need.spec.machines or 1
+            candidates = shun(candidates, by_rack.with_more_than(by_rack.total // 2))
+            # A machine has at most one member of each group.
+            uncrowded = without(candidates, by_machine.with_more_than(by_machine.total // size // 2))
+            candidates = uncrowded or (by_machine.emptiest(candidates) if size > 1 else candidates)
         if need.gpus == 0:
             fewest = self._gpuless.fewest(candidates)
             holders = candidates & need.version.holders
@@ -69,4 +72,4 @@ class Spreading:
 
 def _release(deployment: str, spec: StartSpec) -> _Release:
     named = (frozenset(each.items()) for each in (spec.params, spec.labels, spec.with_versions))
-    return deployment, spec.version, spec.runtime, spec.gpus, spec.machine, *named
+    return deployment, spec.version, spec.runtime, spec.gpus, spec.machine, spec.machines, *named

@@ -1,8 +1,8 @@
 """The GPUs that preemptible starts hold, and which of them a higher priority should take."""
 
-from bisect import bisect_left
+import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from weightline.policy.planner.index.entities import MachineEntry
@@ -14,7 +14,7 @@ from weightline.policy.state import CatalogState
 from weightline.records.levels import SITES_LEVEL
 from weightline.records.starts import LEFTOVER_CAUSES, Start, State
 
-_REMEMBERED_PRIORITIES = 16
+_REMEMBERED_PRIORITIES = 32
 _CHEAPEST_FIRST = (State.STOPPING, State.QUEUED, State.PLACED, State.RUNNING)
 
 
@@ -23,6 +23,12 @@ class _Offer(NamedTuple):
     """For each GPU that could be taken, the priority that must be exceeded. In rising order."""
     least_loss: int = 0
     """The GPUs of the smallest replica that holds one of them."""
+    doomed: tuple[int, ...] = ()
+    """Those of `priorities` whose starts have to go anyway."""
+
+    def gain(self, priority: int, ceiling: float) -> int:
+        below = sum(each < priority and each <= ceiling for each in self.priorities)
+        return below + sum(ceiling < each < priority for each in self.doomed)
 
 
 class Yielding:
@@ -32,7 +38,7 @@ class Yielding:
         self._state, self._fleet = state, fleet
         self._offers: dict[MachineEntry, _Offer] = {}
         self._stale: dict[MachineEntry, None] = {}
-        self._gains: dict[int, dict[int, Mask]] = {}
+        self._gains: dict[tuple[int, float], dict[int, Mask]] = {}
         self._by_priority: dict[int, Mask] = {}
         self._by_loss: dict[int, Mask] = {}
         self._doomed: Mask = 0
@@ -49,18 +55,33 @@ class Yielding:
             if len(self._stale) > EFFORT_PER_CALL:
                 self.refresh()
 
-    def gains(self, priority: int) -> Mapping[int, Mask]:
-        """The machines, by how many GPUs a start of this priority could take there."""
+    def gains(self, priority: int, ceiling: float = math.inf) -> Mapping[int, Mask]:
+        """The machines, by how many GPUs a start of this priority could take there.
+
+        Above the priority `ceiling`, it takes only those of starts that have to go anyway.
+        """
         self.refresh()
         if not self._offers:
             return {}
-        if priority not in self._gains:
+        if (key := (priority, ceiling)) not in self._gains:
             if len(self._gains) >= _REMEMBERED_PRIORITIES:
                 del self._gains[next(iter(self._gains))]
-            gains = self._gains[priority] = {}
+            gains = self._gains[key] = {}
             for host, offer in self._offers.items():
-                _toggle(gains, bisect_left(offer.priorities, priority), host.bit)
-        return {gpus: machines for gpus, machines in self._gains[priority].items() if gpus}
+                _toggle(gains, offer.gain(*key), host.bit)
+        return {gpus: machines for gpus, machines in self._gains[key].items() if gpus}
+
+    def ceilings(self, priority: int) -> list[float]:
+        """Those that spare some of the starts which this priority could preempt, lowest first."""
+        return [-math.inf, *sorted(level for level in self._by_priority if level < priority)][:-1]
+
+    def replicas_on(self, machine: str, gpus: Collection[int]) -> set[str]:
+        starts = self._state.starts_on[machine].values()
+        return {start.replica_id for start in starts if any(gpu in gpus for gpu in start.booked_gpus)}
+
+    def machines_of(self, replicas: Collection[str]) -> Mask:
+        live = filter(None, map(self._state.starts.get, replicas))
+        return self._fleet.mask(machine for replica in live for machine in replica.machines)
 
     def cheapest(self, need: Need, candidates: Mask) -> Mask:
         """Those where nobody more has to go, or else the lowest priorities, and then the least work."""
@@ -96,7 +117,9 @@ class Yielding:
 
         everybody = {start.name: start for starts in takeable.values() for start in starts}
         # The oldest of equals is spared first, as it has done the most work.
-        losers = sorted(sorted(everybody.values(), key=lambda s: s.name), key=self._worth, reverse=True)
+        losers = sorted(
+            sorted(everybody.values(), key=lambda s: s.name), key=lambda s: self._worth(s, need), reverse=True
+        )
         for spared in list(losers):
             if len(freed_by(rest := [start for start in losers if start is not spared])) >= need.gpus:
                 losers = rest
@@ -116,20 +139,23 @@ class Yielding:
         while self._stale:
             host = self._stale.popitem()[0]
             users = self._users(host).values()
+            firsts = {starts[0].name: starts[0] for starts in users}
+            doomed = {name for name, start in firsts.items() if self._is_doomed(start)}
             new = _Offer(
                 tuple(sorted(max(start.spec.priority for start in starts) for starts in users)),
                 min((_loss(start) for starts in users for start in starts), default=0),
+                tuple(each[0].spec.priority for each in users if not each[1:] and each[0].name in doomed),
             )
             for offer in filter(lambda each: each.priorities, (self._offers.pop(host, _Offer()), new)):
-                for priority, gains in self._gains.items():
-                    _toggle(gains, bisect_left(offer.priorities, priority), host.bit)
+                for key, gains in self._gains.items():
+                    _toggle(gains, offer.gain(*key), host.bit)
                 for priority in set(offer.priorities):
                     _toggle(self._by_priority, priority, host.bit)
                 _toggle(self._by_loss, offer.least_loss, host.bit)
             if new.priorities:
                 self._offers[host] = new
             self._doomed = without(self._doomed, host.bit)
-            if any(map(self._is_doomed, {starts[0].name: starts[0] for starts in users}.values())):
+            if doomed:
                 self._doomed |= host.bit
 
     def _users(self, host: MachineEntry) -> dict[int, list[Start]]:
@@ -156,9 +182,9 @@ class Yielding:
     def _is_doomed(self, start: Start) -> bool:
         return start.state is State.STOPPING or bool(self._state.winners_over(start))
 
-    def _worth(self, start: Start) -> tuple[int, ...]:
+    def _worth(self, start: Start, need: Need) -> tuple[int, ...]:
         return (
-            not self._is_doomed(start),
+            not (start.replica_id in need.doomed or self._is_doomed(start)),
             start.spec.priority,
             _CHEAPEST_FIRST.index(start.state),
             _loss(start),

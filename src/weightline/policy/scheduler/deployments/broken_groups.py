@@ -21,11 +21,14 @@ class BrokenGroups:
         self._spares: dict[str, str] = {}
         """For each silent member, the machine that is to take its rank."""
         self._since: dict[str, tuple[float, StartSpec]] = {}
+        self._written_off: set[str] = set()
+        """The failed groups of which only members that are out of reach are left."""
         self.vacated: list[dict[int, str]] = []
         """The machines of those that have ended and are yet to be replaced, by rank and newest first."""
 
     def ended(self, replica: Start) -> None:
-        self.vacated = [dict(enumerate(replica.machines)), *self.vacated[: VACATED_REMEMBERED - 1]]
+        if replica.name not in self._written_off:
+            self.vacated = [dict(enumerate(replica.machines)), *self.vacated[: VACATED_REMEMBERED - 1]]
 
     def offer(self, machines: list[str], keeps_earlier: bool) -> None:
         """Adds the machines for replacements of one machine each. An offer lasts for one pass."""
@@ -43,10 +46,16 @@ class BrokenGroups:
                 census.stop(start, census.absent)
         elif silent:
             self._make_room(census, outgoing, silent)
-        now_s = self._cache.working_s
+        now_s, leaving = self._cache.working_s, {start.name for start in census.leaving}
+        failed = [s for s in census.stopping if s.group and s.group.fate is State.FAILED]
+        failed = [start for start in failed if start.name not in leaving]
+        for start in failed:
+            self.ended(start)
+        self._written_off = {start.name for start in failed}
         self._since = {
             s.name: (now_s, s.spec) if s.stop_at else self._since.get(s.name, (now_s, s.spec))
             for s in self._ending(census)
+            if s.name not in self._written_off
         }
 
     def _make_room(self, census: Census, outgoing: OutgoingGroups, silent: list[Start]) -> None:
@@ -85,6 +94,7 @@ class BrokenGroups:
         state, is_silent, before = self._cache.state, self._liveness.is_silent, self._spares
         self._spares = {}
         groups = [start for start in (*census.current, *census.absent, *self._ending(census)) if start.group]
+        groups = [start for start in groups if start.name not in self._written_off]
         troubled = [] if self._liveness.suspects_itself else [s for s in groups if s.placed_at and s.reason]
         going = [
             each for start in troubled for each in state.bookings(start) if is_silent(each.machine or "")

@@ -7,6 +7,7 @@ from operator import countOf
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.plan import Plan
+from weightline.policy.state import CatalogState
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
@@ -37,6 +38,16 @@ def is_out_of_reach(deployment: Deployment, start: Start, trouble: Reason | None
     return lasting or start.name in deployment.stuck
 
 
+def is_drained(state: CatalogState, start: Start) -> bool:
+    """Whether a drain must replace it. In a drain, a queued start moves away and a pin stays."""
+    if start.group:
+        return any(is_drained(state, each) for each in state.bookings(start))
+    machine = state.machines.get(start.machine or "")
+    if machine is None or machine.duty is not Duty.DRAINING or start.state is State.QUEUED:
+        return False
+    return not start.serves_an_outside_server(machine.spec.default_runtime)
+
+
 class Census:
     """Each live replica is in exactly one of `current`, `old`, `absent`, `stranded` and `stopping`."""
 
@@ -47,7 +58,7 @@ class Census:
         self.old: list[Start] = []
         """Of another release, or one that must go."""
         self.absent: list[Start] = []
-        """It no longer counts, since it is stuck or its machine has long been silent."""
+        """It no longer counts, since it is stuck or giving way, or its machine has long been silent."""
         self.stranded: list[Start] = []
         """Queued with no machine, or on one that has long been silent, because there is no other room."""
         self.stopping: list[Start] = []
@@ -69,7 +80,7 @@ class Census:
                 self.stopping.append(start)
             elif self._is_away(start):
                 (self.stranded if start.state is State.QUEUED else self.absent).append(start)
-            elif start.name in deployment.stuck:
+            elif start.name in deployment.stuck or start.yields_to:
                 self.absent.append(start)
             else:
                 (self.current if self._is_wanted(start) else self.old).append(start)
@@ -118,13 +129,7 @@ class Census:
         return holds_count and start.state is not State.QUEUED and start.name not in self._guessed
 
     def is_drained(self, start: Start) -> bool:
-        """Whether a drain must replace it. In a drain, a queued start moves away and a pin stays."""
-        if start.group:
-            return any(map(self.is_drained, self._cache.state.bookings(start)))
-        machine = self._cache.state.machines.get(start.machine or "")
-        if machine is None or machine.duty is not Duty.DRAINING or start.state is State.QUEUED:
-            return False
-        return not start.serves_an_outside_server(machine.spec.default_runtime)
+        return is_drained(self._cache.state, start)
 
     def has_deadline(self, start: Start) -> bool:
         """Whether it will be stopped even if nothing has replaced it."""
@@ -195,12 +200,15 @@ class Census:
         """How many replicas `max_surge` allows to be added. Outside a roll, draining ones do not count.
 
         Nor do those with a deadline, so that all their replacements begin at once.
+        Up to the count, nor do those that a lower count has shed.
         """
         old, leaving = self.old, [] if after_drains else self.leaving
         if self._with_deadline:
             old, leaving = ([s for s in each if not self.has_deadline(s)] for each in (old, leaving))
         rolling = stands_in or old or any(start.spec != self.plan.new for start in leaving)
-        return self._deployment.most_replicas - len(self.current) - len(old) - len(leaving) * bool(rolling)
+        deployment, live = self._deployment, len(self.current) + len(old)
+        room = deployment.most_replicas - live - len(leaving) * bool(rolling)
+        return max(room, min(room + deployment.shed, deployment.replicas - live))
 
     @property
     def new_serves(self) -> bool:
@@ -244,12 +252,14 @@ class Census:
         in_rack: Counter[str | None] = Counter()
         worth = {}
         for start in sorted(self.current, key=lambda start: (self.condition(start), start.name)):
-            first = start.group.seats[0].machine if start.group else start.machine
-            machine = self._cache.state.machines.get(first or "")
-            rack = machine.spec.rack if machine else None
-            crowds = on_machine[first] >= share, in_rack[rack] >= share
-            on_machine[first] += 1
-            in_rack[rack] += 1
+            machines = filter(None, map(self._cache.state.machines.get, start.machines))
+            racks = {machine.spec.rack for machine in machines}
+            crowds = (
+                any(on_machine[name] >= share for name in start.machines),
+                any(in_rack[rack] >= share for rack in racks),
+            )
+            on_machine.update(start.machines)
+            in_rack.update(racks)
             # Of unreachable ones, only the catalog's last word is known.
             doubts = start.state is not State.RUNNING, start.reason is not None
             outdated = start.name in self._health.outdated

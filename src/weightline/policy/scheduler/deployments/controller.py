@@ -2,6 +2,7 @@
 
 from collections.abc import Container, Iterable, Iterator
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from weightline.policy.scheduler import deletions
@@ -17,7 +18,7 @@ from weightline.policy.scheduler.liveness import REPLACE_WITHIN_S
 from weightline.records.attachments import Target
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
-from weightline.records.deployments import Deployment, Desired
+from weightline.records.deployments import Deployment, Desired, Given
 from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import LEFTOVER_CAUSES, Start, State
@@ -26,6 +27,7 @@ from weightline.records.versions import Version
 
 WORK_A_STEP, WORK_A_PASS = 20_000, 20
 """In replicas looked at. A step that outlasts the standbys' patience costs the leader its term."""
+_DEFECT = Reason(Code.INTERNAL, "the scheduler fails on it, so its replicas are left as they are for now")
 _SPARES = ""
 """Stands for a deployment in `_warming`."""
 
@@ -72,16 +74,18 @@ class Deployments:
 
     def set(self, command: SetDeployment) -> None:
         name, canary, reload = command.name, command.canary, command.reload
-        known = self._cache.state.deployments.get(name)
+        known, given = self._cache.state.deployments.get(name), Given.in_spec(command.spec)
         desired.check_etag(known, name, command.if_match)
-        # A program that knows nothing of canaries or reloads ends neither by sending back what it has read.
-        if known and (known.canary or known.reload) and not known.stale:
-            spec = self._context.starts.resolve(command.spec).ranked_as(known.spec)
-            if spec == known.spec:
-                canary, reload = canary or known.canary, reload or known.reload
-        asked = Desired(name, command.spec, command.replicas, command.limits, self._cache.now, canary, reload)
-        given = [field for field in ("canary", "reload") if getattr(command, field)]
-        self._set(asked, command, (*naming.OF_COUNT, *naming.OF_SPEC, *given))
+        # A program that sends back what it has read fixes no default, and ends no canary or reload.
+        if known and not known.stale and desired.is_present(self._cache, known, command.spec):
+            canary = known.canary if canary is UNSET else canary
+            reload = known.reload if reload is UNSET else reload
+            same = given.same if known.spec.same else given.same or known.given.same
+            given = Given(given.gpus and known.given.gpus, given.machines and known.given.machines, same)
+        asked = Desired(name, command.spec, command.replicas, command.limits, self._cache.now)
+        asked = replace(asked, canary=canary or None, reload=bool(reload), given=given)
+        named = [field for field in ("canary", "reload") if getattr(command, field) is not UNSET]
+        self._set(asked, command, (*naming.OF_COUNT, *naming.OF_SPEC, *named))
 
     def change(self, command: ChangeDeployment) -> None:
         name = command.name
@@ -152,7 +156,7 @@ class Deployments:
             if len(state.starts) >= most_starts or name not in chosen:
                 deferred.append(name)
             elif known := state.deployments.get(name):
-                self._advance(known)
+                self._attend(known)
         deferred += [name for name in due if name in self._rollouts and self._rollouts[name].unfinished]
         # What was just written needs no second look until something else changes or time passes.
         self._due = dict.fromkeys(filter({*deferred}.__contains__, due))
@@ -172,6 +176,14 @@ class Deployments:
             if any(version in changed for spec in specs for version in spec.versions):
                 self._due[known.name] = None
 
+    def _attend(self, known: Deployment) -> None:
+        """One that is set aside keeps its replicas, but no room."""
+        if not self._cache.defects.attend("deployment", known.name, self._advance, known):
+            self._queue.keep(known.name, {}, ())
+            self._context.planner.wait_for_room(known.name, None)
+            aside = Room(self._context, replace(known, reason=_DEFECT)).recorded(False, False)
+            desired.write(self._cache, aside)
+
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
         deployment = self._without_retired_fallback(self._with_stuck(known))
@@ -179,10 +191,12 @@ class Deployments:
             deployment = replace(deployment, why_halted=deployment.reason)  # As 0.5.0 stored it.
         if deployment.restored:
             deployment = restoring.reviewed(self._context, deployment)
+        if deployment.unknown_since:
+            deployment = replace(deployment, granted=self._quotas.granted(deployment), unknown_since=0.0)
         before, rollout = set(replicas), self._rollout(deployment)
         warmed = rollout.to_warm
         rollout.broken.offer(self._context.spares.take(name), rollout.unfinished)
-        deployment = self._pass_within_quota(rollout, replace(deployment, unknown_since=0.0))
+        deployment = self._pass_within_quota(rollout, deployment)
         started = [each for each in replicas if each not in before]
         if deployment.restored:
             deployment = replace(deployment, guessed=(*deployment.guessed, *started))
@@ -256,6 +270,8 @@ class Deployments:
         if not deployment.restored or {"priority", "preemptible"} & {*deployment.named}:
             ranking.rank_replicas(cache, deployment)
         desired.write(cache, deployment)
+        if moves:
+            cache.defects.retry("deployment", name)
         if deployment.unknown_since:
             return  # A replica that the backup shows as loading may be serving by now.
         if known and known.spec != spec and not self._context.planner.could_ever_place(spec):

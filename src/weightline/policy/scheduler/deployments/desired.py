@@ -11,6 +11,7 @@ from weightline.records.deployments import (
     Deployment,
     DeploymentChanges,
     Desired,
+    Given,
     Release,
 )
 from weightline.records.levels import LEVEL, SITES_LEVEL, require_format
@@ -44,7 +45,12 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
         if (previous := known.previous_release) is None:
             message = f"the deployment {known.name} has no earlier release that has served"
             raise WeightlineError(Code.CONFLICT, message, "no_previous_release")
-        return replace(known.desired, spec=previous, canary=None)
+        given = Given(
+            known.given.gpus and previous.gpus == known.spec.gpus,
+            known.given.machines and previous.machines == known.spec.machines,
+            known.given.same if previous.same == known.spec.same else previous.same,
+        )
+        return replace(known.desired, spec=previous, canary=None, given=given)
     if command.move == "promote":
         if known.canary is None:
             message = f"the deployment {known.name} has no canary to promote"
@@ -63,6 +69,13 @@ def changed(cache: SchedulerCache, known: Deployment, changes: DeploymentChanges
     if saved := cache.state.versions.get(known.spec.version):
         return changes.applied_to(known.desired, saved.gpus, saved.terms.machines)
     return changes.applied_to(known.desired, None)
+
+
+def is_present(cache: SchedulerCache, known: Deployment, spec: StartSpec) -> bool:
+    """Whether a spec, as it was asked for, is the release that the deployment has."""
+    if saved := cache.state.versions.get(spec.version):
+        spec = spec.with_defaults(saved.gpus, saved.terms.machines)
+    return spec.ranked_as(known.spec) == known.spec
 
 
 def release_unknown(known: Deployment) -> WeightlineError:
@@ -115,10 +128,23 @@ def updated(cache: SchedulerCache, known: Deployment | None, asked: Desired) -> 
     else:
         if asked.replicas > known.replicas:
             refuse_if_retired(cache, known.target)
-        if replace(asked, updated_at=known.updated_at) == known.desired:
-            asked = known.desired
+        if replace(asked, updated_at=known.updated_at, given=known.given) == known.desired:
+            asked = replace(asked, updated_at=known.updated_at)
         deployment = replace(known, **asdict(asked), standing=min(asked.replicas, known.standing))
+        if known.replicas and not asked.replicas:
+            deployment = _emptied(cache, deployment)
+    if known:
+        deployment = replace(deployment, shed=known.shed + max(0, known.replicas - asked.replicas))
     return deployment
+
+
+def _emptied(cache: SchedulerCache, deployment: Deployment) -> Deployment:
+    """Records which release served, while there are still replicas to tell that by."""
+    if deployment.restored or (good := _good_release(cache, deployment)) == deployment.last_good:
+        return deployment
+    if good == deployment.spec:
+        return deployment.having_served
+    return replace(deployment, last_good=good, previous=None)
 
 
 def _first(cache: SchedulerCache, fresh: Deployment) -> Deployment:
@@ -160,7 +186,7 @@ def _running(cache: SchedulerCache, known: Deployment) -> list[Start]:
 
 
 def _is_rolling(cache: SchedulerCache, known: Deployment) -> bool:
-    return known.last_good != known.spec and any(each.spec != known.spec for each in _running(cache, known))
+    return any(each.spec != known.spec for each in _running(cache, known))
 
 
 def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
@@ -172,6 +198,8 @@ def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
         and not cache.retirement(known.previous)
     ):
         return known.previous
+    if known.rolled_back and not (known.canary or known.needs_operator or looping):
+        return known.spec  # The release before it has been given up, even if it still serves.
     running = [start.spec for start in _running(cache, known)]
     serves_alone = running and all(spec == known.spec for spec in running)
     if serves_alone and known.has_served and not (known.canary or known.halted or looping):

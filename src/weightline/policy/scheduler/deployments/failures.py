@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
 from weightline.policy.scheduler.deployments.context import Context
@@ -76,6 +77,7 @@ class Failures:
         """When the latest rounds of failures began."""
         self._displace_after_s, self._last_tried_s = DISPLACE_AFTER_S, cache.working_s
         self._good_could_not_start_s = math.inf
+        self._given_up = ""
         self.good_failed_too = False
         """Since the last retry, and wherever the halted release has. Nothing then speaks against that."""
 
@@ -91,8 +93,25 @@ class Failures:
     def is_paused(self, spec: StartSpec) -> bool:
         return self._cache.working_s < (self.of_new if spec == self._spec else self.of_stand_ins).until_s
 
+    def give_up(self, replica: Start) -> None:
+        """Fails a queued replica that has nowhere to go. That is not held against its release."""
+        self._given_up, members = replica.name, self._cache.state.bookings(replica)
+        is_silent = self._context.liveness.is_silent
+        if culprit := next((each for each in members if is_silent(each.machine or "")), None):
+            message = f"machine {culprit.machine} stopped answering, and no other has room"
+            reason = Reason(Code.MACHINE_SILENT, message)
+        else:
+            reason = (culprit := members[0]).reason or Reason(Code.NO_CAPACITY, "no machine has room for it")
+        self._cache.end(culprit, State.FAILED, reason)
+        if replica.group:
+            for member in self._cache.state.bookings(replica):
+                self._cache.end(member, State.STOPPED, None)
+            roster.refresh(self._cache, replica.name)
+
     def record(self, deployment: Deployment, start: Start) -> Deployment:
         """The deployment after this replica of it has failed."""
+        if start.name == self._given_up:
+            return deployment
         if start.group:
             seat = start.group.seats[start.group.culprit]
             start = replace(start, machine=seat.machine, incarnation=seat.incarnation)
@@ -173,9 +192,7 @@ class Failures:
             census.current
         ):
             return replace(deployment, last_good=spec, previous=None, unsound=())
-        return replace(
-            deployment, last_good=spec, previous=None if deployment.rolled_back else deployment.fallback
-        )
+        return deployment.having_served
 
     def _is_fault_of_machine(self, start: Start, reason: Reason) -> bool:
         """A server that ends across a restart of its agent was most likely ended with that agent."""

@@ -1,7 +1,7 @@
 """How many replicas of several machines the whole fleet could take, once some that run have ended."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from weightline.policy.scheduler.deployments.outgoing import Lack
 from weightline.policy.scheduler.deployments.room import Room, by_machine
@@ -37,6 +37,21 @@ class GroupRoom:
         gain = self.fitting - before
         self._set(as_they_were)
         return gain
+
+    def cheapest_first(self, replicas: Collection[Start]) -> list[Start]:
+        """Those on one machine together, from the machine that gains a slot by the fewest stops."""
+        spec, batches = self._lack.spec, []
+        for name, starts in self._by_machine(replicas).items():
+            starts.sort(key=lambda start: -len(start.booked_gpus))
+            had = self._slots.get(name, 0)
+            for count in range(1, len(starts) + 1):
+                if self._room.slots(spec, name, self._freed[name] + starts[:count]) > had:
+                    batches.append((had, count, [start.replica_id for start in starts[:count]]))
+                    break
+        self.questions += len(replicas)
+        by_name = {replica.name: replica for replica in replicas}
+        first = (name for _, _, names in sorted(batches) for name in names)
+        return [by_name[name] for name in dict.fromkeys((*first, *by_name))]
 
     def _by_machine(self, replicas: Iterable[Start]) -> dict[str, list[Start]]:
         return by_machine(each for replica in replicas for each in self._state.bookings(replica))

@@ -43,6 +43,10 @@ class Outgoing:
         groups = by_machine(self._census.leaving).items() if lack.count > 0 else ()
         return {name: group for name, group in groups if self._gain(lack, name, [], group)}
 
+    def in_the_way(self, lack: Lack, stopping: list[Start]) -> list[Start]:
+        """The first of these replicas, as far as the lacking ones could use their GPUs."""
+        return [each for each in stopping if self._gain(lack, each.machine or "", [], [each])][: lack.count]
+
     def to_warm(self, replicas: list[Start]) -> dict[str, list[str]]:
         """By copy, the machines of these replicas that should fetch it ahead of the roll."""
         machines: dict[str, list[str]] = {}

@@ -24,12 +24,20 @@ class OutgoingGroups(Outgoing):
         self._free: list[tuple[StartSpec, dict[str, int]]] = []
 
     def clearing(self, lack: Lack) -> dict[str, list[Start]]:
-        """A replica is listed under its first machine. Its other machines have empty lists."""
+        """A replica is listed under its first machine. The others, and those claimed, have empty lists."""
         leaving, found = self._census.leaving, defaultdict[str, list[Start]](list)
         for start in leaving if lack.count > 0 and self.room_after(lack).gain(leaving) else ():
             for rank, machine in enumerate(start.machines):
                 found[machine] += [] if rank else [start]
-        return dict(found)
+        return {name: [] for name in self._room.claimed} | found if found else {}
+
+    def in_the_way(self, lack: Lack, stopping: list[Start]) -> list[Start]:
+        if not stopping:
+            return []
+        room, left = self.room_after(lack), {start.name: start for start in stopping}
+        while room.fitting < lack.count and (found := self.fewest(room, left.values(), len(left))):
+            room.count_on([left.pop(start.name) for start in found])
+        return [start for start in stopping if start.name not in left]
 
     def could_make_room(self, lack: Lack, budget: int) -> bool:
         """GPUs that have just been freed add nothing to a further stop, since a stand-in takes them first."""
@@ -45,7 +53,7 @@ class OutgoingGroups(Outgoing):
         for known, slots in self._free:
             if known == spec:
                 return slots
-        roomy = self._context.planner.with_free_gpus(spec.gpus or 0)
+        roomy = self._room.machines_for(spec)
         self._free.append((spec, slots := {name: self._room.slots(spec, name, ()) for name in roomy}))
         return slots
 
@@ -100,10 +108,10 @@ class OutgoingGroups(Outgoing):
         if most <= 0 or room.questions > QUESTIONS_A_PASS:
             return []
         machines = self._context.cache.state.machines
-        by_rack = defaultdict(list)
+        if alone := next((start for start in candidates if room.gain([start])), None):
+            return [alone]
+        by_rack, candidates = defaultdict(list), room.cheapest_first(candidates)
         for start in candidates:
-            if room.gain([start]):
-                return [start]
             for rack in {machines[name].spec.rack: None for name in start.machines if name in machines}:
                 by_rack[rack].append(start)
         return next(

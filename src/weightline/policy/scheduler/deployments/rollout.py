@@ -4,10 +4,11 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
 
 1. Availability. No serving replica is stopped if that leaves fewer than `replicas - max_unavailable` serving.
    Fewer than `replicas` are left only to make room for a new one, or to drain a machine.
-   In a roll, a new replica counts only once it has served for `min_ready_s`.
+   Its files must be sure to be had. In a roll or a drain it counts once it has served for `min_ready_s`.
 2. Silence. A replica on a machine that does not answer counts as neither serving nor failed. It is stopped
    only when the count is met without it. A group also goes if that gives its replacement room.
 3. Surge. No replica is added beyond `replicas + max_surge`, leaving aside those that are silent or stuck.
+   Those that drain because the count fell, or for a higher priority, keep no loss from being replaced.
 4. Count. While a new release cannot be placed, has yet to serve or is halted, the last good one stands in.
 5. Retirement. No replica of a retired version is started, and no roll goes back to one.
 6. Drain. A running replica gets its `drain_s`. Only a count that comes back may shorten a long one.
@@ -21,6 +22,7 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
 Nothing here reads the wall clock. What is kept in memory only delays things, so a new leader does without it.
 """
 
+import dataclasses
 import math
 from collections.abc import Collection, Iterable
 
@@ -28,7 +30,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.broken_groups import BrokenGroups
-from weightline.policy.scheduler.deployments.census import Census, Condition
+from weightline.policy.scheduler.deployments.census import Census, Condition, is_drained
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.explaining import reason_for
 from weightline.policy.scheduler.deployments.failures import Failures, fewest_first
@@ -37,6 +39,7 @@ from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGrou
 from weightline.policy.scheduler.deployments.plan import plan_for
 from weightline.policy.scheduler.deployments.reloading import Reloading
 from weightline.policy.scheduler.deployments.room import Room, by_machine
+from weightline.policy.scheduler.deployments.supply import Supply
 from weightline.records.deployments import UNPLACEABLE, Deployment
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
@@ -70,8 +73,9 @@ class Rollout:
         self._context, self._cache, self._ages = context, context.cache, ages
         self._warming_since_s, self._warming_for = context.cache.working_s, deployment.canary
         self._scaled_down: dict[str, int] = {}
-        """The count for which each surplus replica was stopped, until it has gone."""
+        """The lower count for which a replica was stopped, until it has gone."""
         self.broken = BrokenGroups(context)
+        self._supply = Supply(context)
         self._has_displaced = False
 
     def advance(self, deployment: Deployment) -> Deployment:
@@ -86,7 +90,8 @@ class Rollout:
         census = self._census
         for start in list(census.stranded):
             # Asking again for its replacement gives the deployment a reason, and its turn for room.
-            census.stop(start, census.stranded)
+            census.stranded.remove(start)
+            self.failures.give_up(start)
         if isinstance(self._outgoing, OutgoingGroups):
             self.broken.review(census, self._outgoing)
         reloading = Reloading(self._context, self._deployment, census)
@@ -109,9 +114,13 @@ class Rollout:
         context, now_s = self._context, self._cache.working_s
         self._bar_to_retry = self._lasting_refusal(deployment.spec) if deployment.halted else None
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
-        plan = self._plan = plan_for(
+        plan = plan_for(
             deployment, replicas, self._bar_to_retry is None, self.failures.may_displace(deployment)
         )
+        ready_s = deployment.limits.min_ready_s or 0.0
+        if ready_s > plan.ready_s and any(is_drained(self._cache.state, start) for start in replicas):
+            plan = dataclasses.replace(plan, ready_s=ready_s)
+        self._plan = plan
         census = self._census = Census(context, self._ages, deployment, plan)
         running_old = sum(start.state is State.RUNNING for start in (*census.old, *census.absent))
         self._deployment = replace(
@@ -156,7 +165,8 @@ class Rollout:
                 surplus.remove(start)
                 census.current.append(start)
             for start in list(surplus):
-                self._scaled_down[start.name] = self._deployment.replicas
+                if len(self._scaled_down) < self._deployment.shed:
+                    self._scaled_down[start.name] = self._deployment.replicas
                 census.stop(start, surplus)
 
     def _stop_replaced(self) -> None:
@@ -303,9 +313,9 @@ class Rollout:
             spot = context.starts.find_spot(spec, never, name)
             return spot if isinstance(spot, Reason) else None
         most = STARTS_PER_STEP // (spec.machines or 1)
-        for avoid in (*filter(None, ranks), ()):
+        for avoid, preempts in self._tries(spec, ranks):
             admitted, refusal = context.starts.admit(
-                spec, min(count, most), name, [*avoid, *never], self.broken.vacated
+                spec, min(count, most), name, [*avoid, *never], self.broken.vacated, preempts
             )
             # A group that is rebuilt around its survivors shows no demand for further copies.
             added = len(admitted) - len(self.broken.vacated)
@@ -318,12 +328,21 @@ class Rollout:
                 break
         return refusal
 
+    def _tries(self, spec: StartSpec, ranks: Iterable[list[str]]) -> list[tuple[list[str], bool]]:
+        """What to avoid, and whether to preempt. Free GPUs go first, unless it keeps failing there."""
+        if not (tries := [*filter(None, ranks), []])[1:]:
+            return [([], True)]
+        failed_on = self._deployment.failed_on if spec == self.spec else self.failures.stand_ins_failed_on
+        worn = [name for name, count in failed_on.items() if count > 1]
+        return [([*avoid, *worn], False) for avoid in tries] + [(avoid, True) for avoid in tries]
+
     # Making room
 
     def _make_room(self, refusal: Reason | None) -> None:
         """Stops replicas within `max_unavailable`, but only where that lets a lacking one start."""
         census, plan = self._census, self._plan
-        if census.missing > 0 and self._presses and not self._paused and _is_placeable(refusal):
+        lacks = census.missing > 0 and self._presses and not self._paused and _is_placeable(refusal)
+        if lacks and self._supply.is_sure(plan.new, census):
             if refusal:
                 self._shorten_drains(census.missing)
             lack = Lack(plan.new, census.missing, self._shunned)
@@ -338,7 +357,7 @@ class Rollout:
             lack, above_kept = Lack(plan.new, census.missing, self._shunned), len(census.old) - plan.kept
             self._dip(lack, census.serving_old, min(self._budget, above_kept + plan.lent), refusal)
             self._has_displaced |= plan.lent > 0 and len(census.old) - plan.kept < above_kept
-        if (good := self._stand_in) and self._lacking_stand_ins > 0:
+        if (good := self._stand_in) and self._lacking_stand_ins > 0 and not self._supply.hindrance(good):
             goes = census.must_go if len(census.staying_old) < plan.kept else census.is_drained
             candidates = list(filter(goes, census.serving_old))
             self._dip(Lack(good, self._lacking_stand_ins), candidates, self._budget, self._stand_in_refusal)
@@ -373,7 +392,8 @@ class Rollout:
         scaled_down = [
             start for start in self._census.leaving if self._scaled_down.get(start.name, count) < count
         ]
-        for start in sorted(scaled_down, key=drains.remaining_s)[:most]:
+        scaled_down.sort(key=drains.remaining_s)
+        for start in self._outgoing.in_the_way(Lack(self._plan.new, most, self._shunned), scaled_down):
             if drains.remaining_s(start) > LONG_DRAIN_S and drains.elapsed_s(start) >= LEAST_DRAIN_S:
                 drains.end(start)
 
@@ -427,8 +447,12 @@ class Rollout:
         if not plan.is_retry:
             pause = _PAUSED if self._paused and census.missing > 0 else None
             failure = self.failures.of_new.reason or failure or pause
+        is_held = census.missing > 0 and census.old and not plan.is_retry and _is_placeable(refusal)
+        if is_held and (unsupplied := self._supply.hindrance(plan.new)):
+            refusal, failure = None, failure or unsupplied
         reason = reason_for(self._context, deployment, census, refusal, failure) or hindrance
-        return replace(deployment, reason=reason)
+        above = max(0, len(census.current) + len(census.old) - deployment.replicas)
+        return replace(deployment, reason=reason, shed=min(deployment.shed, len(census.stopping) + above))
 
     def _next_look_s(self, deployment: Deployment, settled: bool) -> float:
         census, plan, now_s = self._census, self._plan, self._cache.working_s

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from weightline.policy.planner.index.gpus import gpus_of
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.records.deployments import Deployment
+from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
 
@@ -62,6 +63,9 @@ class Room:
     def slots(self, spec: StartSpec, machine: str, leaving: Sequence[Start]) -> int:
         return self._context.planner.slots(spec, machine, leaving, self._name)
 
+    def machines_for(self, spec: StartSpec) -> list[str]:
+        return self._context.planner.with_gpus_for(spec, self._name)
+
     def gain(self, spec: StartSpec, machine: str, leaving: Sequence[Start], more: Sequence[Start]) -> int:
         """How many more replicas the machine could take if `more` ended too."""
         return self.slots(spec, machine, [*leaving, *more]) - self.slots(spec, machine, leaving)
@@ -107,7 +111,8 @@ class Room:
                     kept, members = self._kept_on(machine, spec, min(count, lacking), stopping[machine])
                     seats.append((machine, kept, members))
                     count -= members
-            if size > 1 and awaited and self._most_together(spec, [name for name, _, n in seats if n]) < size:
+            names = (name for name, _, members in seats if members or self._is_back_soon(name))
+            if size > 1 and awaited and self._most_together(spec, names) < size:
                 # Two groups that each kept a part of their room could wait for each other.
                 continue
             for machine, kept, members in seats:
@@ -117,7 +122,14 @@ class Room:
         self._queue.keep(self._name, gpus, disks)
         context.planner.wait_for_room(self._name, awaited)
 
-    def _most_together(self, spec: StartSpec, names: list[str]) -> int:
+    def _is_back_soon(self, name: str) -> bool:
+        """Whether it takes no starts only because it has yet to report, or has just fallen silent."""
+        liveness, machine = self._context.liveness, self._context.cache.state.machines.get(name)
+        if machine is None or machine.dead or machine.duty is not Duty.ACTIVE or machine.set_aside_until:
+            return False
+        return name not in liveness.usable and liveness.given_up_s(name) is None
+
+    def _most_together(self, spec: StartSpec, names: Iterable[str]) -> int:
         """How many of these machines one group could use."""
         machines = self._context.cache.state.machines
         return max(Counter(spec.same and machines[name].spec.rack for name in names).values(), default=0)
