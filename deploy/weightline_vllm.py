@@ -1,7 +1,8 @@
-"""Runs `vllm serve` so that it starts up before its weights come, and takes adapters and new weights later.
+"""Runs `vllm serve` with a health check that reaches its engine, and with hooks for adapters and new weights.
 
-Copy it to /opt/vllm. runtimes.toml shows its use: `serve OPTION...` is the server, and `load`, `attach` and
-`detach` are its hooks. Those reach it through a socket in its scratch folder, so no client can call them.
+Copy it to /opt/vllm. runtimes.toml shows its use. `plain` and `member` take the arguments of `vllm serve`.
+`serve OPTION...` starts up before its weights come, and `load`, `attach` and `detach` are its hooks. Those
+reach it through a socket in its scratch folder, so no client can call them.
 
 vLLM's own routes do not suffice. Unloading an adapter only forgets its name, while requests in flight may
 read its files again. Reloading keeps the old tokenizer, configuration and prefix cache, and only warns if a
@@ -12,6 +13,7 @@ import json
 import os
 import socket
 import sys
+import time
 from pathlib import Path
 
 SCRATCH = Path(os.environ["WEIGHTLINE_SCRATCH_DIR"])
@@ -25,6 +27,8 @@ NOT_READ = (
     r"|(optimizer|scheduler|scaler|rng_state|trainer_state|training_args)[^/]*"
 )
 """The files beside the weights that may differ in a release that is reloaded."""
+STILL_S, LONGEST_STEP_S = 4, 300
+"""An engine is hung if it answers nothing for so long: while its processes rest, and while they work."""
 DONE = b"done"
 listener = None
 
@@ -37,10 +41,40 @@ def call_hook(words: list[str]) -> None:
             sys.exit(answer.decode() or "the server has ended")
 
 
+def plain(arguments: list[str]) -> None:
+    from vllm.entrypoints.cli.main import main
+
+    sys.argv = ["vllm", "serve", *arguments, "--middleware", "__main__.Health"]
+    main()
+
+
+def member(arguments: list[str]) -> None:
+    """Gloo would go by the machine's name, to which Debian gives a loopback address."""
+    hosts, rank = os.environ["WEIGHTLINE_HOSTS"].split(","), int(os.environ["WEIGHTLINE_RANK"])
+    os.environ["VLLM_HOST_IP"], interface = own_address(hosts[rank], hosts[rank - 1])
+    os.environ.setdefault("GLOO_SOCKET_IFNAME", interface)
+    os.environ.setdefault("NCCL_SOCKET_IFNAME", f"={interface}")
+    plain([*arguments, "--headless"] if rank else arguments)
+
+
+def own_address(host: str, peer: str) -> tuple[str, str]:
+    """With its interface. It is the agent's, or else the one that leads to the peer, as behind NAT."""
+    import psutil
+
+    interfaces = {each.address: name for name, found in psutil.net_if_addrs().items() for each in found}
+    for *_, (address, *_) in sorted(socket.getaddrinfo(host, 1)):
+        if interfaces.get(address, "lo") != "lo":
+            return address, interfaces[address]
+    family, *_, target = min(socket.getaddrinfo(peer, 1))
+    with socket.socket(family, socket.SOCK_DGRAM) as route:
+        route.connect(target)  # This sends nothing.
+        return (address := route.getsockname()[0]), interfaces[address]
+
+
 def serve(options: list[str]) -> None:
     global listener
+    import vllm.entrypoints.cli.main
     import vllm.entrypoints.cli.serve  # noqa: F401
-    from vllm.entrypoints.cli.main import main
 
     mend_cpu_adapters()
     (listener := socket.socket(socket.AF_UNIX)).bind(HOOKS)
@@ -53,8 +87,7 @@ def serve(options: list[str]) -> None:
         point_at(folder)
         hook.sendall(DONE)
     own = "--middleware", "__main__.Hooks", "--worker-extension-cls", "__main__.Proving"
-    sys.argv = ["vllm", "serve", str(MODEL), *own, *options]
-    main()
+    plain([str(MODEL), *own, *options])
 
 
 def point_at(folder: str) -> None:
@@ -86,6 +119,63 @@ def outline(folder: Path) -> dict[str, set]:
             elif not re.fullmatch(NOT_READ, name := str(path.relative_to(folder))):
                 found[name] = {hashlib.file_digest(file, "sha256").digest()}
     return found
+
+
+class Health:
+    """A middleware. vLLM's own /health looks only at a flag in this process, and so passes a hung engine."""
+
+    def __init__(self, app) -> None:
+        self.app = app
+        self.engine = self.question = None
+        self.heard_at = self.worked_at = self.looked_at = self.used_s = 0.0
+
+    async def __call__(self, scope, receive, send) -> None:
+        if scope.get("path") == "/health" and self.is_hung(scope["app"].state.engine_client):
+            await send({"type": "http.response.start", "status": 503, "headers": []})
+            await send({"type": "http.response.body", "body": b"the engine makes no progress"})
+        else:
+            await self.app(scope, receive, send)
+
+    def is_hung(self, engine) -> bool:
+        """An engine that gives output is asked nothing, since a question would empty its pipeline."""
+        if not self.engine:
+            self.listen_to(engine)
+        now = time.monotonic()
+        if self.question and not self.question.done():
+            if self.has_worked(now):
+                self.worked_at = now
+            return now > min(max(self.heard_at, self.worked_at) + STILL_S, self.heard_at + LONGEST_STEP_S)
+        if now > self.heard_at + STILL_S / 4:
+            self.question, self.heard_at = asyncio.create_task(self.ask_workers()), now
+            self.has_worked(now)
+        return False
+
+    def listen_to(self, engine) -> None:
+        self.engine, get_output = engine, engine.engine_core.get_output_async
+
+        async def get_and_note():
+            output = await get_output()
+            self.heard_at = time.monotonic()
+            return output
+
+        engine.engine_core.get_output_async = get_and_note
+
+    async def ask_workers(self) -> None:
+        """vLLM itself reports an engine that has died."""
+        await asyncio.gather(self.engine.collective_rpc("check_health"), return_exceptions=True)
+
+    def has_worked(self, now: float) -> bool:
+        """Since the last look. Where one process is paused, the others may spin."""
+        import psutil
+
+        try:
+            family = [x.as_dict(["status", "cpu_times"]) for x in psutil.Process().children(recursive=True)]
+        except psutil.NoSuchProcess:
+            return True  # A compiler, for one, has just ended.
+        before_s, self.used_s = self.used_s, sum(sum(each["cpu_times"][:4]) for each in family)
+        since, self.looked_at = self.looked_at, now
+        is_paused = any(each["status"] == psutil.STATUS_STOPPED for each in family)
+        return abs(self.used_s - before_s) > 0.05 * (now - since) and not is_paused
 
 
 class Hooks:
@@ -131,7 +221,14 @@ class Hooks:
         point_at(folder)
         if missed := sorted(set().union(*await engine.collective_rpc("reload_and_list_missed"))):
             raise ValueError(f"vLLM did not reload {', '.join(missed[:3])}, so {version} needs a restart")
-        self.state.openai_serving_models.base_model_paths[-1].name = version
+        models = self.state.openai_serving_models
+        for name, adapter in models.lora_requests.items():
+            misfits = await engine.collective_rpc("misfit_of_tables", args=(adapter.lora_path,))
+            if misfit := next(filter(None, misfits), None):
+                raise ValueError(
+                    f"the adapter {name} does not fit {version}, so that needs a restart: {misfit}"
+                )
+        models.base_model_paths[-1].name = version
         await engine.resume_generation()
 
     async def attach(self, name: str, folder: str) -> None:
@@ -208,6 +305,13 @@ class Proving:
         if is_tied and self.model_config.word_embeddings_untied_by_checkpoint and has_own_head(MODEL):
             missed.append("lm_head")
         return missed
+
+    def misfit_of_tables(self, folder: str) -> str | None:
+        """Nothing else that an adapter must fit can change in a reload."""
+        try:
+            return check_saved_tables(Path(folder), self.get_model())
+        except Exception as error:
+            return str(error) or type(error).__name__
 
     def examine_adapter(self, folder: str) -> tuple[str | None, list[str]]:
         """Why it does not fit, and those of its modules for which this worker has no layer."""
@@ -304,9 +408,19 @@ def check_module(name: str, module, widths: tuple[int | None, int | None], hidde
         raise ValueError(f"{name} has the shapes {shapes}, and this model has the width {hidden_size}")
 
 
+def tensors_of_adapter(folder: Path) -> dict:
+    """From the file that vLLM chooses."""
+    import torch
+
+    path = next(
+        filter(Path.is_file, (folder / f"adapter_model.{kind}" for kind in ("safetensors", "bin", "pt")))
+    )
+    return tensors_in([path]) if path.suffix == ".safetensors" else torch.load(path, "cpu", weights_only=True)
+
+
 def check_saved_tables(folder: Path, model) -> None:
     """PEFT saves the embeddings and the head beside an adapter of them, and vLLM uses the model's instead."""
-    saved = tensors_in(folder.glob("adapter_model.safetensors"))
+    saved = tensors_of_adapter(folder)
     for name, layer in model.named_modules():
         ending = f".{name.rpartition('.')[2]}.base_layer.weight"
         for key in [key for key in saved if key.endswith(ending)] if hasattr(layer, "shard_indices") else ():
@@ -339,12 +453,12 @@ def mend_cpu_adapters() -> None:
         setattr(torch_ops.lora_ops, name, operation)
 
 
-if __name__ == "__mp_main__":  # A worker that was spawned.
+if __name__ == "__mp_main__" and os.path.exists(HOOKS):  # A spawned worker of a server that takes adapters.
     mend_cpu_adapters()
 elif __name__ == "__main__":
-    if sys.argv[1] == "serve":
+    if server := {"plain": plain, "member": member, "serve": serve}.get(sys.argv[1]):
         import asyncio  # It would double the time of a hook.
 
-        serve(sys.argv[2:])
+        server(sys.argv[2:])
     else:
         call_hook(sys.argv[1:])

@@ -6,10 +6,12 @@ numbers with the whole matrix times that vector. Its arguments are {host} and {p
 
 import json
 import os
+import socket
 import sys
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import psutil
 import torch
 from safetensors.torch import load_file
 from torch import distributed
@@ -42,6 +44,11 @@ class Handler(BaseHTTPRequestHandler):
         self.wfile.write(json.dumps(product.tolist()).encode())
 
 
+# Gloo would go by the machine's name, to which Debian gives a loopback address.
+address = socket.getaddrinfo(sys.argv[1], None)[0][4][0]
+for interface, found in psutil.net_if_addrs().items():
+    if any(each.address == address for each in found):
+        os.environ.setdefault("GLOO_SOCKET_IFNAME", interface)
 store = distributed.TCPStore(os.environ["WEIGHTLINE_HEAD_HOST"], HEAD_PORT, MACHINES, is_master=RANK == 0)
 # The other ranks wait in a broadcast for as long as no request comes.
 distributed.init_process_group(

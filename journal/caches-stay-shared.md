@@ -1,6 +1,6 @@
-# Caches and installations stay shared
+# Which caches and installations stay shared
 
-**Problem.** All that a server sees is as writable as on the machine. In an independent test, by a model, one team's server left a module in `~/.cache/huggingface`, and another team's server imported it.
+**Problem.** All that a server saw was as writable as on the machine. In an independent test, by a model, one team's server left a module in `~/.cache/huggingface`, and another team's server imported it.
 
 **What failed.** We mounted the system and installations read-only, and put an overlay on each cache in `HOME`, whose changes went to the server's memory. That stopped the module. A second independent test, by a model, then found five faults in plain use, each in 2 of 2 runs and none in 0.7.0:
 
@@ -19,8 +19,16 @@
 | Leave the caches out | It hides models that were fetched ahead. Not tried |
 | Copy the caches at each launch | They hold whole models, and a copy misses later updates too. Not tried |
 | Keep only the system read-only | Outputs are named under `/usr/local` too, and the caches would stay open. Not tried |
-| **Undo the change** | Chosen |
+| Undo the change | Chosen at first |
 
 **Why.** The old bug needs servers that load code from a place where another has left different code. The new ones gave wrong bytes and lost synced writes to a single server that did nothing unusual.
 
-**What remains.** One server can still leave code that later ones run. A runtime avoids the shared caches with `HOME = "{cache_dir}"`. A sound fix needs the runtime to say what it writes, so that nothing is guessed. `tests/contract/agent/test_lasting_changes.py` has the open bug as two expected failures, and a test for each of the five faults.
+**The second attempt** uses only bind mounts, which have none of an overlay's faults.
+
+- Only the system and the `bin` and `lib` folders of an installation are read-only, so `/opt/app/var` is never guessed at. Whatever the runtime names in them, other than a program, stays writable whether or not it exists yet. `expose` outranks every rule below it.
+- A team's server gets none of `HOME`'s caches whole. Each fetched model is mounted read-only in its private `HOME`, where libraries can lock, fetch and compile beside it.
+- A server of no team is the operator's own, and shares those caches as before. Taking them away would cost a cluster without teams its kernels and the models that arrive later, and keep nobody apart.
+
+A lasting folder for each team was rejected on paper, since it would need a cap and a check for torn entries, which `{cache_dir}` already has.
+
+**What remains.** Teams that use one runtime share the folders that it names, and its script's own folder.

@@ -16,6 +16,7 @@ _FAULT_AROUND_BYTES, _MOST_SPANS = 64 * 1024, 1024
 _TMPFS, _EXT4, _XFS, _BTRFS = 0x01021994, 0xEF53, 0x58465342, 0x9123683E
 _RAMFS = 0x858458F6
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+_MOUNT_SETATTR, _AT_RECURSIVE = 442, 0x8000
 _PR_SET_NAME = 15
 _PUNCH_HOLE = 3
 _PAGEMAP_SCAN, _PAGE_IS_PRESENT = 0xC0606610, 8
@@ -282,6 +283,13 @@ def exchange(path: str, other: str) -> bool:
     """Swaps two names in one step. Says whether it did, which not every file system can."""
     names = _AT_FDCWD, os.fsencode(path), _AT_FDCWD, os.fsencode(other)
     return hasattr(libc, "renameat2") and libc.renameat2(*names, _RENAME_EXCHANGE) == 0
+
+
+def make_tree_read_only(path: str) -> bool:
+    """A mount and all below it, without asking any disk. False before Linux 5.12."""
+    name, attributes = ctypes.create_string_buffer(os.fsencode(path)), (ctypes.c_uint64 * 4)(1)
+    places = ctypes.addressof(name), _AT_RECURSIVE, ctypes.addressof(attributes), ctypes.sizeof(attributes)
+    return _system_call(_MOUNT_SETATTR, _AT_FDCWD, *places) == 0
 
 
 def trim_heap() -> None:

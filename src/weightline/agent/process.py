@@ -148,7 +148,13 @@ class Agent:
         )
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
         self._servers = Servers(
-            config, root, LaunchSpecBuilder(config, root, config_file), watcher, tasks, self._emit
+            config,
+            root,
+            LaunchSpecBuilder(config, root, config_file),
+            watcher,
+            tasks,
+            self._emit,
+            self._state.holdings.teams,
         )
         self._pods = PodService(root, self._state, tasks, self._emit, config.memory_dir)
         remembered = self._known.addresses or directory.known_controllers(root)

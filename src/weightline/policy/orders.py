@@ -16,6 +16,7 @@ from weightline.records.orders import Orders
 from weightline.records.parts import copy_names, parts_of
 from weightline.records.reports import UP, Phase, Report
 from weightline.records.starts import State
+from weightline.records.teams import team_of
 from weightline.records.versions import Version
 
 MOST_WISHES, MOST_ATTACHED = 256, 8_000
@@ -59,6 +60,7 @@ def orders_for(
         bases=bases,
         wishes=tuple(islice(wishes, MOST_WISHES)),
         attached=tuple(islice(attached, MOST_ATTACHED)),
+        teams=tuple(sorted({team_of(start, state.teams) for start in starts} - {""})) if state.teams else (),
     )
 
 

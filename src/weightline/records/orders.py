@@ -35,6 +35,8 @@ class Orders(Data, tag="orders"):
     wishes: tuple[Wish, ...] = ()
     attached: tuple[Attachment, ...] = ()
     """What was asked of the starts' deployments and loads. The agent gives these back after a restore."""
+    teams: tuple[str, ...] = ()
+    """Those of the starts. Their servers share no cache with others."""
 
     def wanted_by(self, start: Start) -> tuple[Wanted, ...]:
         """Every load of its server."""

@@ -10,10 +10,6 @@ from tests.support.agent.launcher import launcher
 
 __all__ = ["home"]
 
-SHARED_CODE = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="all that a server sees is as writable as on the machine"
-)
-
 
 @pytest.fixture
 def cache(home: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
@@ -22,13 +18,34 @@ def cache(home: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     return write(home / "user/.cache/huggingface/module.py", "fetched\n").parent
 
 
-@SHARED_CODE
-async def test_a_server_leaves_no_code_in_a_cache_that_its_runtime_does_not_expose(home, cache):
-    await output_of(home, shell("cd; cd .c?che/hug*; echo changed >> module.py"))
-    assert (cache / "module.py").read_text() == "fetched\n"
+async def test_a_teams_server_reads_fetched_models_and_shares_no_code_through_a_cache(home, cache):
+    weights = write(cache / "hub/models--a--b/w", "weights\n")
+    script = (
+        "cd; cd .c?che/hug*; echo own >> module.py; cat module.py hub/*/w; mkdir hub/new; rm hub/*/w 2>&-"
+    )
+    for team in ("red", "blue"):
+        assert await output_of(home, shell(script), team=team) == "own\nweights\n"
+    assert (cache / "module.py").read_text() == "fetched\n" and os.listdir(cache / "hub") == ["models--a--b"]
+    assert weights.exists()
 
 
-@SHARED_CODE
+async def test_the_systems_programs_and_settings_are_read_only(home):
+    script = "cd /; for each in us? us?/lib et?/passwd; do [ -e $each -a ! -w $each ] || echo $each; done"
+    assert await output_of(home, shell(script)) == ""
+
+
+@pytest.mark.parametrize("way", ["exposed", "exposed above", "named", "named before it exists"])
+async def test_a_runtime_can_have_its_server_write_among_libraries(home, way):
+    output = write(home / "app/lib/jit/kernel", "")
+    text = '#!/bin/sh\ncd "${0%/*/*}"/l?b/jit; echo built > kernel\necho ready\nexec sleep 600'
+    command = [str(write(home / "app/bin/serve", text)), *[str(output)] * way.startswith("named")]
+    expose = {"exposed": [f"{home}/app/lib/jit"], "exposed above": [f"{home}/app"]}.get(way, [])
+    if way == "named before it exists":
+        output.unlink()
+    await output_of(home, {"command": command, "ready": {"stdout": "ready"}, "expose": expose})
+    assert output.read_text() == "built\n"
+
+
 async def test_a_server_cannot_change_the_libraries_of_its_installation(home):
     library = write(home / "venv/lib/module.py", "right")
     script = '#!/bin/sh\necho wrong | tee "${0%/*/*}"/l?b/module.py\necho ready\nexec sleep 600'

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import sys
 from pathlib import Path
 
@@ -91,3 +92,5 @@ if __name__ == "__main__":
         save_file(weights, file, {"format": "pt"})
     for each in ADAPTERS:
         _adapter(each)
+    shutil.copytree("retrained-1", "pickled-1", ignore=shutil.ignore_patterns("*.safetensors"))
+    torch.save(load_file("retrained-1/adapter_model.safetensors"), "pickled-1/adapter_model.bin")

@@ -1,5 +1,6 @@
 """Servers go on without the catalog, and the catalog takes them as they are when it is back."""
 
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from random import Random
 
@@ -61,3 +62,16 @@ def test_no_prestart_opens_a_port_that_routers_use_before_it_has_weights(up, tmp
         assert len(engine.notes(folder, "start")) == 1
         cluster.fault("heal", "m0")
         eventually(lambda: client.get_start(first.id).state is State.FAILED)
+
+
+def test_after_a_power_cut_no_read_shows_a_dead_replica_as_well(up):
+    cluster = up(machines=1, controllers=1)
+    publish(cluster, "m:1")
+    with cluster.client() as client:
+        client.scale("chat", "m:1", 1)
+        (first,) = eventually(lambda: client.endpoints("chat"))
+    cluster.fault("kill", "c0", "m0")
+    cluster.fault("restart", "c0")
+    with cluster.client() as client, ThreadPoolExecutor() as pool:
+        listed = pool.submit(lambda: next(each for each in client.starts() if each.id == first.id))
+        assert client.get_start(first.id).reason and listed.result().reason

@@ -29,12 +29,10 @@ for rank, rows in enumerate(torch.arange(24.0).reshape(6, 4).chunk(3)):
 @pytest.fixture
 def cluster(up: Up, tmp_path: Path) -> LocalCluster:
     runtimes = {
-        "sharded": {"command": [PYTHON, SERVER, "{host}", "{port}"], "env": {}},
+        "sharded": {"command": [PYTHON, SERVER, "{host}", "{port}"]},
         # With --enforce-eager, vLLM for CPUs skips the warm-up that makes a later stage's buffers.
         "vllm-group": on_cpu.runtime(name="vllm-group"),
     }
-    for runtime in runtimes.values():
-        runtime["env"]["GLOO_SOCKET_IFNAME"] = "lo"
     (file := tmp_path / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": runtimes}))
     return up(machines=4, gpus=1, runtimes=str(file))
 

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import tomli_w
 
+from tests.support.agent.launcher import marked
 from tests.support.clusters.local import Up, eventually
 from tests.support.vllm import on_cpu, tiny
 from weightline.client import Client, WeightlineError
@@ -96,6 +97,7 @@ def test_an_adapter_is_applied_whole_and_to_its_own_requests_or_refused(client: 
         ("narrow", "narrow:1", "this model needs"),
         ("wide", "wide:1", "this model needs"),
         ("retrained", "retrained:1", "differs from the model's"),
+        ("pickled", "pickled:1", "differs from the model's"),
         ("chat", "whole:1", "the base model"),
     ]:
         with pytest.raises(WeightlineError, match=words):
@@ -110,3 +112,24 @@ def test_an_adapter_is_applied_whole_and_to_its_own_requests_or_refused(client: 
             assert complete("chat") == right
         other.result()
     assert [replica.id for replica in client.endpoints("chat")] == [start.id]
+
+
+def test_no_server_keeps_an_adapter_through_a_reload_that_it_does_not_fit(client: Client) -> None:
+    first = served(client, "llama:1")
+    client.wait_for_attachment("chat", client.attach("chat", "tuned", "whole:1"), READY_S)
+    client.update_deployment("chat", version="llama:2", reload=True)
+    (start,) = eventually(lambda: [x for x in client.endpoints("chat") if x.version == "llama:2"], READY_S)
+    assert start.id != first.id and not client.endpoints("chat", attached="tuned")
+
+
+@pytest.mark.parametrize(("gpus", "title"), [(1, "EngineCore"), (2, "Worker")])
+def test_a_server_is_no_endpoint_while_its_engine_hangs(client: Client, gpus: int, title: str) -> None:
+    start = served(client, "llama:1", gpus=gpus)
+    right = answer(start)
+    family = [child for x in marked("WEIGHTLINE_MEMBER_ID", start.id) for child in x.children(recursive=True)]
+    (hung := next(each for each in family if title in " ".join(each.cmdline()))).suspend()
+    try:
+        eventually(lambda: not client.endpoints("chat"))
+    finally:
+        hung.resume()
+    assert [answer(each) for each in eventually(lambda: client.endpoints("chat"))] == [right]

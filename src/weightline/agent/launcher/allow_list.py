@@ -38,8 +38,13 @@ class AllowList:
         self.links: dict[str, str] = {}
         self.narrowed: set[str] = set()
         """Folders on the way to a secret. Their other entries are shown in their place."""
+        self.writable: dict[str, bool] = {}
+        """The nearest of these above a path says whether the server may write there."""
+        self.exposed: set[str] = set()
+        """What the runtime's `expose` lists, all of which is writable."""
         self._awaited: dict[str, str] = {}
         """Each folder in which a path that the runtime itself names has yet to appear, with that path."""
+        self._outputs: set[str] = set()
         self._tree = MachineTree(environment.get("HOME", ""))
         secrets = self._hide([exposure.store, *_links_in(exposure.store), *exposure.own, *exposure.secrets])
         self._ways = {folder: secret for name, secret in secrets.items() for folder in _folders_above(name)}
@@ -59,6 +64,24 @@ class AllowList:
 
     def hides(self, path: str) -> bool:
         return _lies_in(path, self._tree.hidden)
+
+    def is_read_only(self, path: str) -> bool:
+        nearest = next((each for each in (path, *_folders_above(path)) if each in self.writable), None)
+        return nearest is not None and not self.writable[nearest] and not _lies_in(path, self.exposed)
+
+    def protect(self, path: str) -> None:
+        """It holds code that other servers run."""
+        real, mode, _ = self._resolve_open(path)
+        if mode:
+            self.writable[real] = real in self._outputs
+
+    def permit(self, path: str, is_output: bool = False) -> None:
+        """The runtime names it. Only a place for output is writable although it is protected itself."""
+        real, mode, _ = self._resolve_open(path)
+        if mode and is_output:
+            self._outputs.add(real)
+        if mode:
+            self.writable[real] = is_output or self.writable.get(real, True)
 
     def _hide(self, paths: list[str]) -> dict[str, str]:
         """Returns every name on which one of these depends, with the path that it was given by."""
@@ -89,13 +112,16 @@ class AllowList:
             return
         while folder and not (mode := self._tree.resolve(folder)[1]):
             folder = folder.rpartition("/")[0]
-        if folder and mode and stat.S_ISDIR(mode) and self._add(folder, True, links) and is_needed:
-            self._awaited[folder] = path
+        if folder and mode and stat.S_ISDIR(mode) and self._add(folder, True, links):
+            self.permit(folder, is_output=is_needed)
+            if is_needed:
+                self._awaited[folder] = path
 
     def show_around(self, path: str) -> None:
         """Shows the folder of a real path, unless that would have to be narrowed anyway."""
         if (folder := os.path.dirname(path)) not in self._ways and not self.hides(path):
             self.show(folder)
+            self.permit(folder, is_output=True)
 
     def _resolve_open(self, path: str) -> tuple[str, int | None, dict[str, str]]:
         """The real path is empty if the server must not have it from the machine."""

@@ -2,7 +2,8 @@
 
 A new one may begin as a copy of an earlier release's. No folder is shared between releases, so nothing that
 a release writes reaches the one that it is rolled back to. A server that reloads does take its folder into
-another release, so no further start is given that one.
+another release, so no further start is given what it writes there. Nor is any given a folder that was
+written to by a process that ended unready or unseen. Both show as a difference from the folder's seal.
 """
 
 import asyncio
@@ -10,11 +11,13 @@ import errno
 import filecmp
 import logging
 import os
+import re
 import shutil
 import stat
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
+from dataclasses import dataclass, field
 from hashlib import sha256
 from itertools import chain, count
 from math import inf
@@ -22,18 +25,33 @@ from pathlib import Path
 from urllib.parse import quote, unquote
 
 from weightline.agent import trees
+from weightline.agent.launcher import cache_seals
 from weightline.common.threads import in_thread
 from weightline.policy.agent.layout import version_in
 from weightline.records.machines import copy_folder
-from weightline.records.names import model_of, version_of
+from weightline.records.names import model_of
 
 log = logging.getLogger(__name__)
 
 _DELETED = "@deleted-"
 _FILLED_FROM = "~"
 """No version's name has this character."""
-RELOADS = "~reloads"
-"""Ends the name of the file, beside a folder, that lists the copies which its servers have reloaded."""
+
+
+@dataclass
+class _Use:
+    """What this agent knows of a folder."""
+
+    servers: dict[str, bool] = field(default_factory=dict)
+    """By start, with whether each has been ready."""
+    reloads: set[str] = field(default_factory=set)
+    """The versions that servers have reloaded on it."""
+    is_vouched_for: bool = False
+    """It was found whole, and nothing can have torn it since."""
+    faults: int = 0
+    """How many servers have ended on it before they were ready."""
+    is_doubted: bool = False
+    seal: str | None = None
 
 
 class Caches:
@@ -45,9 +63,7 @@ class Caches:
     def __init__(self, root: Path, cap_bytes: int) -> None:
         self.root = root
         self._cap_bytes = cap_bytes
-        self._users: Counter[str] = Counter()
-        self._doubted: set[str] = set()
-        self._ancestors: dict[str, str] = {}
+        self._uses: defaultdict[str, _Use] = defaultdict(_Use)
         self._disinherited: set[str] = set()
         self._turn = asyncio.Lock()
 
@@ -56,46 +72,73 @@ class Caches:
         suffix = _FILLED_FROM + sha256(filling.encode()).hexdigest()[:12] if filling else ""
         return f"{self.root}/cache-of-{quote(runtime, safe='')}/{copy_folder(version)}{suffix}"
 
-    async def unmixed(self, folder: str) -> str:
-        """The folder, or what takes its place once a server has reloaded on it."""
-        return (await in_thread("cache", _succession, folder))[-1][0]
+    async def prepare(
+        self, start_id: str, first: str, version: str, ancestor: str | None, contents: str | None
+    ) -> str:
+        """Makes and holds the folder, or one that takes its place, and returns that. Raises OSError.
 
-    async def fit_for(self, heir: str, ancestor: str) -> str:
-        """Of a folder and those that took its place, the one that a release may begin with a copy of.
-
-        One that servers have reloaded on passes only to the newest release that wrote to it.
+        A new one begins as a copy of the ancestor, unless a server has failed on such a copy. The files
+        under `contents` are then copied into it.
         """
-        found = await in_thread("cache", _succession, ancestor)
-        return next(folder for folder, newest in found if newest in (heir, None))
-
-    def hold(self, folder: str) -> None:
-        self._users[folder] += 1
-
-    def release(self, folder: str) -> None:
-        self._users -= Counter([folder])
-
-    def doubt(self, folder: str) -> None:
-        """A server ended before it was ready. It may have left a torn entry there, or have failed on one."""
-        self._doubted.add(folder)
-        self._disinherited.add(folder)
-
-    def bequeath(self, ancestor: str, folder: str) -> None:
-        """If `prepare` has to make the folder, it copies the ancestor, unless a server has failed on it."""
-        if folder not in self._disinherited and ancestor not in self._doubted:
-            self._ancestors[folder] = ancestor
-
-    async def prepare(self, folder: str, contents: str | None) -> None:
-        """Makes a folder that is held, and copies the files under `contents` into it. Raises OSError."""
         async with self._turn:
-            if ancestor := self._ancestors.pop(folder, None):
-                await in_thread("cache", self._inherit, Path(ancestor), Path(folder))
+            found = await in_thread("cache", _succession, first)
+            if not (folder := await self._first_fit(found, None)):
+                names = (f"{first}{_FILLED_FROM}{number}" if number else first for number in count())
+                folder = next(name for name in names if name not in found)
+                self._uses[folder] = _Use(is_vouched_for=True)
+                older = await in_thread("cache", _succession, ancestor) if ancestor else []
+                has_failed = any(_succeeds(each, first) for each in self._disinherited)
+                if not has_failed and (source := await self._first_fit(older, version)):
+                    await in_thread("cache", self._inherit, Path(source), Path(folder))
+            self.hold(start_id, folder, False)
             await in_thread("cache", self._prepare, Path(folder), contents and Path(contents))
+            return folder
+
+    def hold(self, start_id: str, folder: str, has_been_ready: bool) -> None:
+        self._uses[folder].servers[start_id] = has_been_ready
+
+    def release(self, start_id: str) -> None:
+        for use in self._uses.values():
+            use.servers.pop(start_id, None)
+
+    def reloads(self, folder: str, version: str) -> None:
+        if len(versions := self._uses[folder].reloads) < 2:  # More would change nothing.
+            versions.add(version)
+
+    def cut_short(self, folder: str, has_failed: bool) -> None:
+        """A server ended before it was ready. It may have left a torn entry there, or have failed on one."""
+        use = self._uses[folder]
+        use.is_vouched_for, use.faults = False, use.faults + 1
+        if has_failed:
+            use.is_doubted = True
+            self._disinherited.add(folder)
+
+    async def seal(self, folder: str) -> None:
+        """Records that it is whole, if it is. Without that, it lasts only as long as this agent."""
+        with suppress(OSError):
+            async with self._turn:
+                if not (await self._is_whole(folder) and self._is_at_rest(use := self._uses[folder])):
+                    return
+                seal = use.seal = await in_thread("cache", cache_seals.fingerprint, folder)
+            if seal != await in_thread("cache", cache_seals.read, folder):
+                await in_thread("cache-sync", cache_seals.sync, folder)
+            async with self._turn:
+                if self._uses.get(folder) is use and use.seal == seal and not use.is_doubted:
+                    await in_thread("cache", cache_seals.write, folder, seal)
+                    if not (use.is_vouched_for and all(use.servers.values())):
+                        await in_thread("cache", cache_seals.mark_opened, folder)
 
     async def trim(self) -> None:
         async with self._turn:
-            doubted, self._doubted = self._doubted - self._users.keys(), self._doubted & self._users.keys()
             with suppress(OSError):
-                await in_thread("cache", self._trim, set(self._users), doubted)
+                unfit = set()
+                for folder in map(str, await in_thread("cache", self._folders)):
+                    if self._uses[folder].is_doubted or not await self._is_whole(folder):
+                        unfit.add(folder)
+                in_use = {folder for folder, use in self._uses.items() if use.servers}
+                await in_thread("cache", self._trim, in_use, unfit)
+                for gone in self._uses.keys() - in_use - {*map(str, await in_thread("cache", self._folders))}:
+                    del self._uses[gone]
 
     def filled(self, inheriting: Collection[str] = ()) -> tuple[tuple[str, str], ...]:
         """`Report.caches`, given the runtimes whose caches are inherited. It blocks."""
@@ -109,8 +152,42 @@ class Caches:
         found |= {(runtime, model_of(version)) for runtime, version in found if runtime in inheriting}
         return tuple(sorted(found))
 
+    @staticmethod
+    def _is_at_rest(use: _Use) -> bool:
+        return all(use.servers.values()) and not (use.reloads or use.is_doubted)
+
+    async def _first_fit(self, folders: list[str], heir: str | None) -> str | None:
+        """For a further start of its own version, or else to be copied for the heir."""
+        for folder in folders:
+            if not await self._is_whole(folder):
+                continue
+            use = self._uses[folder]
+            if heir:
+                is_barred = use.is_doubted or not (
+                    all(use.servers.values()) or await self._is_as_sealed(folder)
+                )
+            else:
+                is_barred = bool(use.reloads) if use.servers else use.is_doubted
+            if not is_barred and (use.reloads <= {heir} or await self._is_as_sealed(folder)):
+                return folder
+        return None
+
+    async def _is_whole(self, folder: str) -> bool:
+        use = self._uses[folder]
+        if not use.is_vouched_for:
+            faults = use.faults
+            # Servers that were ready have run on it since its seal, so the power has not been cut.
+            is_kept = not faults and any(use.servers.values())
+            is_kept = is_kept and await in_thread("cache", cache_seals.is_unopened, folder)
+            use.is_vouched_for = (is_kept or await self._is_as_sealed(folder)) and faults == use.faults
+        return use.is_vouched_for
+
+    async def _is_as_sealed(self, folder: str) -> bool:
+        seal = self._uses[folder].seal or await in_thread("cache", cache_seals.read, folder)
+        return await in_thread("cache", cache_seals.fingerprint, folder) in (seal, cache_seals.EMPTY)
+
     def _folders(self) -> list[Path]:
-        return [path for path in self.root.glob("cache-of-*/*") if not path.name.endswith(RELOADS)]
+        return [path for path in self.root.glob("cache-of-*/*") if path.is_dir()]
 
     def _inherit(self, ancestor: Path, folder: Path) -> None:
         if folder.exists() or not ancestor.exists():
@@ -126,39 +203,38 @@ class Caches:
     def _prepare(self, folder: Path, contents: Path | None) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
         folder.mkdir(parents=True, exist_ok=True)
+        cache_seals.mark_opened(str(folder))
         trees.open_up(str(folder))
         os.utime(folder)
         if contents:
             _fill(folder, contents)
 
-    def _trim(self, in_use: set[str], doubted: set[str]) -> None:
+    def _trim(self, in_use: set[str], unfit: set[str]) -> None:
+        for name in unfit:
+            cache_seals.remove(name)
         sizes = {folder: _disk_bytes(folder) for folder in self._folders()}
         room: float = self._cap_bytes
         # The newest that fit stay, so one that is over the cap by itself does not push the others out.
         for folder in sorted(sizes, key=lambda path: (str(path) not in in_use, -path.lstat().st_mtime)):
-            if sizes[folder] <= room and not folder.name.startswith(_DELETED) and str(folder) not in doubted:
+            if sizes[folder] <= room and not folder.name.startswith(_DELETED) and str(folder) not in unfit:
                 room -= sizes[folder]
             elif str(folder) not in in_use:
                 try:
                     # Moved aside first, so that a crash cannot leave half a cache to be used.
                     doomed = folder.rename(folder.with_name(f"{_DELETED}{os.urandom(8).hex()}"))
-                    Path(f"{folder}{RELOADS}").unlink(missing_ok=True)
+                    cache_seals.remove(str(folder))
                     trees.remove(str(doomed))
                 except OSError as error:
                     log.warning("cannot delete a cache, which stays on the disk: %s", error)
 
 
-def _succession(first: str) -> list[tuple[str, str | None]]:
-    """Each folder with the newest version that was reloaded on it, up to the first that has none."""
-    found: list[tuple[str, str | None]] = []
-    for number in count():
-        folder = f"{first}{_FILLED_FROM}{number}" if number else first
-        try:
-            versions = dict.fromkeys(map(version_of, Path(folder + RELOADS).read_text("latin-1").split()))
-        except (FileNotFoundError, NotADirectoryError):
-            break
-        found.append((folder, next(reversed(versions), "")))
-    return [*found, (folder, None)]
+def _succession(first: str) -> list[str]:
+    """The folder and those that have taken its place, as far as they exist."""
+    return sorted(folder for folder in map(str, Path(first).parent.glob("*")) if _succeeds(folder, first))
+
+
+def _succeeds(folder: str, first: str) -> bool:
+    return bool(re.fullmatch(rf"{re.escape(first)}({_FILLED_FROM}\d{{1,6}})?", folder))
 
 
 def _fill(folder: Path, contents: Path) -> None:

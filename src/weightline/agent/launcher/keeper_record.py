@@ -61,8 +61,6 @@ class Request(SimpleNamespace):
     copy: Mount
     unwritten: "tuple[str, list[Entry]] | None" = None
     """Where the copy lies and its files, if its write-back has not ended. The server gets a private one."""
-    cache_note: str | None = None
-    """The file in which a reload first notes its version, since that may write to the server's cache."""
     load: "Call | None" = None
     unload: "Call | None" = None
     failure: bytes = b"null"
@@ -93,6 +91,7 @@ class Exposure(SimpleNamespace):
     """The runtime's own words, in which no start has had a say."""
     expose: list[str]
     has_daemon: bool
+    is_of_team: bool = False
 
 
 class LaunchSpec(SimpleNamespace):
@@ -139,7 +138,7 @@ class Notes(SimpleNamespace):
     ready: bool = False
     """The server has printed its `ready_text`, or has begun to run if it has none."""
     has_served: bool = False
-    """An agent has found the server ready. Agents write only this note and the next nine."""
+    """An agent has found the server ready. Agents write only this note and the next ten."""
     unconfirmed: bool | None = None
     """The disk beneath its copies has yet to be read. An agent of 0.6.0 did not say."""
     unhealthy: bool = False
@@ -150,6 +149,8 @@ class Notes(SimpleNamespace):
     """How long a prestarted process took until it could be given weights."""
     launched: bytes | None = None
     """For a prestarted process: what takes the place of its `adoption` from its first load on."""
+    reloads: tuple[str, ...] = ()
+    """The first two versions that it was asked to reload. They may have written to its cache."""
     requests: "dict[Key, dict[str, Any]]"
     """The fields of each load's `Request`."""
     unread: dict[Key, bool]

@@ -140,6 +140,7 @@ class Allotment(NamedTuple):
     head_port: int = 0
     probe_address: str = ""
     reading: Reading = Reading()
+    is_of_team: bool = False
 
 
 class LaunchSpecBuilder:
@@ -266,6 +267,7 @@ class LaunchSpecBuilder:
             named=runtime.own_words,
             expose=[*runtime.expose],
             has_daemon=daemon is not None,
+            is_of_team=given.is_of_team,
         )
         launch_spec = LaunchSpec(
             adoption=json.encode(launched),

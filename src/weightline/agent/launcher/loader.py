@@ -140,9 +140,6 @@ class Loader:
             return 0.0
         self._note(key, stage)
         try:
-            if request.cache_note:
-                with open(request.cache_note, "ab") as note:
-                    note.write(f"{key[1]}\n".encode())
             if self._deliver(key, call, stage):
                 return 0.0
             if stage == Stage.LOADING:

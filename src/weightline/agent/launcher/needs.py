@@ -7,10 +7,14 @@ from weightline.agent.launcher.keeper_record import Exposure
 from weightline.agent.launcher.machine_tree import MachineTree, read
 from weightline.agent.launcher.named_paths import library_folders, named_in, relative_in
 from weightline.agent.launcher.system_paths import (
+    CACHES,
+    CODE_FOLDERS,
     CONTAINER_CLIENTS,
     DAEMON_CLIENTS,
+    FETCHED,
     LINKS,
     LOGIN_SCRIPTS,
+    READ_ONLY,
     SYSTEM,
     SYSTEM_PREFIXES,
 )
@@ -44,6 +48,7 @@ class Needs:
         self._tree = tree
         self._search = [each for each in environment.get("PATH", os.defpath).split(":") if each[:1] == "/"]
         self._libraries = environment.get("LD_LIBRARY_PATH", "").split(":")
+        self._own_folders = tree.home, environment.get("TMPDIR", ""), "/usr/local/var"
         self._followed: set[str] = set()
         self._folders: dict[str, None] = {}
         """Those that are named, from any of which a relative path may start."""
@@ -51,7 +56,13 @@ class Needs:
         """Each relative path, with the folder and depth of its script. They wait for all named folders."""
 
     def gather(self, exposure: Exposure) -> None:
-        self._show_matches(*SYSTEM.split(), *exposure.expose)
+        self._show_matches(*SYSTEM.split(), *(() if exposure.is_of_team else CACHES.split()))
+        self._allowed.exposed.update(self._show_matches(*exposure.expose))
+        for path in self._show_matches(*READ_ONLY.split(), *(FETCHED.split() if exposure.is_of_team else ())):
+            if not self._allowed.is_read_only(path):
+                self._allowed.protect(path)
+        for path in self._own_folders:
+            self._allowed.permit(path)
         for link in LINKS:
             self._allowed.real(link)
         for file in ("/etc/ld.so.conf", "/etc/ld.so.preload", *self._tree.matches("/etc/ld.so.conf.d/*")):
@@ -60,6 +71,8 @@ class Needs:
             self._show_editable(prefix)
         for folder in (*self._search, *self._libraries):
             self._allowed.show(folder)
+            if os.path.basename(folder) in CODE_FOLDERS:
+                self._allowed.protect(folder)
         for text in exposure.named:
             self._follow(text, _SCRIPT_DEPTH)
         for relative in self._relative:  # It grows meanwhile.
@@ -114,6 +127,8 @@ class Needs:
             self._allowed.await_path(path, is_needed)
         elif _is_left_over(real, mode):
             self._allowed.show_around(real)
+        elif not (stat.S_ISREG(mode) and mode & 0o111):
+            self._allowed.permit(real)
 
     def _show_named(self, path: str, depth: int) -> None:
         real, mode, links = self._allowed.show(path)
@@ -163,10 +178,15 @@ class Needs:
         self._followed.add(key)
         self._allowed.show(folder)
         prefix = os.path.dirname(folder)
+        own = prefix if _is_program_folder(folder) else folder
+        if own not in ("/", *SYSTEM_PREFIXES):
+            self._allowed.permit(own)
         if not _is_program_folder(folder) or prefix == "/":
             return
         for part in ("lib", "lib64", "libexec", "share") if prefix == self._tree.home else ("",):
             self._allowed.show(f"{prefix}/{part}")
+        for part in CODE_FOLDERS:
+            self._allowed.protect(f"{prefix}/{part}")
         if self._tree.look(f"{prefix}/conda-meta"):
             self._show_matches("~/.conda/envs")
         for line in _text(f"{prefix}/pyvenv.cfg").splitlines():
@@ -185,9 +205,9 @@ class Needs:
         for name, _ in named_in(_without_comments(_text(file)), self._tree.home):
             self._allowed.show(name)
 
-    def _show_matches(self, *patterns: str) -> None:
-        for path in (path for pattern in patterns for path in self._tree.matches(pattern)):
-            self._allowed.show(path)
+    def _show_matches(self, *patterns: str) -> list[str]:
+        """Returns their real paths."""
+        return [self._allowed.show(path)[0] for pattern in patterns for path in self._tree.matches(pattern)]
 
 
 def _is_program_folder(folder: str) -> bool:

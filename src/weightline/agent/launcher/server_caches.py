@@ -1,4 +1,4 @@
-"""Gets a server's cache folder ready for its launch, and reports the folders that are filled."""
+"""Looks after a server's cache folder from its launch to its end, and reports the folders that are filled."""
 
 import asyncio
 from collections.abc import Callable
@@ -6,7 +6,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from weightline.agent.launcher.caches import Caches
-from weightline.agent.launcher.launch_specs import mount_of
+from weightline.agent.launcher.keeper_record import Notes
+from weightline.agent.launcher.launch_specs import Launched, mount_of
 from weightline.agent.launcher.runtimes import Runtime, RuntimesWatcher
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S
 from weightline.common.threads import in_thread
@@ -23,7 +24,6 @@ class ServerCaches:
         self._root = root
         self._watcher = watcher
         self._emit = emit
-        self.doubt = caches.doubt
 
     async def prepare(self, start: Start, name: str, runtime: Runtime, held: ExitStack) -> str:
         """Returns the folder. Raises WeightlineError or OSError."""
@@ -43,11 +43,25 @@ class ServerCaches:
         finally:
             timer.cancel()
 
-    def hold(self, folder: str, held: ExitStack) -> None:
-        self._caches.hold(folder)
-        held.callback(self._caches.release, folder)
+    def hold_again(self, launched: Launched, held: ExitStack) -> None:
+        if launched.cache_dir:
+            self._caches.hold(launched.start.name, launched.cache_dir, False)
+            held.callback(self._caches.release, launched.start.name)
 
-    async def review(self, trim: bool) -> None:
+    def follow(self, launched: Launched, notes: Notes) -> None:
+        """Call it whenever the server has been adopted, has become ready, or has been given weights."""
+        if launched.cache_dir:
+            self._caches.hold(launched.start.name, launched.cache_dir, _is_settled(notes))
+            for version in notes.reloads:
+                self._caches.reloads(launched.cache_dir, version)
+
+    def ended(self, launched: Launched, notes: Notes, was_needless: bool) -> None:
+        if launched.cache_dir and not notes.has_served:
+            self._caches.cut_short(launched.cache_dir, has_failed=not was_needless)
+
+    async def review(self, trim: bool, used: str | None = None) -> None:
+        if used:
+            await self._caches.seal(used)
         if trim:
             await self._caches.trim()
         heirs = [name for name, runtime in self._watcher.runtimes.items() if runtime.inherit_cache]
@@ -56,11 +70,13 @@ class ServerCaches:
     async def _make(self, start: Start, name: str, runtime: Runtime, held: ExitStack) -> str:
         filling = start.spec.with_versions.get(CACHE)
         own = self._caches.folder(name, start.spec.version, filling)
-        cache = await self._caches.unmixed(own)
-        self.hold(cache, held)
         contents = mount_of(self._root, filling)[1] if filling else None
-        if runtime.inherit_cache and start.cache_from:
-            ancestor = self._caches.folder(name, start.cache_from, filling)
-            self._caches.bequeath(await self._caches.fit_for(start.spec.version, ancestor), cache)
-        await self._caches.prepare(cache, contents)
-        return cache
+        earlier = start.cache_from if runtime.inherit_cache else None
+        ancestor = earlier and self._caches.folder(name, earlier, filling)
+        held.callback(self._caches.release, start.name)
+        return await self._caches.prepare(start.name, own, start.spec.version, ancestor, contents)
+
+
+def _is_settled(notes: Notes) -> bool:
+    """Whether it has done the compiling of its start-up, and of its launch if it has had that."""
+    return notes.has_served or (notes.start_up_s is not None and not notes.launched)

@@ -9,7 +9,6 @@ from pathlib import Path
 
 from msgspec import json
 
-from weightline.agent.launcher.caches import RELOADS
 from weightline.agent.launcher.hooks import ON_ATTACH, ON_DETACH, ON_LOAD
 from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.keeper_record import MODELS, Progress, Request, Stage
@@ -125,7 +124,7 @@ class ServerLoads:
         if wanted.goal is Goal.LOADED:
             request.load = hooks.call(title, values, stdin)
             if self.launched.cache_dir and not wanted.name and wanted.serial != FIRST_LOAD:
-                request.cache_note = self.launched.cache_dir + RELOADS
+                notes["reloads"] = (*dict.fromkeys((*self._keeper.notes.reloads, values["version"])),)[:2]
         elif wanted.goal is Goal.GONE:
             request.failure = json.encode(order.failure)
             request.unload = hooks.call(ON_DETACH, values, b"")

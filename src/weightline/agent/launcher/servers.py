@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from io import FileIO
@@ -39,6 +39,7 @@ from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Meeting
 from weightline.records.starts import PIN_RUNTIMES, Start
+from weightline.records.teams import team_of
 
 log = logging.getLogger(__name__)
 
@@ -71,7 +72,9 @@ class Servers:
         watcher: RuntimesWatcher,
         tasks: asyncio.TaskGroup,
         emit: Callable[[events.Event], None],
+        teams: Callable[[], Container[str]] = tuple,
     ) -> None:
+        self._teams = teams
         self._config = config
         self._root = root
         self._builder = builder
@@ -252,6 +255,7 @@ class Servers:
         """Its copy must stay pinned until the load has gone. The built-in hooks need the manifest."""
         if supervisor := self._supervisors.get(order.start_id):
             supervisor.loads.move(order, manifest)
+            self._caches.follow(supervisor.loads.launched, supervisor.notes)
         else:
             self._emit(
                 events.LoadMoved(order.start_id, cannot_load(order.wanted, "it has no running server"))
@@ -286,8 +290,7 @@ class Servers:
             with suppress(OSError):
                 held.callback(ports.Port(number).release)
         self.gpus.hold(launched.start.name, self.gpus.as_busy(launched.devices, launched.by_bus), held)
-        if launched.cache_dir:
-            self._caches.hold(launched.cache_dir, held)
+        self._caches.hold_again(launched, held)
         return held
 
     async def _end_orphan(self, launched: Launched, held: ExitStack) -> None:
@@ -412,7 +415,8 @@ class Servers:
         launched = self._builder.placed(launched, start, self._head_ports.hold(start, held))
         del self._prestarted[start.name]
         self.discard(start.name)  # The pin's record never outlasts the launch.
-        self._supervisors[start.name].launch(launched, manifest, is_staged, unconfirmed)
+        (supervisor := self._supervisors[start.name]).launch(launched, manifest, is_staged, unconfirmed)
+        self._caches.follow(launched, supervisor.notes)
         log.info("launched %s: %s in its prestarted process", start.name, manifest.version)
         return launched
 
@@ -451,6 +455,7 @@ class Servers:
                 else 0,
                 prepared.addresses.probe or self._config.host,
                 runtime.reading(self.can_hold_reads),
+                bool(team_of(start, self._teams())),
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:
@@ -470,10 +475,13 @@ class Servers:
 
     def _supervisor(self, keeper: Keeper, launched: Launched) -> Supervisor:
         def emit(event: events.Event) -> None:
+            if launched.cache_dir and isinstance(event, events.ServerReady | events.Prestarted):
+                keeper.read()
+                self._caches.follow(launched, keeper.notes)
+                self._tasks.create_task(self._caches.review(trim=False, used=launched.cache_dir))
             self._emit(event)
-            if launched.cache_dir and isinstance(event, events.ServerReady):
-                self._tasks.create_task(self._caches.review(trim=False))
 
+        self._caches.follow(launched, keeper.notes)
         return Supervisor(keeper, launched, self._root, self._host, self.logs, emit)
 
     def _supervise(self, supervisor: Supervisor, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
@@ -486,8 +494,7 @@ class Servers:
             with held:
                 reason = await supervisor.run()
                 was_needless = supervisor.awaits_launch and reason is KEEPER_KILLED
-                if launched.cache_dir and not (keeper.notes.has_served or was_needless):
-                    self._caches.doubt(launched.cache_dir)
+                self._caches.ended(launched, keeper.notes, was_needless)
             del self._supervisors[start_id]
             log.info("%s ended: %s", start_id, reason.message)
             tidied = self._tidying[start_id] = asyncio.Event()
@@ -499,7 +506,7 @@ class Servers:
             await self.logs.retire(start_id)
             tidied.set()
             if launched.cache_dir:
-                await self._caches.review(trim=True)
+                await self._caches.review(trim=True, used=launched.cache_dir)
 
         self._tasks.create_task(until_it_ends())
 

@@ -24,7 +24,7 @@ from weightline.agent.launcher.exit_reasons import (
 )
 from weightline.agent.launcher.hooks import ON_LOAD
 from weightline.agent.launcher.keeper_handle import Keeper
-from weightline.agent.launcher.keeper_record import Stage
+from weightline.agent.launcher.keeper_record import Notes, Stage
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import CleanUp, Launched
 from weightline.agent.launcher.ports import ServerNetwork
@@ -98,6 +98,10 @@ class Supervisor:
         An adopted server that was unhealthy stays so until a probe succeeds.
         """
         return self._stop_reason or self._trouble
+
+    @property
+    def notes(self) -> Notes:
+        return self._keeper.notes
 
     @property
     def awaits_launch(self) -> bool:

@@ -1,8 +1,8 @@
 """What every server sees of the machine, where the machine has it. A `*` stands for any part of one name."""
 
-SYSTEM = (
+READ_ONLY = (
     # Programs and libraries.
-    "/usr /usr/local/* /bin /sbin /lib* /nix/store /gnu/store /snap /sys "
+    "/usr /usr/local/* /bin /sbin /lib* /nix/store /gnu/store /snap "
     "/run/current-system /run/opengl-driver "
     "/etc/alternatives /etc/ld.so.* /etc/ld-musl-* /etc/python* /etc/java* /etc/perl /etc/fonts "
     "/etc/terminfo /etc/profile /etc/profile.d /etc/bash.bashrc /etc/bashrc /etc/mime.types /etc/magic "
@@ -11,14 +11,19 @@ SYSTEM = (
     "/etc/timezone /etc/locale.alias "
     # Users.
     "/etc/passwd /etc/group /etc/nsswitch.conf /etc/login.defs /etc/shells /etc/pam.d /etc/security "
-    "/run/nscd /run/systemd/userdb /var/lib/sss/mc /var/lib/sss/pipes/nss "
     # Names.
     "/etc/hosts /etc/hostname /etc/host.conf /etc/resolv.conf /etc/gai.conf /etc/services /etc/protocols "
-    "/run/systemd/resolve /run/avahi-daemon "
     # Certificates, but no private keys.
     "/etc/ssl/certs /etc/ssl/cert.pem /etc/ssl/ca-bundle.pem /etc/ssl/*.cnf /etc/ca-certificates "
     "/etc/pki/ca-trust /etc/pki/tls/certs /etc/pki/tls/cert.pem /etc/pki/tls/*.cnf /etc/crypto-policies "
     "/var/lib/ca-certificates "
+    # What `pip install --user` installs.
+    "~/.local/lib"
+)
+SYSTEM = (
+    # The kernel, and the services that know users and names.
+    "/sys /run/nscd /run/systemd/userdb /var/lib/sss/mc /var/lib/sss/pipes/nss "
+    "/run/systemd/resolve /run/avahi-daemon "
     # Plain devices.
     "/dev/null /dev/zero /dev/full /dev/random /dev/urandom /dev/tty /dev/log /dev/fuse /dev/hugepages "
     "/dev/sgx* "
@@ -27,13 +32,22 @@ SYSTEM = (
     "/dev/vfio /dev/infiniband /dev/gdrdrv /dev/cxi* /dev/knem /dev/xpmem /dev/shm/cuda.shm.* "
     "/run/nvidia* /tmp/nvidia-mps /etc/nvidia* /etc/nccl.conf /etc/cufile.json /etc/libibverbs.d /etc/rdma "
     "/etc/OpenCL /etc/vulkan /etc/glvnd /opt/rocm* /opt/amdgpu /opt/amazon /opt/aws/neuron "
-    "/opt/cuda /dev/char /etc/ucx /etc/openmpi ~/.nccl.conf "
-    # Where libraries keep the models that they have fetched and the kernels that they have compiled.
+    "/opt/cuda /dev/char /etc/ucx /etc/openmpi ~/.nccl.conf"
+)
+CACHES = (
+    # Where libraries keep the models and code that they have fetched, and their compiled kernels.
     "~/.cache/huggingface ~/.cache/torch* ~/.cache/vllm ~/.cache/sglang ~/.cache/flashinfer "
     "~/.cache/llama.cpp ~/.triton ~/.nv ~/nltk_data "
-    # What `pip install --user` and uv install.
-    "~/.local/lib ~/.local/share/uv/python ~/.local/share/uv/tools ~/.cache/uv"
+    "~/.local/share/uv/python ~/.local/share/uv/tools ~/.cache/uv"
 )
+FETCHED = (
+    "~/.cache/huggingface/hub/models--* ~/.cache/huggingface/hub/datasets--* "
+    "~/.cache/huggingface/token ~/.cache/torch/hub/checkpoints/* "
+    "~/.cache/llama.cpp/* ~/nltk_data/*/* ~/.local/share/uv/python/cpython-*"
+)
+"""All that a team's server sees of the CACHES. It can add to them only in its private HOME."""
+CODE_FOLDERS = ("bin", "sbin", "condabin", "libexec", "lib", "lib64")
+"""The parts of an installation that are read-only."""
 HOME_CACHES = (".cache", ".triton", ".nv")
 """Libraries fail if they cannot make these, so a frozen HOME that lacks one gets a private one."""
 LINKS = ("/var/run", "/etc/mtab")

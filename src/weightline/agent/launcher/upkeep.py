@@ -7,7 +7,7 @@ from weightline.agent.launcher import view
 _LOOK_EVERY_S = 1.0
 
 
-def keep_up(files: list[str]) -> None:
+def keep_up(files: dict[str, bool]) -> None:
     """Follows the files that the machine replaces."""
     while True:
         time.sleep(_LOOK_EVERY_S)

@@ -9,6 +9,7 @@ import errno
 import os
 import stat
 
+from weightline.agent import kernel
 from weightline.agent.launcher import mounting, wrappers
 from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
 from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
@@ -36,9 +37,9 @@ _DEVICE_LINKS = {"/dev/ptmx": "pts/ptmx", "/dev/fd": "/proc/self/fd"} | {
 _unmounting = _thread.allocate_lock()
 """A place can have two mounts, and a path names whichever is on top."""
 
-Upkeep = tuple[list[str], dict[str, str], list[str]]
-"""The single files that are shown, where each copy is mounted besides under MODELS, and the mounts that are
-writable at STAGE and must not be for the server.
+Upkeep = tuple[dict[str, bool], dict[str, str], list[str]]
+"""The single files that are shown, with whether each is read-only; where each copy is mounted besides under
+MODELS; and the mounts that are writable at STAGE and must not be for the server.
 """
 
 
@@ -79,8 +80,16 @@ class Builder:
         self._make_folder(MODELS)
         mount("devpts", self._make_folder("/dev/pts"), "devpts", NOSUID | NOEXEC, "newinstance,ptmxmode=666")
         links = allowed.links | _DEVICE_LINKS
+        turns = {
+            path
+            for path in (*allowed.writable, *allowed.exposed)
+            if allowed.shows(above := os.path.dirname(path))
+            and allowed.is_read_only(path) != allowed.is_read_only(above)
+        }
         # A folder sorts before all that lies in it.
-        for path in sorted({*self._private, SCRATCH, *allowed.narrowed, *allowed.shown, *links, self._store}):
+        for path in sorted(
+            {*self._private, SCRATCH, *allowed.narrowed, *allowed.shown, *turns, *links, self._store}
+        ):
             if path == self._store:
                 self._mount_empty(path, COVER)
             elif path in links:
@@ -88,6 +97,8 @@ class Builder:
                 os.symlink(links[path], STAGE + path)
             elif path in allowed.shown:
                 self._show(path, allowed.shown[path])
+            elif path in turns:
+                self._mount_from_machine(path)
             elif path in allowed.narrowed and path not in self._private:
                 self._mount_empty(path, "narrowed")
             else:
@@ -100,7 +111,9 @@ class Builder:
         mount(None, STAGE, None, REC | SHARED)
         mount("proc", self._make_folder("/proc"), "proc", NOSUID | NODEV | NOEXEC)
         mount(None, f"{STAGE}/proc", None, mounting.PRIVATE)
-        files = [path for path, is_folder in allowed.shown.items() if not is_folder]
+        files = {
+            path: allowed.is_read_only(path) for path, is_folder in allowed.shown.items() if not is_folder
+        }
         return files, twins, self._sealed
 
     def _make_folder(self, path: str) -> str:
@@ -129,11 +142,17 @@ class Builder:
         target = self._make_folder(os.path.dirname(path)).rstrip("/") + "/" + os.path.basename(path)
         os.mkdir(target, 0o755) if is_folder else os.mknod(target)
         self._made.add(path)
-        try:
-            mount(path, target, None, BIND | REC)
-        except (FileNotFoundError, PermissionError):
-            # Its owner has just deleted it, or the server could not have used it either.
+        if not self._mount_from_machine(path):
             (os.rmdir if is_folder else os.unlink)(target)
+
+    def _mount_from_machine(self, path: str) -> bool:
+        try:
+            mount(path, STAGE + path, None, BIND | REC)
+        except (FileNotFoundError, PermissionError):
+            return False  # Its owner has just deleted it, or the server could not have used it either.
+        if self._allowed.is_read_only(path):
+            _protect(STAGE + path)
+        return True
 
     def _bind(self, paths: tuple[str, ...], target: str, writable: bool) -> None:
         os.close(_bind(paths, self._make_folder(target), writable))
@@ -201,17 +220,17 @@ def detach(name: str, folder: str, twin: str | None) -> None:
         os.rmdir(place)
 
 
-def show_again(files: list[str]) -> None:
+def show_again(files: dict[str, bool]) -> None:
     """A mount stays with its file, such as /etc/resolv.conf, which the machine may replace or delete."""
-    for path in files:
+    for path, is_read_only in files.items():
         if (identity := _identity(path)) != (before := _identity(STAGE + path)):
             try:
-                _show_again(path, before is not None, identity is not None)
+                _show_again(path, before is not None, identity is not None, is_read_only)
             except OSError:
                 continue  # The next look tries again.
 
 
-def _show_again(path: str, was_there: bool, is_there: bool) -> None:
+def _show_again(path: str, was_there: bool, is_there: bool, is_read_only: bool) -> None:
     """Only ever a single file, and by no link: neither the machine nor the server may lead it elsewhere."""
     if os.path.realpath(target := STAGE + path) != target:
         return
@@ -224,6 +243,14 @@ def _show_again(path: str, was_there: bool, is_there: bool) -> None:
             mount(path, target, None, BIND)
         except OSError:
             os.unlink(target)
+            return
+        if is_read_only:
+            _protect(target)
+
+
+def _protect(target: str) -> None:
+    if not kernel.make_tree_read_only(target):
+        mounting.make_read_only(target)
 
 
 def _identity(path: str) -> tuple[int, int] | None:

@@ -101,8 +101,11 @@ class Api:
     async def catch_up_with_replicas(self) -> None:
         """Just after an outage, it also gives machines a moment to say which replicas still serve."""
         await self.catch_up()
+        await self.await_reports_of(self.render.doubts.replicas)
+
+    async def await_reports_of(self, replicas: set[str]) -> None:
         doubts, until = self.render.doubts, self.render.doubts.expected_by
-        while doubts.replicas and self.core.monotonic() < until:
+        while not doubts.replicas.isdisjoint(replicas) and self.core.monotonic() < until:
             await asyncio.sleep(TICK_S)
 
     async def require_upgrade(self, feature: str) -> None:

@@ -15,6 +15,7 @@ from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.policy.doubts import UNREPORTED
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.protocol.messages import ReadLogs
 from weightline.records import views
@@ -93,7 +94,11 @@ async def list_starts(api: Api, query: StartsQuery, viewer: Viewer = WHOLE_FLEET
 async def get_start(api: Api, id: str) -> StartView:
     """Read a start."""
     [start] = await api.remotes.up_to_date(await known_starts(api, [id]))
-    return api.render.start(start)
+    return (
+        (await page_of(api, [start])).items[0]
+        if id in api.render.doubts.replicas
+        else api.render.start(start)
+    )
 
 
 @routes("POST /v1/lookups", "read", Lane.LIST)
@@ -162,7 +167,17 @@ async def known_starts(api: Api, ids: Sequence[str], viewer: Viewer = WHOLE_FLEE
 
 
 async def page_of(api: Api, starts: Iterable[Start]) -> Page[StartView]:
-    return Page(await api.pacer.collect(map(api.render.start, starts)))
+    """Just after an outage, a replica shows as well only once its machines have said so."""
+    starts = list(starts)
+    await api.await_reports_of(doubted := api.render.doubts.replicas & {start.name for start in starts})
+
+    def view_of(start: Start) -> StartView:
+        view, latest = api.render.start(start), api.state.starts.get(start.name)
+        if start.name not in doubted or (latest and api.render.is_confirmed(latest)):
+            return view
+        return replace(view, reason=(latest and latest.reason) or UNREPORTED)
+
+    return Page(await api.pacer.collect(map(view_of, starts)))
 
 
 def states_in(listed: str | None) -> set[State]:

@@ -73,6 +73,9 @@ class Holdings:
     def starts(self) -> list[tuple[str, Hold]]:
         return [each for each in self.holds.items() if type(each[1]) is Hold]
 
+    def teams(self) -> tuple[str, ...]:
+        return self._orders.teams if self._orders else ()
+
     def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
         return {
             version: None

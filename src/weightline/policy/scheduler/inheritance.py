@@ -1,6 +1,7 @@
 """Which earlier release's `{cache_dir}` a new release may begin with.
 
-A cache only passes forwards in time, and never from a release that its deployment has gone back from.
+A cache only passes forwards in time, and to a replica only from a release that its deployment is known to
+have served and not gone back from. The history is short, so what it lacks may have been rolled back.
 """
 
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -19,21 +20,21 @@ def cache_to_inherit(cache: SchedulerCache, start: Start, machine: str) -> str |
     if own is None or (runtime, own.model) not in report.caches:
         return None
     deployment = state.deployments.get(start.deployment or "")
-    given_up = _given_up(deployment) if deployment else ()
+    proven = _proven(deployment) if deployment else None
     earlier = [
         (version.published_at, name)
         for its_runtime, name in report.caches
-        if (its_runtime, model_of(name)) == (runtime, own.model) and name not in given_up
+        if (its_runtime, model_of(name)) == (runtime, own.model) and (proven is None or name in proven)
         if (version := state.versions.get(name)) and version.published_at < own.published_at
     ]
     return max(earlier)[1] if earlier else None
 
 
-def _given_up(deployment: Deployment) -> set[str]:
-    """The versions that were set between two settings of another one."""
+def _proven(deployment: Deployment) -> set[str]:
+    """The versions that have served, and were not set between two settings of another one."""
     line: list[str] = []
     versions = [*(release.spec.version for release in deployment.history), deployment.spec.version]
     for version in versions:
         line = [*(line[: line.index(version)] if version in line else line), version]
     served = {release.spec.version for release in deployment.history if release.served}
-    return set(versions) - served.intersection(line)
+    return served.intersection(line)

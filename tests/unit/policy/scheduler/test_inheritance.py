@@ -42,3 +42,18 @@ def test_nothing_is_inherited_from_a_release_that_was_rolled_back():
         fleet.run(10)
         told += [(start.spec.version, start.cache_from) for start in fleet.running()]
     assert told == [("a:2", "a:1"), ("a:1", None), ("a:3", "a:1")]
+
+
+def test_a_rollback_counts_although_the_history_has_dropped_it():
+    fleet = fleet_with_caches({"m0": ["a", "a:1", "a:2"]})
+    fleet.scale("a:1", 1, drain_s=0)
+    for fields in (
+        {"version": "a:2"},
+        {"version": "a:1"},
+        *[{"gpus": 2}, {"gpus": 1}] * 6,
+        {"version": "a:3"},
+    ):
+        fleet.run(10)
+        change(fleet, **fields)
+    fleet.run(10)
+    assert [(start.spec.version, start.cache_from) for start in fleet.running()] == [("a:3", "a:1")]
