@@ -29,6 +29,7 @@ from weightline.records.views import Purged
 if TYPE_CHECKING:
     from weightline.controller.core import Core
 
+_MEMBERSHIP_UNKNOWN = "neither the origin nor another site can say that this one is still in the fleet"
 Final = Callable[[], AbstractAsyncContextManager[None]]
 """Surrounds the checks that come before a call's command, so that no late copy of a refused call lands."""
 
@@ -41,10 +42,14 @@ async def retire(
     final: Final = nullcontext,
     rule: Retention | None = None,
 ) -> tuple[str, ...]:
-    """Returns the trusted sites that have yet to hear of it. There are none unless it is forced."""
+    """Returns the sites that have yet to hear of it. There are none unless it is forced."""
     await core.barrier()
     core.names.refuse_in_guest("retire a version")
     await core.names.make_known([name])
+    if force and not await core.survey.hear_of_removal():
+        await core.submit(RetireVersion(name, force))
+        message = f"{name} is retired only here, since {_MEMBERSHIP_UNKNOWN}; retry to retire it in all sites"
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "not_yet_lasting")
     command = RetireVersion(name, force, core.names.are_shared, rule)
     if not command.everywhere:
         await core.submit(command, key)
@@ -81,6 +86,8 @@ async def withdraw(
     await core.barrier()
     core.names.refuse_in_guest("purge a version")
     await core.names.make_known([name])
+    if force and not await core.survey.hear_of_removal():
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{name} was not purged, since {_MEMBERSHIP_UNKNOWN}")
     state, everywhere, consenting = core.catalog.state, core.names.are_shared, set[str]()
     if name in state.versions and state.versions[name].retired:
         async with final():

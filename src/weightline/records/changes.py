@@ -26,6 +26,8 @@ class LoggedChange(Data, tag="change"):
     target: str
     subject: Subject = "other"
     detail: str = ""
+    team: str = ""
+    """The one whose start or quota was written to, since no prefix shows that."""
 
 
 class ChangeView(View):

@@ -342,7 +342,7 @@ class Purged(View):
     spared_for: tuple[str, ...] = ()
     """The other clusters on the origin that still have the version, for which its files were left."""
     unheard: tuple[str, ...] = ()
-    """The trusted sites that have yet to hear of it."""
+    """The sites that have yet to hear of it."""
 
 
 class MachineState(OpenEnum):

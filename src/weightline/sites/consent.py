@@ -66,7 +66,7 @@ class Consents:
     async def retiring(
         self, version: str, rule: Retention | None = None
     ) -> AsyncIterator[Callable[[], Awaitable[None]]]:
-        """Inside it, call what it gives and commit the ruling. It ends once all trusted sites obey."""
+        """Inside it, call what it gives and commit the ruling. It ends once all sites obey."""
         motion, assents = self._home.rng.randbytes(12).hex(), dict[str, Assent]()
         guests = self._guests_of(version) if rule else []
 
@@ -100,13 +100,14 @@ class Consents:
         return {cluster for assent in assents.values() for cluster in assent.clusters}
 
     async def announce(self, version: str, motion: str = "") -> tuple[str, ...]:
-        """Tells all sites of the ruling, and returns the trusted ones in which it may not be in force."""
+        """Tells all sites of the ruling, and returns those in which it may not be in force."""
         ruling, assents = self._ruling(version), dict[str, Assent]()
         news = Motion(HearRulings((ruling,), motion))
-        guests = [n for n in ruling.guests if n in self._sites.others() and self._sites.is_reachable(n)]
-        failures, *_ = await asyncio.gather(
-            self._put(news, assents), ask_each(self._sites, guests, MOVE, news, BRIEF_S), self._secure()
+        guests = [name for name, site in self._sites.others().items() if site.guest and name in ruling.guests]
+        failures, (obeying, silent), _ = await asyncio.gather(
+            self._put(news, assents), ask_each(self._sites, guests, MOVE, news, ANSWER_S), self._secure()
         )
+        failures, assents = failures | silent, assents | obeying
         return tuple(sorted({*failures, *(name for name, each in assents.items() if not each.is_bound)}))
 
     def _release(self, motion: str, sites: Iterable[str]) -> asyncio.Task[object]:

@@ -1,7 +1,7 @@
 """A call of the HTTP API on its way to another site, and its reply on the way back, piece by piece."""
 
 from weightline.records.base import Data
-from weightline.records.teams import Principal
+from weightline.records.teams import Principal, Team
 from weightline.sites import Call
 
 
@@ -13,7 +13,9 @@ class HttpCall(Data):
     headers: dict[str, str]
     body: bytes
     teams: frozenset[str] = frozenset()
-    """For a team's token: all teams, since a guest knows none of them."""
+    """For a team's token: all teams, since a guest knows few of them."""
+    concerned: tuple[Team, ...] = ()
+    """For a guest: the caller's team, and those whose names are in the call."""
 
 
 class Pull(Data):

@@ -84,7 +84,7 @@ class SharedNames:
         self._sites = sites
         self._catalog = sites.home.catalog
         self._origin = origin
-        self._hearsay = hearsay
+        self.hearsay = hearsay
         self.registrar = Registrar(sites, origin.bucket)
         self.quorum = Quorum(sites, hearsay)
         self.hear_all = hearsay.hear_all
@@ -138,7 +138,7 @@ class SharedNames:
         return set(peers).difference(told)
 
     async def _record(self, *facts: Fact) -> bool:
-        await self._hearsay.record(*facts)
+        await self.hearsay.record(*facts)
         if any(isinstance(fact, Team | NamedToken) for fact in facts):
             await self._secure()
         return True
@@ -167,7 +167,7 @@ class SharedNames:
             return
         # Until then, this controller may not even know that it is a site's.
         await self._catalog.barrier(WAIT_S)
-        if not self.are_shared:
+        if not self.are_shared and not (missing := list(filter(self._was_the_fleets, missing))):
             return
         now = asyncio.get_running_loop().time
         try:
@@ -178,6 +178,11 @@ class SharedNames:
         if trouble := next(filter(None, troubles), None):
             raise trouble
         await self._ancestry.trace(missing, until - now())
+
+    def _was_the_fleets(self, name: str) -> bool:
+        """A site that has been removed keeps the versions of which it had heard."""
+        me, taken = self._sites.me, self._catalog.state.taken.get(name)
+        return bool(me and me.removed and taken and not taken.tentative and not self._sites.home.is_drill())
 
     async def _make_known(self, name: str) -> WeightlineError | None:
         if earlier := self._importing.get(name):
@@ -200,12 +205,12 @@ class SharedNames:
 
     async def _import(self, name: str) -> None:
         catalog = self._catalog
-        if not _could_exist(name):
+        if not could_exist(name):
             return
         if catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
         was_ruled = name in catalog.state.rulings
-        found, is_informed = await asyncio.gather(self._find_surely(name), self._hearsay.catch_up())
+        found, is_informed = await asyncio.gather(self._find_surely(name), self.hearsay.catch_up())
         if name in catalog.state.rulings and not was_ruled:
             found = await self._find_surely(name)
         if found.claim:
@@ -294,7 +299,7 @@ class SharedNames:
                 is_shown_free = await self.consult_register(name)
                 return Finding(is_free=True, was_claimed=was_claimed or not is_shown_free)
             # One round trip will do, since that site cannot have purged it without a ruling.
-            would_know = self._hearsay.is_caught_up and self._sites.is_reachable(claim.site)
+            would_know = self.hearsay.is_caught_up and self._sites.is_reachable(claim.site)
             if would_know and name not in self._catalog.state.rulings:
                 return Finding(claim)
             purged = await self._origin.is_purged(name)
@@ -320,7 +325,7 @@ class SharedNames:
         if version := state.versions.get(name):
             # What this site has retired or purged with no ruling holds only for itself.
             found = Finding(Claim.of(await with_files(self._catalog, version)))
-        elif search.beyond and not self.is_guest and _could_exist(name):
+        elif search.beyond and not self.is_guest and could_exist(name):
             found = await (self._find_surely if sender.guest else self._ask_origin)(name)
         else:
             found = Finding()
@@ -349,7 +354,7 @@ def _versions_in(command: commands.Command) -> Iterator[str]:
             yield from (name for held in command.holdings for name in held.spec.versions)
 
 
-def _could_exist(name: str) -> bool:
+def could_exist(name: str) -> bool:
     with suppress(WeightlineError):
         check_version(name)
         return True

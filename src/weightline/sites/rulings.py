@@ -7,7 +7,7 @@ from contextlib import suppress
 from weightline.policy.sites.rulings import TRUSTED, RulingIndex
 from weightline.policy.state import Transition
 from weightline.records.base import Data
-from weightline.records.commands import HearRulings
+from weightline.records.commands import HearRulings, SetTeam
 from weightline.records.reasons import WeightlineError
 from weightline.records.rulings import MOST_RULINGS, Fact, Ruling
 from weightline.records.sites import Site
@@ -23,6 +23,8 @@ FIRST_WAIT_S = 1.5
 
 class Checksums(Data):
     sums: tuple[int, ...]
+    claimants: frozenset[str] = frozenset()
+    """A guest's: the teams whose work it would have, if there were such teams."""
 
 
 class Missed(Data):
@@ -105,9 +107,19 @@ class Hearsay:
         self._linked.set()
 
     async def record(self, *facts: Fact) -> None:
+        if self._sites.me and self._sites.me.guest:
+            await self._obey(fact for fact in facts if isinstance(fact, Team))
+            return
         news = tuple(filter(self._home.catalog.state.news_in, facts))
         for first in range(0, len(news), MOST_RULINGS):
             await self._home.submit(HearRulings((), facts=news[first : first + MOST_RULINGS]))
+
+    async def _obey(self, teams: Iterable[Team]) -> None:
+        """No other site hears of a guest's own settings, so none of those may outrank what it is told."""
+        catalog = self._home.catalog
+        for team in teams:
+            if (known := catalog.state.teams.get(team.name)) is None or known.gpus != team.gpus:
+                await self._home.submit(SetTeam(team.name, team.gpus, catalog.cluster))
 
     async def record_rulings(self, rulings: Iterable[Ruling]) -> None:
         known = self._home.catalog.state.rulings
@@ -118,7 +130,8 @@ class Hearsay:
     async def compare(self, peer: str) -> bool:
         """Says whether this site now has all that the other had."""
         generation = self._home.catalog.generation
-        asking = asyncio.create_task(self._sites.ask(peer, COMPARE, Checksums(self._index.sums()), ANSWER_S))
+        ours = Checksums(self._index.sums(), self._claimants())
+        asking = asyncio.create_task(self._sites.ask(peer, COMPARE, ours, ANSWER_S))
         try:
             while not asking.done() and self._sites.is_reachable(peer):
                 await asyncio.wait([asking], timeout=EVERY_S)
@@ -134,7 +147,15 @@ class Hearsay:
             asking.cancel()
         return False
 
+    def _claimants(self) -> frozenset[str]:
+        state, me = self._home.catalog.state, self._sites.me
+        if not (me and me.guest):
+            return frozenset()
+        prefixes = (name.partition("/")[0] for name in (*state.versions, *state.deployments) if "/" in name)
+        return frozenset((*state.teams, *prefixes))
+
     async def _answer(self, sender: Site, theirs: Checksums) -> Missed:
         if sender.guest:
-            return Missed(self._index.unlike(theirs.sums, sender.name))
+            teams = filter(None, map(self._home.catalog.state.teams.get, sorted(theirs.claimants)))
+            return Missed(self._index.unlike(theirs.sums, sender.name), list(teams))
         return Missed(self._index.unlike(theirs.sums, TRUSTED), self._index.facts_unlike(theirs.sums))

@@ -3,6 +3,7 @@
 from weightline.records.anywhere import Offer
 from weightline.records.base import Data
 from weightline.records.starts import StartSpec
+from weightline.records.teams import Team
 from weightline.records.views import StartView
 from weightline.sites import Call
 
@@ -24,6 +25,8 @@ class Take(Data):
     stopped: tuple[str, ...] = ()
     has_lapsed: bool = False
     """It is so old that its record may have expired, so nothing that is unknown may begin."""
+    team: Team | None = None
+    """That of the starts, whose quota holds in a guest too."""
 
 
 class Look(Data):

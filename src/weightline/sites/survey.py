@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from weightline.etcd.lasting import Lasting
 from weightline.policy.retention import latest_save
-from weightline.policy.sites.membership import own_site
+from weightline.policy.sites.membership import news_in, own_site
+from weightline.policy.sites.places import is_guest
 from weightline.policy.sites.upheavals import Account, informed
 from weightline.records.base import Data
-from weightline.records.commands import HearRulings
+from weightline.records.commands import HearRulings, MergeSites
 from weightline.records.reasons import WeightlineError
 from weightline.records.retention import Retention
 from weightline.records.sites import Site
@@ -19,6 +20,7 @@ from weightline.records.teams import Team
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.peers import ask_each, nearest_trusted
+from weightline.sites.rulings import Hearsay
 
 ANSWER_S = 1.5
 ORIGIN_S = 2.0
@@ -69,17 +71,46 @@ class Survey:
         if silent := {
             _identity(others[name]) for name in nearest_trusted(self._sites) if name not in answers
         }:
-            lists: Collection[Lasting] = ()
-            with suppress(WeightlineError, TimeoutError):
-                lists = (await asyncio.wait_for(self._lists(), ORIGIN_S)).values()
-            for each in lists:
-                if (site := own_site(each.sites)) and _identity(site) in silent:
-                    rules, teams = (
-                        map(each.retention.get, subjects.models),
-                        map(each.teams.get, subjects.teams),
-                    )
-                    await self.record([*filter(None, rules), *filter(None, teams)])
+            for each in await self._lists_of(silent):
+                rules, teams = map(each.retention.get, subjects.models), map(each.teams.get, subjects.teams)
+                await self.record([*filter(None, rules), *filter(None, teams)])
         return answers
+
+    async def hear_of_removal(self) -> bool:
+        """A site that was away may have been removed. False if neither a site nor the origin can say."""
+        sites, me, peers = self._sites, self._sites.me, nearest_trusted(self._sites)
+        if me is None or not peers or any(map(sites.is_reachable, peers)) or sites.home.is_drill():
+            return True
+        try:
+            lists = await asyncio.wait_for(self._lists(), ORIGIN_S)
+        except (WeightlineError, TimeoutError):
+            return False
+        heard = news_in(
+            {me.name: me}, (each.sites[me.name] for each in lists.values() if me.name in each.sites)
+        )
+        if removals := tuple(site for site in heard if site.removed):
+            await sites.home.submit(MergeSites(removals))
+        return True
+
+    async def inherit_from(self, name: str, hearsay: Hearsay) -> None:
+        """Call it before a site is removed. What that has acknowledged and told nobody is in its list."""
+        if (
+            (leaving := self._sites.others().get(name)) is None
+            or leaving.guest
+            or is_guest(self._sites.home.known)
+        ):
+            return
+        for each in await self._lists_of({_identity(leaving)}):
+            if not each.sites[name].removed:
+                await hearsay.record_rulings(each.rulings.values())
+                await hearsay.record(*each.standing)
+
+    async def _lists_of(self, sites: Collection[tuple[str, str, int]]) -> list[Lasting]:
+        """There are none while the origin is away."""
+        with suppress(WeightlineError, TimeoutError):
+            lists = (await asyncio.wait_for(self._lists(), ORIGIN_S)).values()
+            return [each for each in lists if (site := own_site(each.sites)) and _identity(site) in sites]
+        return []
 
     async def precede_save(self, model: str, guests: Iterable[str]) -> None:
         """Lets the name's rule hear of any upheaval first, so that it does not spare the new tag for that."""

@@ -7,11 +7,13 @@ from typing import Any
 from msgspec import msgpack
 
 from tests.support.simulation import fleet_stories
-from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything
+from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything, _view
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
-from weightline.controller.api import starts, stops, versions
+from weightline.controller.api import sites, starts, stops, teams, versions
+from weightline.records import commands
 from weightline.records.starts import State
+from weightline.records.teams import TeamBody
 from weightline.records.views import LookupBody, StartsBody, StartView, StopBody, VersionBody
 from weightline.sites import shares
 
@@ -30,10 +32,10 @@ def tell(name: str) -> None:
 
 async def _sites(world: SharedNames, names: str, version: str = "m:1") -> list[SimulatedSite]:
     """Each has one machine of two GPUs, and `g` is a guest."""
-    sites = [await world.fleet.add(name, guest=name == "g") for name in names]
+    added = [await world.fleet.add(name, guest=name == "g") for name in names]
     await asyncio.sleep(5)
-    await _save(world, sites[0], version)
-    return sites
+    await _save(world, added[0], version)
+    return added
 
 
 async def _save(world: SharedNames, site: SimulatedSite, version: str) -> None:
@@ -188,3 +190,92 @@ async def a_start_whose_key_every_site_has_lost_is_still_found(world: SharedName
     assert await _states(a, ids, after_s=30) == ["running"]
     await _stop(a, ids)
     assert await _states(b, ids) == ["stopped"] and not a.state.splits
+
+
+@story
+async def a_guest_keeps_to_the_latest_quota_of_each_team_whose_work_it_has(world: SharedNames) -> None:
+    async def set_quota(team: str, gpus: int) -> None:
+        await a.call(lambda api: teams.set_team(api, team, TeamBody(gpus), None))
+
+    a, g = await _sites(world, "ag", "ads/m:1")
+    await set_quota("ads", 1)
+    await set_quota("secret", 1)
+    first = await _ask(a, 1, "g", version="ads/m:1")
+    second = await _ask(g, 1, version="ads/m:1", anywhere=False)
+    assert await _states(g, first + second) == ["running", "refused"]
+    await set_quota("ads", 2)
+    assert await _states(a, await _ask(a, 1, "g", version="ads/m:1")) == ["running"]
+    await set_quota("ads", 0)
+    await asyncio.sleep(10)
+    assert {name: team.gpus for name, team in g.state.teams.items()} == {"ads": 0}
+    assert len((await g.command(commands.StopStarts(version="ads/m:1", team="ads"))).starts) == 2
+    await world.fleet.remove("g", by="a")
+    await set_quota("ads", 5)
+    await asyncio.sleep(10)
+    assert g.state.teams["ads"].gpus is None
+    await world.fleet.join(g, await world.fleet.invite("a", "g", guest=True))
+    await asyncio.sleep(10)
+    assert g.state.teams["ads"].gpus == 5
+
+
+def _withdrawing(call: Any, version: str, force: bool = False) -> Any:
+    return lambda api: call(api, version, versions.ForceQuery(force), None)
+
+
+@story
+async def a_retirement_is_not_acknowledged_before_a_guest_has_heard(world: SharedNames) -> None:
+    a, g = await _sites(world, "ag")
+    await _view(g, "m:1")
+    world.fleet.cut("g")
+    assert await _cause_of(a.call(_withdrawing(versions.retire_version, "m:1"))) == "site_unreachable"
+    assert (await _view(a, "m:1")).retired
+    assert (await a.call(_withdrawing(versions.retire_version, "m:1", force=True))).unheard == ("g",)
+    await world.fleet.remove("g", by="a")
+    await a.call(_withdrawing(versions.retire_version, "m:1"))
+
+
+@story
+async def no_site_denies_a_version_of_which_it_has_heard(world: SharedNames) -> None:
+    async def notice_for(version: str) -> object:
+        return (await b.call(lambda api: starts.list_starts(api, starts.StartsQuery(version=version)))).notice
+
+    a, b = await _sites(world, "ab")
+    assert not await notice_for("m:1") and await notice_for("m:2")
+    await world.fleet.remove("b", by="a")
+    await asyncio.sleep(5)
+    await world.save(a, "m:2", b"later")
+    assert [await _cause_of(_view(b, name)) for name in ("m:1", "m:2")] == [None, "unknown_version"]
+    assert await _states(b, await _ask(b, 1, anywhere=False)) == ["running"]
+
+
+@story
+async def a_site_that_has_not_heard_of_its_removal_rules_only_for_itself(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    await _view(b, "m:1")
+    world.fleet.cut("b")
+    await asyncio.sleep(30)
+    await world.fleet.remove("b", by="a")
+    calls = [_withdrawing(call, "m:1", True) for call in (versions.retire_version, versions.purge_version)]
+    assert all([await _cause_of(b.call(call)) for call in calls])
+    world.fleet.heal()
+    world.fleet.cut("b", origin=False)
+    assert not any(
+        [await _cause_of(b.insist(lambda core, call=call: call(b.api_of(core)))) for call in calls]
+    )
+    world.fleet.heal()
+    await world.fleet.join(b, await world.fleet.invite("a", "b"))
+    await asyncio.sleep(15)
+    assert (await _view(b, "m:1")).purged and not (await _view(a, "m:1")).retired
+
+
+@story
+async def what_a_site_has_acknowledged_outlasts_its_removal(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    await a.confirm(commands.SetRetention("m", 1))
+    await asyncio.sleep(10)
+    world.fleet.cut("b", origin=False)
+    await asyncio.sleep(30)
+    await b.confirm(commands.SetRetention("m", 0))
+    await b.call(_withdrawing(versions.retire_version, "m:1", force=True))
+    await a.call(lambda api: sites.remove_site(api, "b", None))
+    assert a.state.retention["m"].last == 0 and (await _view(a, "m:1")).retired

@@ -143,7 +143,7 @@ def test_a_site_that_is_cut_off_keeps_its_tokens_and_no_restore_brings_a_revoked
     eventually(lambda: there("GET", "/v1/deployments").status == 401)
 
 
-def test_a_controller_that_is_cut_off_serves_a_named_token_nothing_but_metrics(up):
+def test_a_controller_that_is_cut_off_serves_a_named_token_nothing(up):
     cluster = up(controllers=3, machines=1)
     with cluster.client() as admin:
         doomed, kept = (Http(cluster, 2, admin.make_token(name, "read").token) for name in ("doomed", "kept"))
@@ -151,6 +151,7 @@ def test_a_controller_that_is_cut_off_serves_a_named_token_nothing_but_metrics(u
         cluster.fault("cut", "c2")
         eventually(lambda: Http(cluster)("DELETE", "/v1/tokens/doomed").status == 200)
     assert doomed("GET", "/v1/openapi.json").status in (401, 503)
-    assert kept("GET", "/metrics").status == 200
+    assert doomed("GET", "/metrics").status in (401, 503)
+    assert Http(cluster, 2)("GET", "/metrics").status == 200
     cluster.fault("heal", "c2")
     eventually(lambda: doomed("GET", "/v1/openapi.json").status == 401)

@@ -21,7 +21,7 @@ from weightline.records.reasons import Code, WeightlineError
 OPEN = frozenset(
     {
         # These tell of nothing that a team can own.
-        *("read_openapi", "get_cluster", "list_machines", "get_machine", "list_sites", "make_origin_pass"),
+        *("read_openapi", "list_machines", "get_machine", "list_sites", "make_origin_pass"),
         # These concern only what they name.
         *("get_start", "explain_start", "read_logs", "stop_start"),
         *("get_version", "save_version", "warm_version", "retire_version", "purge_version"),

@@ -17,7 +17,7 @@ from weightline.controller.submitter import INTENT, Intent
 from weightline.records import commands
 from weightline.records.changes import MAX_TEXT, ChangeView, LoggedChange, Subject
 from weightline.records.reasons import WeightlineError
-from weightline.records.teams import Principal
+from weightline.records.teams import Principal, team_of
 from weightline.records.views import Page
 
 ACTIONS: dict[str, tuple[str, type | UnionType | None]] = {
@@ -110,8 +110,9 @@ async def list_changes(api: Api, query: ChangesQuery, viewer: Viewer = WHOLE_FLE
 
 
 def _is_shown(change: LoggedChange, query: ChangesQuery, viewer: Viewer) -> bool:
+    is_its_name = change.subject != "other" and viewer.owns(change.target)
     return (
-        (viewer.team in ("", change.by.team) or (change.subject != "other" and viewer.owns(change.target)))
+        (viewer.team in ("", change.by.team, change.team) or is_its_name)
         and (not query.deployment or (change.subject, change.target) == ("deployment", query.deployment))
         and query.principal in (None, change.by.name or change.by.role)
     )
@@ -127,14 +128,21 @@ async def logged(
     named = next(filter(given.get, ("name", "id", "version")), None)
     target = given.pop(named) if named else " ".join(given.get("machines", ())) or "cluster"
     detail = " ".join(f"{field}={given[field]}" for field in _DETAILS if field in given)
-    subject = _SUBJECTS.get(route.path.split("/")[2], "other")
+    subject = _SUBJECTS.get(route.path.split("/")[2], "version" if named == "version" else "other")
+    team = target if action == "team" else ""
+    if named == "id" or action == "publish":
+        await api.catch_up()
+    if named == "id" and (start := api.state.starts.get(target)):
+        team = team_of(start, api.state.teams)
+    if action == "publish" and (saved := api.state.versions.get(target)) and saved.origin_broken:
+        kind = None  # A repair saves nothing.
 
     def is_own(command: commands.Command) -> bool:
         is_import = isinstance(command, commands.SaveVersion) and command.manifest.version != target
         return kind is not None and isinstance(command, kind) and not is_import
 
     intent = Intent(
-        LoggedChange("", 0.0, by, action, _brief(target), subject, _brief(detail)),
+        LoggedChange("", 0.0, by, action, _brief(target), subject, _brief(detail), team),
         is_own,
         backlog if by.team else 0,
     )

@@ -12,6 +12,8 @@ from weightline.records.names import check_version, shown
 from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Version
 from weightline.records.views import Item, Page
+from weightline.sites.names import could_exist
+from weightline.sites.peers import nearest_trusted
 
 _RECORDS = {"version": Version, "machine": Machine, "deployment": Deployment}
 
@@ -28,7 +30,18 @@ def with_notice(api: Api, page: Page[Item], **filters: str | None) -> Page[Item]
 def _exists(api: Api, kind: str, name: str) -> bool:
     if kind == "rack":
         return any(machine.spec.rack == name for machine in api.state.machines.values())
+    if kind == "version" and _may_be_saved_elsewhere(api, name):
+        return True
     return name in api.state.tables[_RECORDS[kind]]
+
+
+def _may_be_saved_elsewhere(api: Api, version: str) -> bool:
+    """A site imports a version only when it is used, and hears of its name only while it is in touch."""
+    core = api.core
+    if not could_exist(version):
+        return False
+    is_in_touch = not core.names.is_guest and all(map(core.sites.is_reachable, nearest_trusted(core.sites)))
+    return version in api.state.taken or core.catalog.recovering or not is_in_touch
 
 
 def _absence(kind: str, name: str) -> str:

@@ -114,7 +114,7 @@ async def confirm_copies(api: Api, body: MachinesBody) -> Page[MachineView]:
 
 
 @routes("GET /v1/cluster", "read", Lane.READ)
-async def get_cluster(api: Api) -> views.ClusterView:
+async def get_cluster(api: Api, viewer: Viewer = WHOLE_FLEET) -> views.ClusterView:
     """Name the leader and the state of each controller. A 503 says whom this controller is waiting for."""
     core = api.core
     try:
@@ -122,19 +122,20 @@ async def get_cluster(api: Api) -> views.ClusterView:
             await api.catch_up()
     except (TimeoutError, WeightlineError):
         seen = ", ".join(f"{name} {state}" for name, state in core.controllers().items())
-        message = "; ".join([f"{core.config.name} cannot reach a catalog majority: {seen}", *core.notices()])
+        notices = filter(viewer.may_read, core.notices())
+        message = "; ".join([f"{core.config.name} cannot reach a catalog majority: {seen}", *notices])
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message) from None
     urls = {member.name: member.api for member in core.catalog.members}
     controllers = tuple(
         views.ControllerView(name, state, urls.get(name, "")) for name, state in core.controllers().items()
     )
-    return views.ClusterView(core.leader(), controllers, tuple(core.notices()))
+    return views.ClusterView(core.leader(), controllers, tuple(filter(viewer.may_read, core.notices())))
 
 
 @routes("GET /v1/status", "read", Lane.LIST)
 async def get_status(api: Api, viewer: Viewer = WHOLE_FLEET) -> views.StatusView:
     """Sum up the cluster."""
-    cluster = await get_cluster(api)
+    cluster = await get_cluster(api, viewer)
     await api.live_indexed.wait()
     await api.core.await_fleet()
     return await sum_up(api, cluster, viewer)

@@ -162,9 +162,8 @@ async def take_key(api: Api, version: str, key: str) -> None:
 async def finish_save(api: Api, version: str) -> bool:
     """Commits the version if this cluster or any site has claimed it. Returns whether the catalog has it."""
     catalog = api.core.catalog
-    if api.core.names.are_shared:
-        await api.core.names.make_known([version])
-    elif version not in api.state.versions and not catalog.recovering:
+    await api.core.names.make_known([version])
+    if not (api.core.names.are_shared or version in api.state.versions or catalog.recovering):
         claim = None
         with suppress(TimeoutError, WeightlineError):
             async with asyncio.timeout(LOOK_S):

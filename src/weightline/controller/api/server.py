@@ -307,8 +307,7 @@ class _Front:
         try:
             with self._places[route.lane].held_by(caller or _caller(request, "")) as backlog:
                 async with asyncio.timeout_at(until) as deadline:
-                    # Metrics matter most while the catalog is away.
-                    if principal.name and route.role != "metrics":
+                    if principal.name:
                         await self._api.principals.confirm(request)
                     if principal.team:
                         request[_VIEWER] = self._api.principals.viewer(request, principal.team)

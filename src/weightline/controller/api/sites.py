@@ -71,6 +71,7 @@ async def join_sites(api: Api, body: JoinBody) -> SiteView:
 async def remove_site(api: Api, name: str, key: str | None) -> SiteView:
     """Take a site out of the fleet, whether or not it can be reached. Its servers keep running."""
     await _prepare(api, "remove a site")
+    await api.core.survey.inherit_from(name, api.core.names.hearsay)
     await api.core.submit(RemoveSite(name), key)
     await api.core.recovery.secure()
     return site_view(api.core.sites, api.state.sites[name])

@@ -165,7 +165,7 @@ class _Activity:
 @routes("GET /v1/console", "read", Lane.LIST)
 async def read_snapshot(api: Api, query: SnapshotQuery, viewer: Viewer = WHOLE_FLEET) -> Snapshot:
     """What the web console draws. Its shape may change in any release."""
-    cluster = await get_cluster(api)
+    cluster = await get_cluster(api, viewer)
     await api.live_indexed.wait()
     await api.core.await_fleet()
     survey = await api.shared.get(("survey", viewer.team), _Survey(api, viewer).take, MAX_AGE_S)

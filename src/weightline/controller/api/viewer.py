@@ -16,6 +16,12 @@ _PROSE = re.compile(
 )
 """In compact JSON, its group matches the fields that hold sentences. Users' own tables are passed over."""
 _PREFIXED = re.compile(rb"(?<![\w./\\-])([\w.-]++)/[\w./:~-]*\w")
+_NAME = rb"[\w./-]*\w"
+_DEPLOYMENTS = re.compile(
+    rb"(?:(?<=the deployment )|(?<=for deployment ))%b(?:(?:, %b)++(?= needs))?" % (_NAME, _NAME)
+)
+"""One of no team has no prefix by which to know it."""
+_HIDDEN = b"(another team's)"
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,11 +50,20 @@ class Viewer:
         """Takes other teams' names out of reasons and notices, which the scheduler writes for all alike."""
 
         def hide(name: re.Match[bytes]) -> bytes:
-            return name[0] if self.may_use(name[0].decode()) else b"(another team's)"
+            return name[0] if self.may_use(name[0].decode()) else _HIDDEN
 
-        return (
-            _PROSE.sub(lambda m: _PREFIXED.sub(hide, m[0]) if m[1] else m[0], reply) if self.team else reply
-        )
+        def hide_deployments(names: re.Match[bytes]) -> bytes:
+            return b", ".join(name if self.owns(name.decode()) else _HIDDEN for name in names[0].split(b", "))
+
+        def in_field(field: re.Match[bytes]) -> bytes:
+            return _PREFIXED.sub(hide, _DEPLOYMENTS.sub(hide_deployments, field[0])) if field[1] else field[0]
+
+        return _PROSE.sub(in_field, reply) if self.team else reply
+
+    def may_read(self, notice: str) -> bool:
+        """One that is about other teams' versions alone says more of them than their names."""
+        versions = [name[0].decode() for name in _PREFIXED.finditer(notice.encode()) if b":" in name[0]]
+        return all(map(self.may_use, versions)) or any(map(self.owns, versions))
 
 
 WHOLE_FLEET = Viewer()

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler import teams
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites import membership, quorum
 from weightline.policy.sites.membership import own_site
@@ -15,7 +16,7 @@ from weightline.records.sites import UNNAMED, Invitation, Site, Standing
 
 def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
     require_format(cache.format, SITES_LEVEL, "sites")
-    known = cache.state.sites
+    known, before = cache.state.sites, cache.site
     match command:
         case commands.MergeSites(told_by=(name, tenure)):
             _merge(cache, *membership.news_in(known, membership.believed(known, name, tenure, command.sites)))
@@ -31,6 +32,8 @@ def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
             _remove(cache, command.name)
         case commands.NoteBench():
             _note_bench(cache, command)
+    if before and before.guest and not before.removed and cache.site and cache.site.removed:
+        teams.lift_quotas(cache)
 
 
 def _merge(cache: SchedulerCache, *sites: Site) -> None:

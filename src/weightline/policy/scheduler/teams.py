@@ -34,6 +34,12 @@ def set_team(cache: SchedulerCache, command: SetTeam) -> None:
         cache.write(Team(command.name))
 
 
+def lift_quotas(cache: SchedulerCache) -> None:
+    """For a guest that has been removed, and so will hear of no change to them."""
+    for name in list(cache.state.teams):
+        set_team(cache, SetTeam(name, None))
+
+
 def make_token(cache: SchedulerCache, command: MakeToken) -> None:
     token, now = command.token, cache.now
     if token.team and token.team not in cache.state.teams:

@@ -149,7 +149,7 @@ def first_of(tiers: Sequence[Tier], replicas: int) -> Iterator[Tier]:
 
 
 def held_to_quota(offer: Offer, spec: StartSpec, state: CatalogState) -> Offer:
-    """A guest knows no quotas, so the site that asks counts what it has itself given to that guest."""
+    """A guest may not know the quota yet, so the site that asks also counts what it has given to it."""
     team, site = team_asking(spec, state.teams), state.sites.get(offer.site)
     if not (team and site and site.guest):
         return offer

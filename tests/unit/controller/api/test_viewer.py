@@ -27,6 +27,27 @@ def test_sentences_lose_other_teams_names_and_no_others(shape):
     assert censored(reply, WHOLE_FLEET) == reply
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "in site s1, the deployment {0}, a/d, {0} needs a/m:1 to start replicas",
+        "it is attached to the deployment {}",
+        "has its GPUs held back for deployment {}, which is ahead in the queue",
+    ],
+)
+@pytest.mark.parametrize("name", ["trial-for-acme", "lab/trial", "b/d"])
+def test_a_team_is_told_of_no_deployment_but_its_own(text, name):
+    assert censored({"message": text.format(name)}) == {"message": text.format(HIDDEN)}
+
+
+def test_a_notice_about_another_teams_version_is_left_out():
+    notices = [
+        f"the origin has lost 'a/x.bin' of {name}" for name in ("b/m:1", "a/m:1", "m:1", "b/m:1, a/m:1")
+    ]
+    assert list(filter(VIEWER.may_read, notices)) == notices[1:]
+    assert all(map(WHOLE_FLEET.may_read, notices))
+
+
 def test_a_teams_own_text_stays_as_it_is():
     reply = {"params": {"k": "v", "message": "b/x"}, "path": "b/w.bin", "text": '{"message":"b/x"}'}
     assert censored(reply) == reply

@@ -22,6 +22,7 @@ from weightline.records import commands
 from weightline.records.anywhere import AWAITING_SITE, SITE_UNREACHABLE, Dealings, RemoteStart, Split
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
+from weightline.records.teams import team_asking
 from weightline.sites import shares
 from weightline.sites.shares import MOST_STARTS
 
@@ -99,7 +100,8 @@ class Courier:
         await self.make_secret()
         held = shares.Held(encoded := msgpack.encode(plan), _seal(self._secret, encoded))
         has_lapsed = abs(self._core.now() - plan.created_at) > LAPSES_S
-        return shares.Take(held, number, self._catalog.generation, stopped, has_lapsed)
+        team = self._state.teams.get(team_asking(plan.spec, self._state.teams))
+        return shares.Take(held, number, self._catalog.generation, stopped, has_lapsed, team)
 
     async def stop_lost(self) -> bool:
         """A site that has been removed is told when it joins again."""

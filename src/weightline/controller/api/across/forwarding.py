@@ -1,11 +1,15 @@
 """Has the site that a call names answer it, under the caller's name and key."""
 
 import asyncio
+import re
 import secrets
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing, suppress
+from urllib.parse import unquote
 
 from aiohttp import web
+from msgspec import DecodeError, json
+from msgspec.structs import replace
 from prometheus_client import Counter
 
 from weightline.controller.api.across.tunnels import HOLD_S, Tunnels
@@ -17,6 +21,8 @@ from weightline.records.anywhere import SITE_UNREACHABLE
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import Site
+from weightline.records.teams import Team
 from weightline.records.views import PUBLISHING_HEADER
 from weightline.sites.forwarded_calls import PULL, HttpCall, Piece, Pull
 
@@ -37,6 +43,7 @@ _REPLY_HEADERS = ("ETag", "Retry-After", "Last-Event-ID", "Cache-Control")
 """A guest must not set cookies or serve pages under this site's name."""
 _ONLY_AT_HOME = ("/v1/catalog/restore", "/v1/catalog/accept-loss")
 """They end the term of the leader that would carry their replies."""
+_PREFIX = re.compile(r"(?<![\w.-])([\w.-]++)/")
 _SHOWING_STARTS = {"GET": ("/v1/starts",), "POST": ("/v1/lookups",)}
 
 FORWARDED = Counter("weightline_forwarded_calls", "Calls sent on to another site.", ["site", "outcome"])
@@ -47,7 +54,12 @@ class Forwarder:
         self._api = api
         self._sites = api.core.sites
         self._tunnels = tunnels
-        self._sites.serve(PULL, lambda sender, pull: tunnels.pull(sender.name, pull))
+        self._sites.serve(PULL, self._answer)
+
+    async def _answer(self, sender: Site, pull: Pull) -> Piece:
+        if pull.call:
+            await self._api.core.names.hearsay.record(*pull.call.concerned)
+        return await self._tunnels.pull(sender.name, pull)
 
     async def forward(
         self, site: str, route: Route, request: web.Request, call: HttpCall
@@ -105,6 +117,9 @@ class Forwarder:
         if call.target.startswith(_SHOWING_STARTS.get(call.method, ())):
             await self._api.catch_up()
             await self._api.remotes.require_stops_taken(site)
+        if (known := self._api.state.sites.get(site)) and known.guest:
+            await self._api.catch_up()
+            call = replace(call, concerned=teams_in(call, self._api.state.teams))
         pull = Pull(secrets.token_hex(12), 0, call)
         while True:
             piece = await self._pull(site, pull)
@@ -129,6 +144,14 @@ class Forwarder:
         if piece.is_ready and not pull.number:
             FORWARDED.labels(site, "answered").inc()
         return piece
+
+
+def teams_in(call: HttpCall, teams: Mapping[str, Team]) -> tuple[Team, ...]:
+    """The caller's, and those that own a name in it."""
+    text = unquote(call.target)
+    with suppress(DecodeError, UnicodeError, RecursionError):
+        text += json.encode(json.decode(call.body)).decode()  # Without the caller's own escapes.
+    return tuple(filter(None, map(teams.get, sorted({call.principal.team, *_PREFIX.findall(text)}))))
 
 
 async def whole(first: Piece, rest: AsyncGenerator[Piece, None]) -> bytes:

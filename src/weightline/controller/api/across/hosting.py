@@ -19,6 +19,7 @@ from weightline.records.levels import LEVEL
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.starts import Request, Start, StartSpec, State
+from weightline.records.teams import OVER_QUOTA
 from weightline.sites import shares
 from weightline.sites.shares import MOST_STARTS, News
 
@@ -82,7 +83,7 @@ class Hosting:
         own = self._own.name
         if shortage := self._catalog.shortage:
             return Offer(own, reason=Reason(Code.OVERLOADED, shortage, "catalog_full"))
-        self._offering.add(offering := asyncio.create_task(self._own.offer(spec)))
+        self._offering.add(offering := asyncio.create_task(self._informed_offer(spec)))
         offering.add_done_callback(self._offering.discard)
         await asyncio.wait([offering], timeout=IMPORT_S)
         if offering.done():
@@ -92,11 +93,21 @@ class Hosting:
         reason = Reason(Code.NO_CAPACITY, "it has yet to import the version", SITE_UNREACHABLE)
         return Offer(own, reason=reason, is_pending=True)
 
+    async def _informed_offer(self, spec: StartSpec) -> Offer:
+        """A guest is not told when a quota is raised, so it asks before it goes by one."""
+        offer, names = await self._own.offer(spec), self._core.names
+        if not (names.is_guest and offer.reason and offer.reason.cause == OVER_QUOTA):
+            return offer
+        await names.hear_all()
+        return await self._own.offer(spec)
+
     async def _take(self, sender: Site, take: shares.Take) -> News:
         plan = msgpack.decode(take.held.split, type=Split)
         share = plan.shares[take.share]
         _check_ownership(sender, share.ids)
         await self._core.barrier()
+        if take.team:
+            await self._core.names.hearsay.record(take.team)
         key, held = f"{_prefix(sender)}{plan.name}/{plan.generation}/{take.share}", msgpack.encode(take.held)
         if share.generation != self._catalog.generation:
             if self._catalog.format >= LEVEL and not self._catalog.shortage:
