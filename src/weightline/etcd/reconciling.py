@@ -93,7 +93,7 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
 
 
 def _version(version: Version, facts: Lasting) -> Version:
-    name = version.name
+    name, version = version.name, replace(version, after_restore=False)
     if name in facts.purged and not version.purged:
         return replace(version, retired=True, warm=0, keep=0, purged=True, origin_broken=False, damage=())
     if name in facts.retired and not version.retired:

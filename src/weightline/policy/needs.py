@@ -17,7 +17,7 @@ from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.names import version_of
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, LastUse, Retention
+from weightline.records.retention import LastUse, Retention
 from weightline.records.rulings import Consent, Ruling, Taken
 from weightline.records.sites import Invitation, Site, Standing
 from weightline.records.starts import Start, State
@@ -122,16 +122,16 @@ def still_lost(state: CatalogState, use: LastUse) -> dict[str, str]:
 
 def _unheard_needs(state: CatalogState, versions: Iterable[str]) -> Iterator[Need]:
     """A machine can have been given only what was saved before the restore."""
-    if machine := _unheard_machine(state):
-        gap, is_stale = state.last_uses.get(EVERY_VERSION), any(d.stale for d in state.deployments.values())
+    if machine := unheard_machine(state):
+        is_stale = any(d.stale for d in state.deployments.values())
         for version in filter(None, map(state.versions.get, versions)):
-            if not version.purged and (gap is None or version.claimant.at <= gap.at + USE_GRAIN_S):
+            if not (version.purged or version.after_restore):
                 yield Need(version.name, Use.UNHEARD_SERVER, machine)
                 if is_stale:
                     yield Need(version.name, Use.UNHEARD_RELEASE, machine)
 
 
-def _unheard_machine(state: CatalogState) -> str:
+def unheard_machine(state: CatalogState) -> str:
     """One that has not said since a restore what it runs, and that no operator has given up."""
     names = [name for name, each in state.inventories.items() if each.partial and not each.sequence]
     names += [name for name, each in state.enrolments.items() if each.unheard and not state.is_alive(name)]

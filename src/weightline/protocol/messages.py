@@ -191,7 +191,7 @@ class Proving(Data, tag="proving"):
     version: str
     attempt: Attempt = Attempt("")
     by: Literal["origin", "custody", "reading"] = "origin"
-    """The last two ask for other sites' custodians instead, and the very last lets one read its copy."""
+    """The last has another site's custodian read its copy. Only 0.7.0 asks for the second, and in vain."""
 
 
 class ProvingTurn(Data, tag="proving_turn"):

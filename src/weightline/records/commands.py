@@ -54,6 +54,8 @@ class SaveVersion(Data, tag=True):
     claimant: Claimant = Claimant()
     delta: Delta | None = None
     """Needs format 3."""
+    is_new: bool = False
+    """This very call has claimed the name, so no machine can have it yet."""
 
 
 class WarmVersion(Data, tag=True):

@@ -105,6 +105,8 @@ class Version(Data, tag="version"):
     uncleared: bool = False
     """A rule of this site has purged it, and its files have yet to be deleted at the origin."""
     delta: Delta | None = None
+    after_restore: bool = False
+    """It was first published after the last restore, so no machine that is unheard since has it."""
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)

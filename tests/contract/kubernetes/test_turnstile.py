@@ -15,7 +15,7 @@ from weightline.kubernetes.csi.checks import Checks
 from weightline.records.starts import Owner
 
 POD = Owner("n", "p", "u")
-KUBELET, RUNTIME, NO_KUBELET = 1, 2, Path("/nonexistent")
+KUBELET, RUNTIME, ONLOOKER, NO_KUBELET = 1, 2, 3, Path("/nonexistent")
 SERVER = """
 import asyncio, errno, sys
 from pathlib import Path
@@ -138,4 +138,33 @@ async def test_a_slow_check_counts_for_every_reading_for_one_container_and_for_n
         else:
             (attempts / "second").touch()
         await checking.admit(POD, RUNTIME)
-    assert [request == requests[0] for request in requests] == [True, True, True, False]
+    assert [requests.index(request) for request in requests] == [0, 1, 1, 3]
+
+
+async def test_a_container_joins_no_check_that_an_onlooker_began_and_its_retries_begin_none(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    requests, is_over = [], asyncio.Event()
+    monkeypatch.setattr(checks, "HOLD_S", 0.01)
+
+    async def check(pod: Owner, request: str) -> None:
+        requests.append(request)
+        await is_over.wait()
+
+    async def checks_after(reader: int, attempt: str = "") -> int:
+        if attempt:
+            (path := tmp_path / "pods/u/containers" / attempt).parent.mkdir(parents=True, exist_ok=True)
+            path.touch()
+        with pytest.raises(OSError, match="not been checked"):
+            await checking.admit(POD, reader)
+        return len(set(requests))
+
+    async with asyncio.TaskGroup() as tasks:
+        checking = Checks(check, tasks, tmp_path)
+        assert await checks_after(ONLOOKER, "init/1") == 1
+        assert await checks_after(RUNTIME, "main/1") == 2
+        for retry in ("main/2", "main/3"):
+            assert await checks_after(ONLOOKER) == await checks_after(KUBELET) == 2
+            assert await checks_after(RUNTIME, retry) == 2
+        assert await checks_after(RUNTIME, "sidecar/1") == 3
+        is_over.set()

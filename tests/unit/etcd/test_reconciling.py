@@ -52,6 +52,13 @@ def test_a_machine_that_only_the_backup_has_given_up_may_serve_any_version() -> 
         refuse_new_purge(state, "m:1")
 
 
+def test_a_version_from_after_one_restore_is_from_before_the_next() -> None:
+    version = Version("m:1", manifest_of("m:1", w=1), 1, 0.0, after_restore=True)
+    state = reopened(Machine("m0", SPEC, 7, "process"), Inventory("m0", 7, 1, (), ""), version)
+    with pytest.raises(WeightlineError, match="m0 may serve it"):
+        refuse_new_purge(state, "m:1")
+
+
 def test_a_list_that_is_older_than_the_backup_says_nothing_of_its_deployments() -> None:
     settings = {"earlier": Setting((5, 9), ""), "later": Setting((5, 11), ""), "next": Setting((6, 1), "")}
     restoration = Restoration(Path(), (5, 10), Lasting(settings=settings), {})

@@ -56,8 +56,10 @@ def test_a_machine_that_is_unheard_since_a_restore_may_need_any_version_from_bef
     fleet.scheduler.state.apply(replace(fleet.catalog.inventories[start.machine], sequence=0, partial=True))
     fleet.scheduler._inventories.clear()
     fleet.run(30)
-    fleet.submit(commands.SaveVersion(manifest("m:2"), 1, claimant=Claimant("c", at=fleet.now)))
-    assert start.machine in need(fleet) and not need(fleet, "m:2")
+    fleet.submit(commands.SaveVersion(manifest("m:2"), 1, claimant=Claimant("c", at=fleet.now + 120)))
+    assert start.machine in need(fleet) and start.machine in need(fleet, "m:2")
+    fleet.submit(commands.SaveVersion(manifest("m:3"), 1, claimant=Claimant("c", at=1.0), is_new=True))
+    assert not need(fleet, "m:3")
     fleet.scale("m:0", 0)
     fleet.scheduler.state.apply(replace(fleet.catalog.deployments["chat"], restored=True, stale=True))
     assert start.machine in fleet.submit(commands.RetireVersion("m:1")).refusal.message

@@ -146,9 +146,10 @@ class PodService:
 
         await self._compare(call.shown)
         starting = events.ContainerStarting(call.target, call.direct_io, call.request)
-        if refusal := await self._answer_to(starting, report):
-            return volumes.send(writer, volumes.Refused(refusal))
-        return volumes.send(writer, volumes.Verified(time.monotonic()))
+        while not (refusal := await self._answer_to(starting, report)):
+            if not self._state.holdings.pods.container_checks.owes(call.target, call.request):
+                return volumes.send(writer, volumes.Verified(time.monotonic()))
+        return volumes.send(writer, volumes.Refused(refusal))
 
     async def _compare(self, shown: volumes.Shown) -> None:
         """Tells the state machine of the mounts that are not of the store's copies, or whose copies went."""

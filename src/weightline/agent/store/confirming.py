@@ -126,9 +126,9 @@ class Confirmations:
         if not files:
             return LookedElsewhere(version)
         is_guest = needed.proved_by == "trusted_site"
-        if needed.may_rely and (is_guest or not order.only_look):
-            # A custodian's read counts only for a moment, so it is of no use ahead of need.
-            question = Proving(0, version, by="custody" if order.ahead or counts_s() else "reading")
+        # A custodian's read counts only for a moment, so it is of no use ahead of need.
+        if needed.may_rely and (is_guest or not order.only_look) and not (order.ahead or counts_s()):
+            question = Proving(0, version, by="reading")
             if (word := (await self._await_other_sites(question)).turn).counts_s is not None:
                 return LookedElsewhere(version, saved=needed.saved, age_s=word.age_s)
         if is_guest:

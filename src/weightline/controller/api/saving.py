@@ -92,7 +92,7 @@ async def save_new(
             await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
             raise WeightlineError.of(objection)
     try:
-        claim = await origin.claim(claim)
+        claim = await origin.claim(own := claim)
     except WeightlineError as error:
         if error.reason.code is Code.VERSION_RETIRED:
             await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
@@ -113,7 +113,7 @@ async def save_new(
     try:
         records = [origin.leave_note(version, cluster), names.registrar.enter(claim.taken)] if member else []
         await together(origin.confirm_hold(version, hold), origin.keep_spare(claim), *records)
-        await api.core.submit(claim.to_save(body.warm), key)
+        await api.core.submit(replace(claim.to_save(body.warm), is_new=claim is own), key)
     except WeightlineError as error:
         if error.reason.code in (Code.VERSION_CONFLICT, Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE):
             raise

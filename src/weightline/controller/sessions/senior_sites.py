@@ -1,6 +1,6 @@
 """Giving up a site's last copy on the word of custodians in other sites, with no read of the origin.
 
-The rule is the one that holds inside a site: three other custodians, or one that has just read its copy.
+One of them reads its copy first, however many there are, since all may have rotted since they were read.
 """
 
 from collections.abc import Callable
@@ -10,7 +10,6 @@ from weightline.policy.sites.places import may_hold
 from weightline.policy.sites.proofs import SENIORS_ASKED, seniors
 from weightline.protocol.messages import Proving, ProvingTurn
 from weightline.records.base import Data
-from weightline.records.custody import CUSTODIANS
 from weightline.records.proofs import Turn
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
@@ -45,12 +44,14 @@ class SeniorSites:
     async def answer(self, machine: str, asked: Proving, send: Callable[[ProvingTurn], None]) -> None:
         if asked.by == "origin":
             return await self._proofs.answer(machine, asked, send)
+        if asked.by == "custody":
+            return send(ProvingTurn(asked.id))
         try:
-            return send(ProvingTurn(asked.id, await self._rely(asked.version, asked.by == "reading")))
+            return send(ProvingTurn(asked.id, await self._rely(asked.version)))
         except WeightlineError as error:
             return send(ProvingTurn(asked.id, problem=str(error)))
 
-    async def _rely(self, copy: str, may_read: bool) -> Turn:
+    async def _rely(self, copy: str) -> Turn:
         sites, held = self._sites, self._catalog.state.holdable(copy)
         if sites.me is None or held is None or held.purged or held.origin_broken:
             return Turn()
@@ -59,10 +60,8 @@ class SeniorSites:
         holding = [n for n in able if sites.is_reachable(n) and (sites.me.guest or sites.holds(n, copy))]
         asked, reliance = seniors(sites.me, copy, holding)[:SENIORS_ASKED], Reliance(copy, _identity(held))
         counts, _ = await ask_each(sites, asked, COUNT, reliance, ANSWER_S)
-        if sum(counts.values()) >= CUSTODIANS:
-            return Turn(counts_s=0.0)
         reader = next(filter(counts.get, asked), None)
-        return await sites.ask(reader, VOUCH, reliance, HOLD_S + ANSWER_S) if reader and may_read else Turn()
+        return await sites.ask(reader, VOUCH, reliance, HOLD_S + ANSWER_S) if reader else Turn()
 
     async def _count(self, sender: Site, reliance: Reliance) -> int:
         held = await self._held_for(sender, reliance)

@@ -1,7 +1,8 @@
 """Says whether a Pod's container may be created now, for as long as the runtime can be kept waiting.
 
 A volume's link is read several times for one container, and a whole read of the disk for each would never let
-a large copy pass. So readings are gathered into *requests*, and each reader may use one for one container.
+a large copy pass. So readings are gathered into *requests*. Anybody on the node can read a link, and so begin
+one. It therefore serves only the containers that the kubelet had asked for when it began, each of them once.
 """
 
 import asyncio
@@ -27,11 +28,20 @@ LONGEST_GAP_S = 2.0
 @dataclass
 class _Request:
     name: str = field(default_factory=secrets.token_hex)
-    served: dict[int, frozenset[str]] = field(default_factory=dict)
-    """For each process that it has let through, the Pod's attempts up to then."""
     took_s: float = 0.0
     lapses_at: float = inf
     checking: asyncio.Task[float | None] | None = None
+
+
+@dataclass
+class _Readings:
+    """Of one Pod's links."""
+
+    request: _Request = field(default_factory=_Request)
+    attempts: frozenset[Path] = frozenset()
+    """As at the last reading."""
+    owed: set[tuple[int, Path]] = field(default_factory=set)
+    """Each process that has yet to be let through for a container, whose retries are thus nothing new."""
 
 
 class Checks:
@@ -46,7 +56,7 @@ class Checks:
         self._check = check
         self._tasks = tasks
         self._pods = kubelet_dir / "pods"
-        self._requests: dict[Owner, _Request] = {}
+        self._readings: dict[Owner, _Readings] = {}
 
     def begin(self, pod: Owner) -> None:
         """A check that counts for no container."""
@@ -55,10 +65,12 @@ class Checks:
     async def admit(self, pod: Owner, reader: int) -> None:
         """Raises OSError. A slow check goes on, so that the kubelet's next try can join it or rely on it."""
         now, verified_at, attempts = time.monotonic(), -inf, self._attempts(pod)
-        self._requests = {each: known for each, known in self._requests.items() if now < known.lapses_at}
-        request = self._requests.get(pod)
-        if request is None or request.served.get(reader, attempts) != attempts:
-            request = self._requests[pod] = _Request()
+        known = self._readings_of(pod)
+        asked = {(reader, attempt.parent) for attempt in attempts - known.attempts}
+        if now >= known.request.lapses_at or not asked <= known.owed:
+            known.request = _Request()
+        request, known.attempts = known.request, attempts
+        known.owed |= asked
         # A write to the copy may have come since any earlier verdict.
         while verified_at < now:
             if not request.checking:
@@ -69,12 +81,20 @@ class Checks:
             if (result := checking.result()) is None:
                 raise OSError(errno.EIO, "the copies cannot be used")
             verified_at = result
-        request.served[reader] = attempts
+        known.owed -= asked
         request.lapses_at = min(request.lapses_at, time.monotonic() + LONGEST_GAP_S)
 
-    def _attempts(self, pod: Owner) -> frozenset[str]:
+    def _readings_of(self, pod: Owner) -> _Readings:
+        if pod not in self._readings:
+            for gone in [each for each in self._readings if not (self._pods / each.uid).exists()]:
+                del self._readings[gone]
+            self._readings[pod] = _Readings()
+        return self._readings[pod]
+
+    def _attempts(self, pod: Owner) -> frozenset[Path]:
         """The kubelet makes a file for the termination message at each attempt to create a container."""
-        return frozenset(name for *_, names in os.walk(self._pods / pod.uid / "containers") for name in names)
+        containers = os.walk(self._pods / pod.uid / "containers")
+        return frozenset(Path(container, name) for container, _, names in containers for name in names)
 
     async def _run(self, pod: Owner, request: _Request) -> float | None:
         began = time.monotonic()

@@ -140,12 +140,8 @@ class Proofs:
         is_read = is_needed and not order.only_look and now >= self._counts_until.get(version, -math.inf)
         done = partial(self._done, order, manifest, is_needed)
         flow = self._open[version] = Flow(self._machine, version, manifest.bytes * is_read, done, True)
-        may_rely = is_needed and not self._network.is_lost(version)
-        if (
-            may_rely
-            and (took_s := self._shared.reliance_s(self._network.site, version, is_read and not order.ahead))
-            is not None
-        ):
+        may_rely = is_read and not order.ahead and not self._network.is_lost(version)
+        if may_rely and (took_s := self._shared.reliance_s(self._network.site, version)) is not None:
             flow.turn = -1
             self._clock.after(_LOOK_S + took_s, self._done, order, manifest, False, flow)
         elif flow.size and version in self._reading and self._reading[version].turn >= 0:

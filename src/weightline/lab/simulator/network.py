@@ -56,7 +56,7 @@ class SharedProofs:
 
     counts_until: dict[str, float] = field(default_factory=dict)
     reading: dict[str, Flow] = field(default_factory=dict)
-    reliance_s: Callable[[str, str, bool], float | None] = lambda *_: None
+    reliance_s: Callable[[str, str], float | None] = lambda *_: None
     """As that of `Seniors`."""
 
 

@@ -15,9 +15,6 @@ from weightline.policy.agent.verifier import is_as_read
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import UP
 
-FIRST_READ_COUNTS_S = 600.0
-"""A Pod's first container was asked for with the Pod, so a fetch or read since then counts, for this long."""
-
 _UNPINNED = Reason(Code.DISK_ERROR, "the agent of this node has no pin for the Pod's mounts yet")
 _BLIND = Reason(Code.DISK_ERROR, "the node's store cannot be listed, so the copy cannot be checked")
 
@@ -43,6 +40,10 @@ class ContainerChecks:
         if granted and not (request and request == granted.container):
             self._requests[granted] = request
 
+    def owes(self, target: str, request: str) -> bool:
+        """Whether it has yet to answer, although the answer to an earlier request may be on its way."""
+        return bool(request and (hold := self._asked.get(target)) and hold.container == request)
+
     def pins(self) -> list[Pin]:
         """Those whose files must be checked now."""
         return [hold.pin for hold in self._asked.values() if hold and not hold.is_checked]
@@ -62,8 +63,7 @@ class ContainerChecks:
 
     def advance(self, blind: bool, listed: Listed, unread: Unread, now: float) -> None:
         for asking, request in self._requests.items():
-            since = now - FIRST_READ_COUNTS_S if asking.container is None else now
-            asking.container, asking.is_checked, asking.began_at = request, False, max(asking.began_at, since)
+            asking.container, asking.is_checked, asking.began_at = request, False, now
         self._requests.clear()
         for target, hold in list(self._asked.items()):
             if hold is None or hold.phase not in UP:

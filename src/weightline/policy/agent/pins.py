@@ -43,8 +43,8 @@ class Hold:
     due: bool = False
     """Its launch waits only for the last check of its files."""
     due_at: float = inf
-    container: str | None = None
-    """The driver's name for its Pod's latest request for a container. None if there has been none."""
+    container: str = ""
+    """The driver's name for its Pod's latest request for a container."""
     is_checked: bool = False
     """Its copies have been checked since that request."""
     unconfirmed: list[str] = field(default_factory=list)

@@ -318,7 +318,7 @@ class Pods:
             self._save(known)
             return
         phase = Phase.READY if pin.targets else Phase.STOPPING
-        hold = self._holds[pin.start.name] = Hold(pin.start, phase, launched=True, container="")
+        hold = self._holds[pin.start.name] = Hold(pin.start, phase, launched=True)
         hold.damage = _DAMAGE if pin.start.reason and pin.start.reason.cause == COPY_DAMAGED else None
         if pin.targets and (owner := pin.start.owner):
             pod = self._pods[owner.uid] = Pod(owner, pin.start.spec, targets=set(pin.targets), granted=hold)

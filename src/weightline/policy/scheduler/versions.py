@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.needs import BARS_PURGING, BARS_RETIRING, Use, needs_for
+from weightline.policy.needs import BARS_PURGING, BARS_RETIRING, Use, needs_for, unheard_machine
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import refuse_if_spared
@@ -29,6 +29,7 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
         version = Version(manifest.version, manifest, command.gpus, at, command.warm, at, delta=command.delta)
         barred = not may_hold(cache.site, command.terms)
         version = replace(version, terms=command.terms, claimant=command.claimant, barred=barred)
+        version = replace(version, after_restore=command.is_new and bool(unheard_machine(cache.state)))
         ruling = cache.state.rulings.get(version.name) or Ruling(version.name)
         purged = command.purged or ruling.purged
         cache.write(replace(version, retired=command.retired or ruling.binding or purged, purged=purged))

@@ -147,7 +147,6 @@ def test_another_pods_read_does_not_count_for_what_it_had_passed_before_the_requ
     assert start_container(scene, direct_io).cause == COPY_DAMAGED
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the Pod's fetch counts as that read for 600 s")
 def test_a_first_container_is_refused_rot_that_came_while_an_init_container_ran() -> None:
     scene = Scene(memory_bytes=1000 * MB)
     run_pod(scene, "pod", A)
